@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 )
@@ -43,7 +44,16 @@ func TestADismissedFoundersNewPhoneDropsNobodyWhomSheLists(t *testing.T) {
 	}
 }
 
-func TestADismissalBringsBackNobodyWhomANewPhoneLeftOff(t *testing.T) {
+func TestKnownADismissalBringsBackNobodyWhomANewPhoneLeftOff(t *testing.T) {
+	known.Bug(t, "A dismissal can undo a list from the founder's new phone", "the list changes")
+	defer func(seed uint64) { *sim.FirstSeed = seed }(*sim.FirstSeed)
+	for range 40 { // it takes one order of the messages, which about one seed in five gives
+		dismissWhileANewPhoneSetsTheList(t)
+		*sim.FirstSeed++
+	}
+}
+
+func dismissWhileANewPhoneSetsTheList(t *testing.T) {
 	w := startCrewOfTwoManagers(t)
 	away := w.Confine(w.a)
 	w.Must(w.update(w.a, team.Update{Demote: just(w.manager)}))

@@ -59,7 +59,7 @@ func addChecksums(mail *sqlitekv.DB) error {
 
 func adviseOnMail(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) && !durable.Full(err) && !durable.ReadOnly(err) {
-		return fmt.Errorf("%w\nTo go on with an empty inbox and outbox, move %s away and join with the same pass again", err, mailFile)
+		return fmt.Errorf("%w\nMove any %s away, and restore a backup in this folder. If there is none, join with the same pass again, to go on with an empty inbox and outbox", err, mailFile)
 	}
 	return err
 }

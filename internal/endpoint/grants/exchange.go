@@ -30,8 +30,8 @@ func (r *owedRow) Code(c *wire.Coder) {
 // Want plans an ask to a phone that has just taken some mail, unless the device has its grant or has lately asked.
 func (s *Set) Want(name string, phone wire.KeyID) {
 	row, now := s.rowFor(name, phone), s.env.Keeper.Now()
-	if row.ranAhead(wire.DateOf(now)) {
-		row = grantRow{phone: phone}
+	if row.stage == granted && row.ranAhead(wire.DateOf(now)) {
+		row.stage = unasked
 	}
 	if row.stage == granted {
 		return

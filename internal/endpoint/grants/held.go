@@ -27,8 +27,8 @@ type grantRow struct {
 	asks    int       // under that key
 	askedAt wire.Date // when the last was planned
 
-	keys   keytree.Span
-	usedAt wire.Date // the latest time at which one was taken
+	keys   keytree.Span // a grant that ran ahead is used until the next comes
+	usedAt wire.Date    // the latest time at which one was taken
 }
 
 // ranAhead reports whether a grant was used under a time that has proved far too late. The recipient may not
@@ -38,14 +38,19 @@ func (r *grantRow) ranAhead(now wire.Date) bool { return r.usedAt > now.Add(time
 func (r *grantRow) Code(c *wire.Coder) {
 	c.Fixed(r.phone[:])
 	wire.Int(c, &r.stage, granted)
-	if r.stage == granted {
+	if r.stage != granted {
+		c.Fixed(r.askKey[:])
+		wire.Int(c, &r.asks, mostCountedAsks)
+		r.askedAt.Code(c)
+	}
+	hasKeys := r.stage == granted || !r.keys.Empty()
+	if r.stage != granted && c.More() {
+		c.Flags(&hasKeys)
+	}
+	if hasKeys {
 		r.keys.Code(c)
 		r.usedAt.Code(c)
-		return
 	}
-	c.Fixed(r.askKey[:])
-	wire.Int(c, &r.asks, mostCountedAsks)
-	r.askedAt.Code(c)
 }
 
 const mostCountedAsks = 16
@@ -75,7 +80,7 @@ func (s *Set) Protects(name string) (protects, asked bool) {
 func (s *Set) nextTick(row *grantRow, now wire.Date) letter.Tick {
 	tick := max(letter.TickOf(now), letter.FirstWholeTick(row.keys))
 	tooLate := now >= wire.DateOf(s.env.Roster().Expires).Add(timers.RestoreReach)
-	if row.stage != granted || tooLate || !row.keys.Has(tick.LastLeaf()) {
+	if row.keys.Empty() || tooLate || !row.keys.Has(tick.LastLeaf()) {
 		return 0
 	}
 	return tick

@@ -13,12 +13,15 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-func TestSavedTakesTwoOwnersAndCoversTheLettersBefore(t *testing.T) {
+func TestSavedTakesTwoOwnersReceiptsForEachLetter(t *testing.T) {
 	r := start(t)
 	letters := r.write("one", "two", "three")
 	r.vouchFor(letters[2], 0, 0)
+	r.vouchFor(letters[1], 0, 2)
 	r.wantStates(queued, queued, queued)
-	r.vouchFor(letters[1], 2)
+	offer := await[*wire.Offer](r, 0)
+	r.Expect(offer.Unsaved && slices.Equal(offer.Refs, []wire.Ref{refOf(letters[0])}), "the offer is of %v", offer.Refs)
+	r.vouchFor(letters[0], 0, 2)
 	r.wantStates(saved, saved, queued)
 	owners := r.Home().Relays
 	r.Expect(slices.Equal(r.events[0].Relays, []string{owners[0].Name, owners[2].Name}), "the event names %v", r.events[0].Relays)
@@ -37,16 +40,28 @@ func TestReceiptsWaitForAFreshnessProof(t *testing.T) {
 }
 
 func TestReceiptsDoNotPairAcrossAnOwnersRestart(t *testing.T) {
-	var rs receipts
-	rs.take(0, receipt{5, proof.Stamps{1, 0}})
-	rs.take(1, receipt{5, proof.Stamps{0, 2}})
-	if rs.paired() != 0 {
+	rs := receipts{{true, proof.Stamps{1, 0}}, {true, proof.Stamps{0, 2}}}
+	if rs.paired() {
 		t.Error("receipts whose stamps differ make a pair")
 	}
-	rs.take(0, receipt{4, proof.Stamps{2, 0}})
-	if rs.paired() != 4 {
-		t.Errorf("%d letters are confirmed, want 4", rs.paired())
+	rs[0].stamps = proof.Stamps{2, 0}
+	if !rs.paired() {
+		t.Error("receipts whose stamps agree make no pair")
 	}
+}
+
+// The recipient has skipped the first, so owners take the third on the ack of the second.
+func TestReceiptsBehindAnAckSaveNoEarlierLetter(t *testing.T) {
+	r := start(t)
+	letters := r.write("one", "two", "three")
+	r.answer(r.bilal, wire.Acked, letters[1])
+	r.vouchFor(letters[2], 0, 1, 2)
+	r.wantStates(queued, delivered, queued)
+	carried := &wire.Receipts{Ref: refOf(letters[2]), Vouches: []wire.Vouch{r.receipt(refOf(letters[2]), 0), r.receipt(refOf(letters[2]), 1)}}
+	covered := r.CoveredByCarried([]*wire.Receipts{carried})
+	r.Expect(slices.Equal(covered, []wire.ID{letters[2].Letter.ID}), "a pouch's receipts for one letter cover %d", len(covered))
+	r.answer(r.bilal, wire.Acked, letters[0])
+	r.wantStates(delivered, delivered, saved)
 }
 
 func TestAFalseAckIsDisputedAndDeliversNothing(t *testing.T) {
@@ -60,8 +75,7 @@ func TestAFalseAckIsDisputedAndDeliversNothing(t *testing.T) {
 
 func TestAnAckDeliversOnlyItsOwnMessageAndTheLostOnesAreChased(t *testing.T) {
 	r := start(t)
-	letters := r.write("one", "two")
-	r.vouchFor(letters[1], 0, 1)
+	letters := r.saveMany(2)
 	r.answer(r.bilal, wire.Acked, letters[1])
 	r.wantStates(saved, delivered)
 	offer := await[*wire.Offer](r, 3*second)

@@ -49,7 +49,7 @@ func (o *Outbox) sealAtOnce(s *stream, most int) {
 	}
 	now, guessed := o.dater.atOnce(o.parts.BreakUndated())
 	// Nothing is saved in a camp, so each large body would cost the mail behind it a courier's trip. That mail is still not called saved before the body.
-	o.sealSome(s, most-len(s.between(0, s.sealed)), s.followsSpoilt, now, guessed)
+	o.sealSome(s, most-len(s.between(0, s.sealed)), func(*message) bool { return false }, now, guessed)
 }
 
 // Carry offers a name's undelivered letters in order, apart from those to be skipped, until take refuses one. A letter
@@ -111,20 +111,21 @@ func (o *Outbox) TakeCarried(a *wire.Answer, fromOwner bool) (sound bool) {
 	case a.Kind == wire.Refused:
 		o.takeRefusal(m)
 	default:
-		o.transmitter.forgetFlight(m)
+		o.transmitter.forgetFlights(m.stream, m.pos, m.pos)
 		o.acknowledge(m, a)
 	}
 	o.transmitter.proceed(m.stream)
 	return true
 }
 
-// forgetFlight ends the wait for a letter's receipts. The link has had no part in that, so nothing is learnt of it.
-func (x *transmitter) forgetFlight(m *message) {
-	s := m.stream
-	if at, flying := s.flightOf(m.pos); flying {
-		x.window.Abandon(s.flights[at].Flight)
-		s.flights = slices.Delete(s.flights, at, at+1)
+// forgetFlights ends the wait for the receipts of some letters. The link has had no part in that, so nothing is learnt of it.
+func (x *transmitter) forgetFlights(s *stream, first, last uint64) {
+	from, _ := s.flightOf(first)
+	to, _ := s.flightOf(last + 1)
+	for _, f := range s.flights[from:to] {
+		x.window.Abandon(f.Flight)
 	}
+	s.flights = slices.Delete(s.flights, from, to)
 }
 
 // Note stores where the letter with an id has gone. It keeps the furthest place, and the first time there.

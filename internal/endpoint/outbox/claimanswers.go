@@ -17,7 +17,7 @@ func (x *claimer) takeStatus(p *links.Path, f *wire.ClaimStatus) {
 	to, seat := c.terms.Route.To, f.Vouch.Seat
 	if f.State == wire.ClaimHeld {
 		if stamps, ok := x.outbox.transmitter.checkReceipt(to, letter.ClaimRef(x.outbox.key(), c.terms), f.Vouch); ok {
-			c.receipts.take(seat, receipt{c.message.pos, stamps})
+			c.receipts[seat] = receipt{true, stamps}
 			x.countReceipts(c)
 		}
 		return
@@ -70,12 +70,12 @@ func (x *claimer) takeLack(p *links.Path, c *claim, seat int, state wire.ClaimSt
 // countReceipts counts none without a good freshness proof, as for a letter.
 func (x *claimer) countReceipts(c *claim) {
 	m, now := c.message, x.env.Now()
-	if !c.open() || c.receipts.paired() == 0 || m.stream.standing != addressed || !x.outbox.parts.Fresh.Vouched() {
+	if !c.open() || !c.receipts.paired() || m.stream.standing != addressed || !x.outbox.parts.Fresh.Vouched() {
 		return
 	}
 	c.current = true
 	if !m.saved {
-		m.relays = c.receipts.vouchers(x.env.CellOf(m.row.Peer), m.pos)
+		m.relays = c.receipts.vouchers(x.env.CellOf(m.row.Peer))
 	}
 	if c.need != secure {
 		x.answeredAt = now

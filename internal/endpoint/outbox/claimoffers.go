@@ -196,7 +196,7 @@ func (x *claimer) forgetOwners(old *roster.Roster) {
 			x.setNeed(c, paused)
 			c.message.save(x.env.Store)
 		}
-		if len(c.receipts.vouchers(x.env.CellOf(c.message.row.Peer), c.message.pos)) < 2 {
+		if len(c.receipts.vouchers(x.env.CellOf(c.message.row.Peer))) < 2 {
 			c.doubt()
 		}
 	})

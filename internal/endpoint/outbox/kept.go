@@ -237,7 +237,7 @@ func (o *Outbox) reopen(m *message) {
 	o.ledger().remove(m.pos)
 	m.claims, m.waitingRow = nil, waitingRow{salt: m.salt, ref: m.ref, toKey: m.toKey, writtenAt: m.writtenAt, left: true, unspared: true}
 	o.track(m)
-	m.putLetter(store, make([]byte, m.row.TextSize()+letterOverhead))
+	m.reserveLetter(store, m.row.TextSize())
 	m.save(store)
 	store.Sync(func() { o.announce(m, report.Progressed) })
 }

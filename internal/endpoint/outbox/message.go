@@ -38,6 +38,8 @@ type message struct {
 	shown  report.State // its state as it is on disk, which is all that the user hears of
 	era    int          // rises when its progress is taken back, so that a sync from before can tell
 	relays []string     // whose receipts counted
+	// receipts are those for its present letter.
+	receipts receipts
 	// newFor is the key whose card the device had, with the time, when the message was written in this run.
 	// A first letter to that key cannot be a repeat.
 	newFor wire.KeyID
@@ -124,8 +126,13 @@ type sealedRow struct {
 
 func (r *sealedRow) Code(c *wire.Coder) { c.Fixed(r.salt[:]); c.Bytes(&r.letter) }
 
-// letterOverhead is about what a letter takes beyond its label.
-const letterOverhead = 256
+// letterOverhead is about what a letter takes beyond its label and its recipient's name.
+const letterOverhead = 232
+
+// reserveLetter writes the blank row.
+func (m *message) reserveLetter(store host.Store, labelSize int) {
+	m.putLetter(store, make([]byte, labelSize+len(m.row.Peer)+letterOverhead))
+}
 
 func (m *message) putLetter(store host.Store, data []byte) {
 	record.Put(store, rows.PositionKey(rows.SealedTable, m.pos), &sealedRow{m.salt, data})
@@ -159,7 +166,7 @@ func (m *message) insert(store host.Store, text []byte, labelSize int) {
 		store.Put(m.copyKey(), text)
 	}
 	m.list(store)
-	m.putLetter(store, make([]byte, labelSize+letterOverhead))
+	m.reserveLetter(store, labelSize)
 	m.save(store)
 }
 

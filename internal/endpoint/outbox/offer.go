@@ -12,7 +12,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// An offer lists letters without their bodies. An owner that holds a letter has those before it too, or their answers.
+// An offer lists letters without their bodies. An owner that holds a letter nearly always has those before it, or their answers.
 // So a few letters stand for a long backlog, and the rest are offered only while answers keep coming.
 
 const (
@@ -61,10 +61,14 @@ func (x *transmitter) sampleSize() int {
 	return 8
 }
 
+func (x *transmitter) routeOf(m *message) wire.Route {
+	id := x.env.Identity
+	return wire.Route{From: id.Name, FromKey: id.KeyID(), To: m.row.Peer, ToKey: m.toKey}
+}
+
 // sendOffer returns what it has cost the link. So many of the letters, run, are the first that wait.
 func (x *transmitter) sendOffer(s *stream, p *links.Path, letters []*message, run int) (cost int) {
-	id := x.env.Identity
-	frame := &wire.Offer{Route: wire.Route{From: id.Name, FromKey: id.KeyID(), To: s.to, ToKey: letters[0].toKey}}
+	frame := &wire.Offer{Route: x.routeOf(letters[0])}
 	s.offer = &offer{at: x.env.Now(), run: run, upTo: s.sent, rewoundTo: s.sent + 1}
 	if len(s.flights) > 0 {
 		s.offer.upTo = s.flights[0].pos - 1

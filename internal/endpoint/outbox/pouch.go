@@ -41,33 +41,24 @@ func (o *Outbox) WasAtRelays(id wire.ID) bool {
 	return m != nil && (m.stage == vouchedFor || m.where.Place == report.AtRelays)
 }
 
-// CoveredByCarried lists the letters that two of some receipts cover. They have no
+// CoveredByCarried lists the letters that have two among some receipts. They have no
 // freshness proof, so they make nothing saved, and spare no upload.
 func (o *Outbox) CoveredByCarried(carried []*wire.Receipts) (ids []wire.ID) {
-	var streams []*stream
-	found := make(map[*stream]*receipts)
+	found := make(map[*message]receipts)
 	for _, f := range carried {
 		m := o.transmitter.sentWith(f.Ref)
-		if m == nil {
+		given := found[m]
+		if m == nil || given.paired() {
 			continue
 		}
-		s := m.stream
-		if found[s] == nil {
-			found[s], streams = new(receipts), append(streams, s)
-		}
 		for _, v := range f.Vouches {
-			if stamps, ok := o.transmitter.checkReceipt(s.to, m.ref, v); ok {
-				found[s].take(v.Seat, receipt{m.pos, stamps})
+			if stamps, ok := o.transmitter.checkReceipt(m.row.Peer, m.ref, v); ok {
+				given[v.Seat] = receipt{true, stamps}
 			}
 		}
-	}
-	for _, s := range streams {
-		covered := s.between(0, found[s].paired())
-		for _, m := range covered {
+		if found[m] = given; given.paired() {
 			ids = append(ids, m.ref.ID)
-		}
-		if len(covered) > 0 {
-			o.setReason(s, "")
+			o.setReason(m.stream, "")
 		}
 	}
 	return ids

@@ -11,7 +11,7 @@ import (
 
 // The protocol acts on progress at once. The user hears of it only when it is on disk, so that a crash takes nothing back.
 
-// markSaved follows two receipts for a stream's letters up to a position.
+// markSaved follows two receipts for each of a stream's letters up to a position.
 func (o *Outbox) markSaved(s *stream, upTo uint64) {
 	letters := s.between(s.saved, upTo)
 	s.saved = upTo
@@ -19,7 +19,7 @@ func (o *Outbox) markSaved(s *stream, upTo uint64) {
 	for _, m := range letters {
 		m.stage = vouchedFor
 		if len(m.claims) == 0 {
-			m.relays = s.receipts.vouchers(o.env.CellOf(s.to), m.pos)
+			m.relays = m.receipts.vouchers(o.env.CellOf(s.to))
 		}
 		if !o.vouch(m) {
 			m.save(o.env.Store)

@@ -3,6 +3,7 @@ package outbox
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -10,36 +11,30 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A receipt is an owner's latest for a stream or a claim. Pos is its message's position, or zero for no receipt. That of
-// a letter covers the letters before too, since an owner leaves no gaps.
+// A receipt is an owner's word that one letter or one claim is on its disk. It says nothing of the letters before: an
+// owner also takes a letter on the ack of the last, and the recipient may have skipped any before that.
 type receipt struct {
-	pos    uint64
+	given  bool
 	stamps proof.Stamps
 }
 
-// receipts has one for each seat.
+// receipts has the latest from each seat.
 type receipts [3]receipt
 
-func (rs *receipts) take(seat int, r receipt) {
-	if r.stamps != rs[seat].stamps || r.pos > rs[seat].pos {
-		rs[seat] = r
-	}
-}
-
-// paired is the last position that two owners have vouched for, with no restart of either in between.
-func (rs *receipts) paired() (pos uint64) {
+// paired reports whether two owners have vouched, with no restart of either in between.
+func (rs *receipts) paired() bool {
 	for seat, r := range rs {
-		if next := rs[(seat+1)%len(rs)]; r.stamps.Agree(next.stamps) {
-			pos = max(pos, min(r.pos, next.pos))
+		if next := rs[(seat+1)%len(rs)]; r.given && next.given && r.stamps.Agree(next.stamps) {
+			return true
 		}
 	}
-	return pos
+	return false
 }
 
-// vouchers names the owners whose receipts cover a position.
-func (rs *receipts) vouchers(owners *roster.Cell, pos uint64) (names []string) {
+// vouchers names the owners that have given them.
+func (rs *receipts) vouchers(owners *roster.Cell) (names []string) {
 	for seat, r := range rs {
-		if r.pos >= pos {
+		if r.given {
 			names = append(names, owners.Relays[seat].Name)
 		}
 	}
@@ -73,23 +68,48 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 	s, first := m.stream, m.stream.after(m.stream.confirmed)
 	for _, v := range f.Vouches {
 		if stamps, ok := x.checkReceipt(s.to, m.ref, v); ok {
-			s.receipts.take(v.Seat, receipt{m.pos, stamps})
-			s.confirmed = max(s.confirmed, s.receipts.paired())
+			m.receipts[v.Seat], s.reached[v.Seat] = receipt{true, stamps}, max(s.reached[v.Seat], m.pos)
 		} else {
 			x.links.Suspect()
 		}
 	}
-	if s.confirmed < first.pos {
+	moved := s.confirm()
+	x.askForReceipts(s, p)
+	if !moved {
 		return
 	}
 	// The rejection may be of the try before, if the letter has gone up again.
 	if s.wait.crampedBefore != nil && s.retried != first.pos {
 		s.cramped = *s.wait.crampedBefore // two owners took what was rejected, so that was one relay's doing
 	}
-	s.sent = max(s.sent, s.confirmed)
 	x.countReceipts(s)
 	x.moved(s, p, s.confirmed)
 	x.proceed(s)
+}
+
+// confirm moves the stream's mark past the letters that have their two receipts, and reports whether there were any.
+func (s *stream) confirm() (moved bool) {
+	for m := s.after(s.confirmed); m != nil && m.receipts.paired(); m = s.after(m.pos) {
+		s.confirmed, s.sent, moved = m.pos, max(s.sent, m.pos), true
+	}
+	return moved
+}
+
+// askForReceipts offers the letters that lack receipts though two owners have taken later ones. They most likely
+// hold those too. An owner gives one receipt for an offer, so each letter has its own, and a few go at a time.
+func (x *transmitter) askForReceipts(s *stream, p *links.Path) {
+	const receiptBytes, mostAtOnce = 64, 64
+	reached := s.reached
+	slices.Sort(reached[:])
+	link, passed := x.links.Budget(), s.between(s.confirmed, reached[1])
+	atOnce := int(link.RoundTrip() / max(pace.Transfer(3*receiptBytes, link.DownRate()), 1))
+	for _, m := range passed[:min(len(passed), max(atOnce, x.sampleSize()), mostAtOnce)] {
+		if m.pos > s.askedUpTo && !m.receipts.paired() && x.mayUpload() {
+			s.askedUpTo = m.pos
+			p.Allow(3 * answerBytes)
+			link.Charge(budget.Retries, x.repeat(p, &wire.Offer{Route: x.routeOf(m), Refs: []wire.Ref{m.ref}, Unsaved: true}))
+		}
+	}
 }
 
 // countReceipts counts none without a good freshness proof, since they could be from burned relays.

@@ -51,7 +51,7 @@ func (x *transmitter) mayRetry(s *stream) bool {
 // retry sends or offers again the letters that have left and are not confirmed.
 func (x *transmitter) retry(s *stream) {
 	phase, hurried, ways, w := s.phase(), s.wait.hurried, x.ways(s), &s.wait
-	w.latest, w.hurried = try{at: x.env.Now(), upTo: s.durable}, false
+	w.latest, w.hurried, s.askedUpTo = try{at: x.env.Now(), upTo: s.durable}, false, 0
 	switch {
 	case phase == blocked && s.roomMade:
 		// A full mailbox thus drains at the pace of its recipient, and not of the sender's retries.

@@ -72,7 +72,7 @@ func (o *Outbox) salvage(m *message) {
 	m.left = true
 	if m.stage < acknowledged {
 		m.stage, m.saved, m.after, m.beforeAck = written, false, wire.ID{}, nil
-		m.putLetter(store, make([]byte, m.row.TextSize()+letterOverhead))
+		m.reserveLetter(store, m.row.TextSize())
 	}
 	m.save(store)
 	if s := o.streamTo(m.row.Peer); s.lastDate < m.ref.Date {

@@ -114,8 +114,8 @@ func TestAMessageCanBeCancelledUntilItsLetterLeaves(t *testing.T) {
 	}
 	r.Expect(errors.Is(r.cancel(1), report.ErrLeft), "a letter that has left can be cancelled")
 	r.Expect(r.cancel(4) == nil, "a letter that has not left can't be cancelled")
-	for range 3 {
-		r.hear(&wire.Receipts{Ref: refOf(left[len(left)-1]), Vouches: []wire.Vouch{r.receipt(refOf(left[len(left)-1]), 0), r.receipt(refOf(left[len(left)-1]), 1)}})
+	for i := range 4 {
+		r.vouchFor(left[i], 0, 1)
 		left = append(left, r.uploads()...)
 	}
 	r.wantChain(left, 4)
@@ -171,8 +171,7 @@ func TestAGuessGoesByTheEarlierClockUnlessABreakIsUndated(t *testing.T) {
 
 func TestARefusedLetterIsSealedOnceMoreAndThenAbandoned(t *testing.T) {
 	r := start(t)
-	first := r.write("one", "two")
-	r.vouchFor(first[1], 0, 1)
+	first := r.saveMany(2)
 	r.answer(r.bilal, wire.Refused, first[0])
 	again := r.uploads()
 	r.vouchFor(again[0], 0, 1)
@@ -193,8 +192,7 @@ func TestARefusedLetterIsSealedOnceMoreAndThenAbandoned(t *testing.T) {
 // The recipient has passed over the first and acknowledged the second, so owners take the third without the first.
 func TestASecondSealingIsSavedOnlyByItsOwnReceipts(t *testing.T) {
 	r := start(t)
-	first := r.write("one", "two", "three")
-	r.vouchFor(first[2], 0, 1)
+	first := r.saveMany(3)
 	r.answer(r.bilal, wire.Refused, first[0])
 	for _, f := range r.uploads()[1:] {
 		r.vouchFor(f, 0, 1)

@@ -152,16 +152,10 @@ func (s *stream) all() []*message {
 
 func byPosition(a, b *message) int { return cmp.Compare(a.pos, b.pos) }
 
-// isHeldBack reports whether a message's letter must wait for the one before: for its body, or for the receipts of its
-// second sealing. A recipient may have passed over the first, and owners then take later letters without it.
+// isHeldBack reports whether a message's letter must wait for the body of the one before.
 func (s *stream) isHeldBack(m *message) bool {
 	before := s.before(m.pos)
-	return (before != nil && before.holdsBack()) || s.followsSpoilt(m)
-}
-
-func (s *stream) followsSpoilt(m *message) bool {
-	before := s.before(m.pos)
-	return before != nil && before.spoilt && before.pos > s.confirmed
+	return before != nil && before.holdsBack()
 }
 
 // savingLetters reports whether any letter is not yet known to be saved.

@@ -13,9 +13,10 @@ import (
 
 // A transfer is how far a stream's letters have gone towards the owners. None of it is stored.
 type transfer struct {
-	sent      uint64 // the letters up to this position have been uploaded, or may have been by an earlier run
-	confirmed uint64 // and these have two receipts, which may be waiting for a freshness proof
-	receipts  receipts
+	sent      uint64    // the letters up to this position have been uploaded, or may have been by an earlier run
+	confirmed uint64    // and each of these has two receipts, which may be waiting for a freshness proof
+	reached   [3]uint64 // by seat, the last letter that has the owner's receipt
+	askedUpTo uint64    // the last letter whose own receipts the latest try has asked for
 	flights   []flight
 	via       *links.Path // of the latest upload or offer
 	cramped   int         // after a rejection, this many letters go one at a time
@@ -124,18 +125,22 @@ func (t *transfer) beginWait(now time.Duration) { t.wait = wait{since: now, late
 
 // dropReceipt follows the replacement of an owner. What was confirmed and is not yet saved needs two others' word.
 func (s *stream) dropReceipt(seat int) {
-	s.receipts[seat] = receipt{}
-	others := min(s.receipts[(seat+1)%3].pos, s.receipts[(seat+2)%3].pos)
-	s.confirmed = min(s.confirmed, max(s.saved, others))
+	for _, m := range s.between(0, s.reached[seat]) {
+		m.receipts[seat] = receipt{}
+	}
+	s.reached[seat], s.confirmed = 0, min(s.confirmed, s.saved)
+	s.confirm()
 }
 
 // took reports whether the letter or a copy of it went through p.
 func (f *flight) took(p *links.Path) bool { return p == f.path || slices.Contains(f.copies, p) }
 
 // forgetReceipts follows the loss or the replacement of the letters from a position on.
-func (t *transfer) forgetReceipts(from uint64) {
-	t.confirmed = min(t.confirmed, from-1)
-	for seat := range t.receipts {
-		t.receipts[seat].pos = min(t.receipts[seat].pos, from-1)
+func (s *stream) forgetReceipts(from uint64) {
+	for _, m := range s.between(from-1, slices.Max(s.reached[:])) {
+		m.receipts = receipts{}
+	}
+	for _, mark := range []*uint64{&s.confirmed, &s.askedUpTo, &s.reached[0], &s.reached[1], &s.reached[2]} {
+		*mark = min(*mark, from-1)
 	}
 }

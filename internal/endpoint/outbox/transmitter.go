@@ -58,6 +58,10 @@ func (x *transmitter) mayUpload() bool {
 
 // proceed does whatever a change to the stream calls for.
 func (x *transmitter) proceed(s *stream) {
+	if s.confirm() { // a letter that lacked its receipts has left the queue
+		x.forgetFlights(s, 0, s.confirmed)
+		x.countReceipts(s)
+	}
 	x.outbox.sealNext(s)
 	x.outbox.parts.Moved(s.to)
 	x.review(s)

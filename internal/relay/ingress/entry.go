@@ -81,7 +81,7 @@ func (s *session) showAnswers(route *wire.Route, refs ...wire.Ref) (shown bool) 
 	}
 	answers := s.in.owner.PresentAnswers(route, refs)
 	for _, a := range answers {
-		s.in.PassBack(nil, s.ticket<<1, &wire.Delivered{Answer: a})
+		s.in.owner.Reply(node.Origin{Ticket: s.ticket << 1}, &wire.Delivered{Answer: a})
 	}
 	return answers != nil
 }

@@ -12,8 +12,8 @@ func (m *Mesh) AnswerOnDisk(c *Contact, answer wire.Frame) {
 	}
 }
 
-// ReceiptOnDisk is the store's Sync for a receipt, which may be dropped since its sender asks again.
-func (m *Mesh) ReceiptOnDisk(give func()) { m.onDisk(knownPool, give) }
+// ReceiptOnDisk is the store's Sync for a receipt or an ack. It reports false if it drops that, since the sender asks again.
+func (m *Mesh) ReceiptOnDisk(give func()) (queued bool) { return m.onDisk(knownPool, give) }
 
 func (m *Mesh) onDisk(p pool, answer func()) bool {
 	if m.chores.onDisk[p] >= mostOnDisk[p] {

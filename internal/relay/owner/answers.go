@@ -41,7 +41,8 @@ func (o *Owner) passOn(f *wire.Acknowledge, origins []node.Origin) {
 	}
 }
 
-// TakeSpread takes an answer that another owner passes on. It may have overtaken its letter.
+// TakeSpread takes an answer that another owner passes on. It may have overtaken its letter. This owner tells the sender
+// too, so that the other's disk cannot hold that up, and so that all three disks have the answer at once.
 func (o *Owner) TakeSpread(f *wire.Acknowledge) {
 	a := &f.Answer
 	signer := o.cardOf(a.To, a.ToKey)
@@ -50,8 +51,11 @@ func (o *Owner) TakeSpread(f *wire.Acknowledge) {
 	}
 	pair := o.pairs.With(signer.Key)
 	tagged := pair != nil && pair.CheckAnswerTag(a, f.Tags[o.node.Seat()])
-	if tagged || o.checkAnswer(a) == wire.None {
-		o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date})
+	if !tagged && o.checkAnswer(a) != wire.None {
+		return
+	}
+	if taken := o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date}); len(taken.Origins) > 0 && !o.node.Overloaded() {
+		o.Reply(taken.Origins[0], &wire.Delivered{Answer: *a})
 	}
 }
 

@@ -43,6 +43,8 @@ type Owner struct {
 	pairs      *proof.Pairs
 	signatures pace.Ration
 	repairs    pace.Ration
+
+	awaitingDisk int // of the frames given to Reply
 }
 
 // Any device of the network may ask any relay for a freshness proof, and a key that was forgotten
@@ -85,14 +87,5 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 func (o *Owner) TellSenders(c *card.Card) {
 	for _, origin := range o.mail.SendersToRevoked(c.Name) {
 		o.Reply(origin, o.cards.Answer(c.Name))
-	}
-}
-
-// Reply sends a frame towards a device.
-func (o *Owner) Reply(to node.Origin, frame wire.Frame) {
-	if to.Entry == nil {
-		o.local(to.Ticket, frame)
-	} else if to.Entry.Backlog() < mesh.MostBacklog {
-		to.Entry.Send(&wire.Return{Ticket: to.Ticket, Frame: frame})
 	}
 }

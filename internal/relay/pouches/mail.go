@@ -1,7 +1,6 @@
 package pouches
 
 import (
-	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/blob"
@@ -16,8 +15,10 @@ import (
 // fill adds what waits for the device: letters first, and then blobs. But letters never crowd out a blob that they may wait for.
 func (v *visit) fill() {
 	v.state = fetching
-	for _, to := range slices.Sorted(maps.Keys(v.receipts)) {
-		v.keep(v.receipts[to])
+	for _, f := range v.receipts {
+		if _, awaited := v.unanswered[f.Ref.ID]; awaited {
+			v.keep(f)
+		}
 	}
 	to, serves := v.Ingress.CarriedMailbox(v.contact)
 	v.reply.Serves = serves && v.Owner.MayReply(to.Name)

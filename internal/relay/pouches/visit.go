@@ -45,12 +45,12 @@ type visit struct {
 	reply   pouch.Reply
 	load    pouch.Load
 
-	unanswered map[wire.ID]string        // the recipients of the letters and claims that have no ack yet
-	sought     map[string]bool           // the names that have been looked up, with no answer yet
-	asks       bool                      // it has questions, for which all three owners get their time
-	receipts   map[string]*wire.Receipts // by recipient; the latest covers the letters before it
-	blobs      []wire.Blob               // for the reply, by handle
-	reading    int                       // how many of those are not whole yet
+	unanswered map[wire.ID]string // the recipients of the letters and claims that have no ack yet
+	sought     map[string]bool    // the names that have been looked up, with no answer yet
+	asks       bool               // it has questions, for which all three owners get their time
+	receipts   []*wire.Receipts   // which have the room that acks leave
+	blobs      []wire.Blob        // for the reply, by handle
+	reading    int                // how many of those are not whole yet
 
 	deadline, quiet host.Alarm
 }
@@ -79,7 +79,7 @@ func (v *visit) listen(p *pouch.Opened) {
 	}
 	keeper := v.Node.Keeper
 	v.state, v.key = listening, p.ReplyKey
-	v.unanswered, v.sought, v.receipts = make(map[wire.ID]string), make(map[string]bool), make(map[string]*wire.Receipts)
+	v.unanswered, v.sought = make(map[wire.ID]string), make(map[string]bool)
 	v.expired = !keeper.Time().Before(p.Expires)
 	v.reply.Expired = v.expired && len(p.Mail) > 0
 	if p.Rank < keeper.Bundle().Rank() {
@@ -158,9 +158,8 @@ func (v *visit) hear(frame wire.Frame) {
 	}
 	switch f := frame.(type) {
 	case *wire.Receipts:
-		to, awaited := v.unanswered[f.Ref.ID]
-		if last := v.receipts[to]; awaited && (last == nil || last.Ref.Date < f.Ref.Date) {
-			v.receipts[to] = f
+		if _, awaited := v.unanswered[f.Ref.ID]; awaited {
+			v.receipts = append(v.receipts, f)
 		}
 	case *wire.Delivered:
 		delete(v.unanswered, f.Answer.Ref.ID)

@@ -16,6 +16,9 @@ import (
 func (n *Network) watchRelay(r *Relay, f wire.Frame) {
 	switch f := f.(type) {
 	case *wire.Return:
+		if shown, ok := f.Frame.(*wire.Delivered); ok {
+			n.checkAckIsSynced(r, &shown.Answer)
+		}
 		n.watchRelay(r, f.Frame)
 	case *wire.Acknowledge:
 		n.noteWitness(r, &f.Answer)
@@ -28,6 +31,16 @@ func (n *Network) watchRelay(r *Relay, f wire.Frame) {
 			n.Failf("P2: %s gave a receipt for %s before it was on its disk", r, l)
 		} else if !r.caughtUp && r.gave(l, f.Vouches) {
 			n.Failf("P2: %s gave a receipt for %s before a cellmate had finished with it", r, l)
+		}
+	}
+}
+
+// checkAckIsSynced holds that no crash can undo an ack which an owner has shown to a sender.
+func (n *Network) checkAckIsSynced(r *Relay, a *wire.Answer) {
+	for _, l := range n.byID[a.Ref.ID] {
+		ended := a.Kind == wire.Acked && l.Sent.ToKey == a.ToKey && l.acknowledged()
+		if ended && slices.Contains(l.On, r) && !slices.Contains(l.Ack().reached, r.Disk) {
+			n.Failf("P2: %s showed the ack of %s before that was on its disk", r, l)
 		}
 	}
 }
