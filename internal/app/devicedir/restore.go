@@ -140,14 +140,18 @@ func isStoreEntry(entry *zip.File) bool {
 	return entry.Name == mailFile || entry.Name == mailFile+sqlitekv.LogSuffix
 }
 
+// unpack takes a damaged file too: the store mends what it can, and reports the rest.
 func (h *held) unpack(entry *zip.File, dir string) error {
-	file, err := h.disk().Open(h.path(filepath.Join(dir, filepath.Base(entry.Name))), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	name := filepath.Base(entry.Name)
+	file, err := h.disk().Open(h.path(filepath.Join(dir, name)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
 	err = copyEntry(io.NewOffsetWriter(file, 0), entry)
 	if errors.Is(err, zip.ErrChecksum) || dir == restoringBulk && (errors.Is(err, zip.ErrFormat) || errors.Is(err, io.ErrUnexpectedEOF)) {
-		err = nil // the store mends what it can, and reports the rest
+		// A bulk file never changes under its name, so the folder's own, if it has one, is the better copy.
+		own, _ := os.ReadFile(h.path(filepath.Join(bulkDir, name)))
+		_, err = file.WriteAt(own, 0)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }

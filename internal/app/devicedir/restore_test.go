@@ -216,3 +216,22 @@ func (d readOnlyDisk) Open(path string, flag int) (durable.File, error) {
 	}
 	return d.Disk.Open(path, flag)
 }
+
+func TestARestoreInPlaceKeepsAFileThatTheBackupHasDamaged(t *testing.T) {
+	t.Parallel()
+	dir, _ := withMail(t)
+	d := dt.Must(open(hasty(dir, first)))
+	dt.Must(d.Send(t.Context(), "bilal", bytes.Repeat([]byte("a long text "), 20_000), ""))
+	dt.Check(d.Close())
+	path := backUp(t, dir)
+	data := dt.Must(os.ReadFile(path))
+	for _, file := range dt.Must(filepath.Glob(filepath.Join(dir, "mail.bulk", "*"))) {
+		clear(data[bytes.Index(data, dt.Must(os.ReadFile(file))):][:4096])
+	}
+	dt.Check(errors.Join(os.WriteFile(path, data, 0o600), os.Remove(filepath.Join(dir, "mail.db")), restore(path, dir)))
+	d = dt.Must(open(hasty(dir, first)))
+	defer d.Close()
+	if damage := dt.Must(d.Status()).Damage; !damage.At.IsZero() {
+		t.Errorf("it reports %+v", damage)
+	}
+}

@@ -103,3 +103,17 @@ func TestARowThatCannotBeDoneWithoutWaitsForItsFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreCoversNoCopyFromBetweenTwoAbsencesOfAFile(t *testing.T) {
+	t.Parallel()
+	dir := create(t)
+	db := open(t, dir, durabletest.Hasty{})
+	must(t, db.Commit([]kv.Write{noise("iphoto", 100<<10)}))
+	path, away := filepath.Join(dir, filesOf(t, dir)[2]), filepath.Join(dir, "away")
+	must(t, errors.Join(os.Rename(path, away), db.Verify(), os.Rename(away, path), db.Verify()))
+	whole := db.NameCopy()
+	must(t, errors.Join(os.Remove(path), db.Verify()))
+	if slices.Contains(db.Covers(), whole) {
+		t.Error("the only copy of the file could be replaced")
+	}
+}

@@ -66,6 +66,8 @@ func (r *damageRecord) noteAway(key []byte) {
 	r.mu.Unlock()
 	if !covered {
 		r.noteLost([][]byte{key}, false)
+	} else if !named { // nothing shows that this one was away before
+		r.forgetCopies()
 	}
 }
 

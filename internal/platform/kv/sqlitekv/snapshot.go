@@ -87,6 +87,7 @@ func (db *DB) readAll(read func(func() error) error) error {
 	var keys [][]byte
 	err := read(func() error {
 		keys = nil
+		db.noteReturned() // or a second absence would be no news
 		return db.conn.query("SELECT key FROM rows WHERE file IS NOT NULL", func(s *sqlite3.Stmt) bool {
 			keys = append(keys, s.ColumnBlob(0, nil))
 			return true
