@@ -9,3 +9,7 @@ photo is lost, though the folder had its file whole.
 replaced or swept away.
 
 **Script.** `cases/bug-ops-restore-in-place-erases-sound-files`.
+
+**Fix.** A restore takes the folder's own file in place of one that is damaged in the backup. That costs nothing.
+
+**Test.** `TestARestoreInPlaceKeepsAFileThatTheBackupHasDamaged`.

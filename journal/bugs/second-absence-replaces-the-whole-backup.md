@@ -9,3 +9,7 @@ replaces that only copy, keeps nothing, and exits with 0.
 a start.
 
 **Script.** `cases/bug-ops-second-absence-replaces-the-whole-backup`.
+
+**Fix.** Each backup first takes the files that are back out of the report, so their next absence is news. That costs nothing.
+
+**Test.** `TestAStoreCoversNoCopyFromBetweenTwoAbsencesOfAFile`.

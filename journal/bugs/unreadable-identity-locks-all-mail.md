@@ -9,3 +9,7 @@ Found by an independent test of the fixes to a device's folder. Open.
 copy: with `identity` gone, `passphrase` says that a running device has been wiped.
 
 **Script.** `cases/bug-ops-unreadable-identity-locks-all-mail`.
+
+**Fix.** In a folder that is sealed, that look may fail. That costs nothing.
+
+**Test.** `TestOneBadOrMissingFileOfTheCredentialsCostsNothing`.

@@ -141,6 +141,9 @@ func (f Folder) unlocked(absent error) (_ *held, err error) {
 		return nil, err
 	}
 	plainKeys, err := f.isFirstRelease()
+	if err != nil && h.record != nil && !h.record.Converting {
+		err = nil // the folder is sealed, so the identity's copy can stand in
+	}
 	plainMail := false
 	if plainKeys {
 		plainMail, err = boltfile.Is(f.path(mailFile))

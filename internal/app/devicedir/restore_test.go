@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -108,7 +109,13 @@ func TestOneBadOrMissingFileOfTheCredentialsCostsNothing(t *testing.T) {
 	t.Parallel()
 	dir, want := withMail(t)
 	zero := func(path string) error { return os.WriteFile(path, make([]byte, 184), 0o600) }
-	for _, spoil := range []func(string) error{zero, os.Remove} {
+	// Reading a link to itself fails, as it does at a bad sector.
+	unreadable := func(path string) error { return errors.Join(os.Remove(path), os.Symlink(path, path)) }
+	spoils := []func(string) error{zero, os.Remove}
+	if runtime.GOOS != "windows" { // where links need a privilege
+		spoils = append(spoils, unreadable)
+	}
+	for _, spoil := range spoils {
 		for _, name := range []string{"card", "card.copy", "identity", "identity.copy"} {
 			dt.Check(spoil(filepath.Join(dir, name)))
 			if got, err := listing(hasty(dir, first)); got != want {
