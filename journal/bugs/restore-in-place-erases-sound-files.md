@@ -1,6 +1,6 @@
 # A restore in place erases sound files
 
-Found by an independent test of the fixes to a device's folder. Open.
+Found by an independent test of the fixes to a device's folder.
 
 **How it shows.** A folder has lost `mail.db` alone, and its backup has a bad sector in a photo. `restore` says that the backup is damaged, and the
 photo is lost, though the folder had its file whole.

@@ -1,6 +1,6 @@
 # Files that are away a second time cost the backup that has them
 
-Found by an independent test of the fixes to a device's folder. Open.
+Found by an independent test of the fixes to a device's folder.
 
 **How it shows.** The files of `mail.bulk` are away, and come back while the device runs. The next backup has them. When they are then lost, `backup`
 replaces that only copy, keeps nothing, and exits with 0.

@@ -1,6 +1,6 @@
 # An unreadable identity locks all mail, though its copy is sound
 
-Found by an independent test of the fixes to a device's folder. Open.
+Found by an independent test of the fixes to a device's folder.
 
 **How it shows.** If the disk answers reads of `identity` with an error, as it does for a bad sector, the folder does not open. The same error in
 `card` costs nothing.
