@@ -210,7 +210,7 @@ func TestRetriesSlowDownOnlyOnceEachRelayHasBeenTried(t *testing.T) {
 		s.silenceAll()
 		retries := s.retries()
 		s.from.Send(s.to, 3000)
-		s.Await("three retries", minute, func() bool { return len(*retries) == 3 })
+		s.Await("three retries", minute, func() bool { return len(*retries) >= 3 })
 		if at := *retries; at[2]-at[1] > (at[1]-at[0])*3/2 {
 			t.Errorf("they came at %v", at)
 		}

@@ -128,8 +128,12 @@ func (s *stream) dropReceipt(seat int) {
 	for _, m := range s.between(0, s.reached[seat]) {
 		m.receipts[seat] = receipt{}
 	}
-	s.reached[seat], s.confirmed = 0, min(s.confirmed, s.saved)
-	s.confirm()
+	s.reached[seat] = 0
+	for _, m := range s.between(s.saved, s.confirmed) {
+		if !m.receipts.paired() {
+			s.confirmed = min(s.confirmed, m.pos-1)
+		}
+	}
 }
 
 // took reports whether the letter or a copy of it went through p.
