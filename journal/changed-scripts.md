@@ -139,3 +139,12 @@ looks in a second folder. Its faults and its verdict are unchanged.
 `TestTheLivingCopyIsAskedAboutAFileAsSoonAsItHasTheMail` and `TestSeveralDeadCopiesDoNotEachKeepTheLivingOneWaiting` required a file to be given up within 80 to 210 s of the silence of the copy that awaited it.
 That [deletes the file of a laptop whose lid is closed](bugs/a-standby-gave-up-the-first-laptops-file.md). They now require the living copy to be asked within the same limits, and to give the file up once
 its clock shows the next day. For the same reason the simulation does not require `delivered` for such a message while the device warns of a copy (`leavesFileToCopy`).
+
+## Order and repeats after a restore
+
+| Test | Change |
+| --- | --- |
+| `TestAnOwnerThatListsWhatItDoesNotBringIsSoonAway` | It required [the short wait that reordered mail](bugs/one-owners-list-was-waited-for-too-briefly.md). Its successor requires 45 to 55 s, and none for the next name. |
+| `TestNoGapIsSuspectedWhereTheOwnersKnowThatThereIsNone` | Owners [cannot know that](bugs/a-gap-in-a-camp-went-unreported.md). Its successor requires exactly one gap, marked `unsure`. |
+| `TestAWaryPhoneWaitsForTwoOwnersThatAreLinkedThoughTheyAreSlow` | The first owner replies once more, since its reply is 30 s old. |
+| `TestPositionsAreVoidIfMailCameBeforeTheSign` | The sign comes 6 s later, since mail now waits for a second greeting. |

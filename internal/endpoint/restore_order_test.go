@@ -136,7 +136,6 @@ func stuckLetter(th sim.Thief, from, to *sim.Device) *wire.Deliver {
 
 // The phone runs for only a few seconds at a time, as one in a pocket does.
 func TestNeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute(t *testing.T) {
-	const mereWord = "a liar that says that mail waits"
 	for name, block := range map[string]func(n *sim.Network, from, to *sim.Device){
 		"a thief's mail that does not open": func(n *sim.Network, from, to *sim.Device) {
 			th := sim.Steal(n, from)
@@ -155,7 +154,7 @@ func TestNeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute(t *testing.T)
 			})
 			n.Run(sim.Soon)
 		},
-		mereWord: func(n *sim.Network, _, to *sim.Device) {
+		"a liar that says that mail waits": func(n *sim.Network, _, to *sim.Device) {
 			listFalsely(n, to.Home()[0])
 			n.Run(sim.Soon)
 		},
@@ -174,8 +173,7 @@ func TestNeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute(t *testing.T)
 				to.Kill()
 				to.Start()
 			}
-			// An owner that lists what it does not bring is soon away. A letter that is here gets the whole wait.
-			if first.Received && name != mereWord {
+			if first.Received {
 				t.Error("the wait was cut short")
 			}
 			n.AwaitReceived(sim.Soon, first)

@@ -167,7 +167,8 @@ func TestARestoredRecipientReportsAGapFromASenderThatBrokeOffToo(t *testing.T) {
 	}
 }
 
-func TestNoGapIsSuspectedWhereTheOwnersKnowThatThereIsNone(t *testing.T) {
+// The lost stores may have met in a camp, of which neither the owners nor the backups have heard.
+func TestAGapIsOnlySuspectedWhereTheOwnersKnowOfNone(t *testing.T) {
 	for how, lose := range breaks {
 		t.Run(how, func(t *testing.T) {
 			n, from, to := sim.Script(t, sim.Config{Cells: 2})
@@ -177,7 +178,10 @@ func TestNoGapIsSuspectedWhereTheOwnersKnowThatThereIsNone(t *testing.T) {
 			from = lose(from, sender)
 			to.Restore(recipient)
 			n.AwaitReceived(minute, from.Send(to, 100))
-			wantGaps(t, to, from)
+			from.Kill()
+			from.Start()
+			n.AwaitReceived(minute, from.Send(to, 100))
+			wantGaps(t, to, from, true)
 		})
 	}
 }

@@ -3,7 +3,10 @@ package relay_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -96,4 +99,34 @@ func TestARelayThatMissedARevocationTakesNothingWhileItCatchesUp(t *testing.T) {
 	late.Start()
 	m := stolen.Send(to, 100)
 	n.Never("it took the revoked phone's mail", minute, func() bool { return late.Holds(m) })
+}
+
+// The phone has asked its former owners ever less often, since the mail never reached them.
+func TestAReplacementSoonHearsOfStrandedMailThatMoves(t *testing.T) {
+	n, from, old := sim.Script(t, sim.Config{Cells: 1})
+	old.Destroy()
+	sim.SaveAndVanish(n, from, old, 3)
+	next := old.Replace()
+	next.Kill()
+	n.PublishCards(next.Card)
+	n.Run(second)
+	slow := true
+	for _, r := range n.Relays {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if parcel, ok := f.(*wire.Parcel); ok && slow {
+				parcel.Letters = nil
+			}
+			if _, isLast := f.(*wire.AnswerDigests); !isLast || !slow {
+				l.Send(f)
+			}
+		}
+	}
+	next.Start()
+	for _, wait := range []time.Duration{11 * minute, 5 * second} {
+		sim.AddHomeFor(n, next)
+		n.Publish()
+		n.Run(wait)
+	}
+	slow = false
+	n.Await("the gap", 2*minute, func() bool { return len(next.Gaps()) > 0 })
 }

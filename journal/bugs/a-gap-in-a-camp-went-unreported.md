@@ -4,6 +4,8 @@
 
 **Fix.** A restored member of a camp does not go by that, and reports an `unsure` gap when a restored or replaced sender writes.
 
-**Left.** A backup from before the device joined the camp does not know of it, and can still miss such a gap.
+**Again (K10).** A backup from before the device joined the camp did not know of it, and still missed the gap, as `bug-known-gap-in-nearby-mail-goes-unreported` showed. A phone can join
+a camp unseen by any relay, so no restored device goes by the owners' last ack any more. The cost is one `unsure` gap for each pair whose two ends have both lost their stores,
+even if nothing is missing. `TestAGapIsOnlySuspectedWhereTheOwnersKnowOfNone` holds it.
 
 **Test.** `TestAGapIsSuspectedWhenBothEndsOfNearbyMailHaveLostTheirStores`.

@@ -88,6 +88,8 @@ func (s *Schedule) settleClaim() bool {
 	s.heardTime = true
 	if excess < answerDelay {
 		excess = 0
+	} else {
+		excess += answerDelay // the relays are then the only witness
 	}
 	counted, mustStore := max(claimed.off-excess, 0), s.env.Store.Room() > clockRoom
 	for _, e := range s.entries(func(e entry) bool { return e.running && (e.spared > 0 || !e.end(now).After(now.Add(claimed.off))) }) {

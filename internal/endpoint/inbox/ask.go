@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
@@ -32,15 +31,20 @@ type inquiry struct {
 	// overruled says that its wait for earlier mail has run out.
 	overruled bool
 	doubted   bool // see doubtLists
+	// passedLister says that one owner lists earlier mail, and has been waited for in vain.
+	passedLister bool
+	// wentAhead says that earlier letters wait for this very message, so that its turn says nothing of the letters behind it.
+	wentAhead bool
 }
 
 // A reply is how much one owner has said about a letter.
 type reply struct {
-	ids     int      // how many of them it has been asked about
-	listing *listing // of earlier mail, or nil
-	partial bool     // it was still being handed the mailbox
-	unsure  bool     // it was still being given answers
-	at      time.Duration
+	wire.Takeover          // see place.go
+	ids           int      // how many of them it has been asked about
+	listing       *listing // of earlier mail, or nil
+	partial       bool     // it was still being handed the mailbox
+	unsure        bool     // it was still being given answers
+	at            time.Duration
 }
 
 type ownerAndID struct {
@@ -72,7 +76,7 @@ type stretch struct {
 // A standIn is the latest letter of a stretch to have had its turn.
 type standIn struct {
 	until    wire.Date // see standsInUntil
-	unplaced bool      // see isPlaced
+	unplaced bool      // see isPlacedByOwners
 }
 
 func stretchOf(l *wire.Letter) stretch { return stretch{boxKey{l.Route, l.Box}, l.Again} }
@@ -292,7 +296,7 @@ func (in *Inbox) takeReply(way Way, f *wire.Reply) {
 func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.Reply) {
 	var list *listing
 	if asked.frame.Before != 0 {
-		list = &listing{Takeover: f.Takeover, refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
+		list = &listing{incomplete: f.Incomplete, refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
 	}
 	counted := make(map[wire.ID][]wire.Answer)
 	for _, a := range letter.CountedAcks(asked.frame, f) {
@@ -308,7 +312,7 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 		if in.needsLostAck(q, h) && asked.frame.Lost == (wire.Leap{}) {
 			continue // the device has learned since that it went back, and must ask more
 		}
-		r := reply{ids: ids, partial: f.Partial, unsure: f.Unsure, at: in.env.Now()}
+		r := reply{Takeover: f.Takeover, ids: ids, partial: f.Partial, unsure: f.Unsure, at: in.env.Now()}
 		if list != nil && h.ref.Date <= list.before {
 			r.listing, h.lastLists[owner] = list, list
 		}
@@ -318,10 +322,6 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 				h.formers[ownerAndID{owner, id}] = acks
 			}
 		}
-	}
-	// In a camp the owners' last ack need not be the lost store's last, since that may have taken mail nearby.
-	if asked.frame.Lost != (wire.Leap{}) && !q.remembered && in.env.Store.Get([]byte{rows.CampTable}) == nil {
-		q.remembered = slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return k.Answer.From == q.name && in.isOwn(&k.Answer) })
 	}
 }
 

@@ -46,6 +46,10 @@ func isLink(way Way) bool {
 	return !carried
 }
 
+func (h *held) wasCarried() bool {
+	return slices.ContainsFunc(h.ways, func(c carrier) bool { return !isLink(c.Way) })
+}
+
 func (h *held) wasOnlyCarried() bool {
 	return !slices.ContainsFunc(h.ways, func(c carrier) bool { return isLink(c.Way) })
 }
@@ -70,26 +74,23 @@ func (in *Inbox) needsOwners(h *held) bool {
 	if !h.wasOnlyCarried() || in.countReplies(h) >= 2 {
 		return false
 	}
-	return h.followsUnknown || h.isLegacy || (in.history.mayRepeat(h.letter) && !in.history.canTellIsNew(h.letter))
+	return h.followsUnknown || h.isLegacy || (in.history.mayRepeat(h.letter) && !in.history.canTellIsNew(h))
 }
 
 // canTellIsNew spares a wary device a month without nearby mail, for in a camp every sender that has rebooted marks its letters
-// again. A sender asks the owners itself before it seals old mail for a new phone. And no lost store has had a message that
-// was written after the owners greeted this one. Neither holds if the sender has gone back too.
-func (h *History) canTellIsNew(l *wire.Letter) bool {
-	if h.wariness != dated || h.Copied() || l.Break {
+// again. A sender asks the owners itself before it seals old mail for a new phone. And no other store has had a message that
+// was written after the owners greeted this one. Only the second holds after a sender's break. Such a sender may have
+// lost the time of writing, so the time in the label, which no sealing can change, must agree.
+func (h *History) canTellIsNew(one *held) bool {
+	if h.wariness != dated || h.Copied() {
 		return false
 	}
-	return h.rollbacks == 0 || (l.Written() >= h.waryBefore && l.Date <= h.in.now().Add(timers.DateMargin))
-}
-
-// askAgainIfCarried follows a large body that has come. The owners' replies may be old by then, and the letter's sender may
-// since have brought them an ack that a lost store gave it nearby.
-func (in *Inbox) askAgainIfCarried(h *held) {
-	carried := slices.ContainsFunc(h.ways, func(c carrier) bool { return !isLink(c.Way) })
-	if carried && in.mayBeKnownElsewhere(h) && len(in.owners.ways()) >= 2 {
-		clear(h.replies)
+	l := one.letter
+	writtenSince := l.Written() >= h.waryBefore && l.Date <= h.in.now().Add(timers.DateMargin)
+	if l.Break {
+		return writtenSince && one.message.SentMs >= h.waryBefore.Time().UnixMilli()
 	}
+	return h.rollbacks == 0 || writtenSince
 }
 
 // standsInUntil is the date up to which a letter's wait after a break serves its stretch. One from nearby that no

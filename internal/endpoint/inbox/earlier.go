@@ -17,13 +17,13 @@ import (
 
 // A listing is an owner's first few letters from a name, apart from those that the question named.
 type listing struct {
-	wire.Takeover // see place.go
-	refs          []wire.Ref
-	before        wire.Date
-	at            time.Duration // when it came
-	wanted        time.Duration // when its letters were asked for, or zero
-	lacked        int           // how many of them were missing at the last look
-	retry         retry
+	incomplete bool // its owner has not been handed all of the mailbox
+	refs       []wire.Ref
+	before     wire.Date
+	at         time.Duration // when it came
+	wanted     time.Duration // when its letters were asked for, or zero
+	lacked     int           // how many of them were missing at the last look
+	retry      retry
 	// outdated says that the owner is to be asked again. The list holds until it has replied.
 	outdated bool
 }
@@ -31,13 +31,14 @@ type listing struct {
 // hasEarlier reports whether a letter still waits for earlier mail, which it asks for.
 func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	var before []*held
-	chainEnd := h.ref.ID // of the earlier letters that wait for this very message, since its first sealing was refused
+	waiters := q.waitingFor(h)
+	h.wentAhead = false
 	for _, e := range q.letters {
 		if e.ref.Date >= h.ref.Date {
 			break
 		}
-		if e.letter.After.ID == chainEnd {
-			chainEnd = e.ref.ID
+		if waiters[e.ref.ID] {
+			h.wentAhead = true
 			continue
 		}
 		if e.state == awaitsBody && !e.passed && in.files.lacksBody(e) {
@@ -46,7 +47,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		if e.contents == unknownForm && !e.passed {
 			in.pass(q, e) // no wait brings the version that can open it
 		}
-		if !e.passed && !e.known && e.state != awaitsQuorum && e.ref.ID != h.ref.ID {
+		if !e.passed && !e.known && e.state != awaitsQuorum {
 			before = append(before, e)
 		}
 	}
@@ -75,6 +76,23 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	return false
 }
 
+// waitingFor has the ids of a letter's message, and of the held ones that follow it. Another sealing of any of those may bear
+// an earlier date. It is no earlier mail, and a letter that waited for it would wait for itself.
+func (q *queue) waitingFor(h *held) map[wire.ID]bool {
+	if q.letters[0] == h {
+		return nil
+	}
+	ids := map[wire.ID]bool{h.ref.ID: true}
+	for range 2 { // the earlier sealings may go on where the later ones end
+		for _, e := range q.letters {
+			if ids[e.letter.After.ID] {
+				ids[e.ref.ID] = true
+			}
+		}
+	}
+	return ids
+}
+
 // isOnlyRumoured reports whether a letter's sender knows of no break, and two owners list nothing before it. The third
 // is then not heeded, or a liar could hold back any letter.
 func (in *Inbox) isOnlyRumoured(h *held) bool {
@@ -88,7 +106,7 @@ func (in *Inbox) isOnlyRumoured(h *held) bool {
 }
 
 // isListed reports whether the owners' lists keep a letter waiting. After a break two must list nothing more, since
-// earlier mail may be on any two. The third is then heeded for as long as it is not away.
+// earlier mail may be on any two. The third is then heeded too, since one of those may lie.
 func (in *Inbox) isListed(q *queue, h *held) (listed, byTwo bool) {
 	var listers []roster.Key
 	clear := 0
@@ -97,21 +115,22 @@ func (in *Inbox) isListed(q *queue, h *held) (listed, byTwo bool) {
 		case h.replies[owner.Key].listing == nil:
 		case in.listsMore(q, h, owner.Key):
 			listers = append(listers, owner.Key)
-		case !h.replies[owner.Key].listing.Incomplete || !h.isAfterBreak():
+		case !h.replies[owner.Key].Incomplete || !h.isAfterBreak():
 			clear++
 		}
 	}
-	switch unproved := in.awaitsWholeLists(q, h); {
+	switch h.passedLister = false; {
+	case len(listers) == 0:
+		return false, false
 	case len(listers) >= 2:
 		return true, true
-	case unproved || len(listers) == 0:
-		return unproved, false
 	case !h.isAfterBreak() && clear >= 2:
 		return false, false // or a liar could hold back any letter
 	case h.isAfterBreak() && clear < 2:
 		return true, false
 	}
-	return in.awaitListed(q, h, listers[0]), false
+	h.passedLister = !in.awaitListed(q, h, listers[0])
+	return !h.passedLister, false
 }
 
 // listsMore reports whether an owner has earlier mail which the device has yet to get, and asks for it.
@@ -155,10 +174,14 @@ func (q *queue) dropListing(owner roster.Key, spent *listing, first wire.Ref) {
 // awaitListed reports whether an owner that alone lists more must still be waited for.
 func (in *Inbox) awaitListed(q *queue, h *held, owner roster.Key) bool {
 	list, link := h.replies[owner].listing, in.links.Budget()
-	if list == nil || in.takesTurns(q, in.owners.of(owner).pushedAt) {
-		return !in.owners.isAway(owner)
+	askedAt := in.env.Now()
+	if list != nil && !in.takesTurns(q, in.owners.of(owner).pushedAt) {
+		askedAt = max(list.wanted, list.at+link.RetryTimeout(), q.movedAt) + link.PartTime()
 	}
-	return in.owners.awaitReply(owner, max(list.wanted, list.at+link.RetryTimeout(), q.movedAt)+link.PartTime())
+	if h.isAfterBreak() {
+		return in.owners.awaitLetters(owner, askedAt)
+	}
+	return in.owners.awaitReply(owner, askedAt)
 }
 
 // missingFrom lists the letters of a listing that come before h and are not here. It answers those that the owner need not keep.

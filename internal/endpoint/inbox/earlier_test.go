@@ -65,16 +65,21 @@ func TestASilentOwnerDelaysOnlyTheFirstLetterUntilItHasBeenPromptForAMinute(t *t
 	r.has("one", "two")
 }
 
-func TestAnOwnerThatListsWhatItDoesNotBringIsSoonAway(t *testing.T) {
+func TestAnOwnerThatListsWhatItDoesNotBringIsWaitedForOnce(t *testing.T) {
 	r := start(t)
 	bilal := r.writer("bilal")
 	never := bilal.writes("never")
 	r.a.says(bilal.writes("new", broken))
 	r.c.replies(wire.Reply{Earlier: []wire.Ref{refOf(never)}})
-	r.wait(8*second, r.a, r.b)
+	r.wait(45*second, r.a, r.b)
+	r.has()
+	r.wait(10*second, r.a, r.b)
 	r.has("new")
+	r.a.says(r.writer("carmen").writes("next", broken))
+	r.c.replies(wire.Reply{Earlier: []wire.Ref{refOf(never)}})
+	r.wait(second, r.a, r.b)
 	r.c.says(never)
-	r.has("new", "never*")
+	r.has("new", "next", "never*")
 }
 
 func TestABreakNeedsTwoRepliesAndARelaysMarkOnlyOne(t *testing.T) {
@@ -171,6 +176,7 @@ func TestAWaryPhoneWaitsForTwoOwnersThatAreLinkedThoughTheyAreSlow(t *testing.T)
 	r.wait(30*second, r.a)
 	r.has()
 	r.b.replies(wire.Reply{})
+	r.a.replies(wire.Reply{}) // its first reply is old by now
 	r.has("one")
 }
 

@@ -86,8 +86,8 @@ func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
 			if progress != fetch.Stalled {
 				f.noteChunks(q, h, b)
 			}
-			if progress == fetch.Whole {
-				f.in.askAgainIfCarried(h)
+			if progress == fetch.Whole && f.in.mayBeKnownElsewhere(h) { // the owners may have been given its ack meanwhile
+				f.in.forgetRepliesBefore(q, f.in.env.Now()-f.in.replyLife())
 			}
 			if progress != fetch.Partial {
 				f.in.reviewSoon(q)

@@ -63,9 +63,11 @@ func (in *Inbox) needsLostAck(q *queue, h *held) bool {
 }
 
 // suspectGap comes before such a letter is taken. If no owner has shown an ack that explains it, they have lost
-// those or let them expire. There is then only the sender's word, or nobody who knows.
+// those or let them expire. There is then only the sender's word, or nobody who knows: the lost store may have taken
+// mail in a camp, of which no owner has heard.
 func (in *Inbox) suspectGap(q *queue, h *held) {
-	explained := q.remembered
+	from := in.ledger.correspondent(q.name)
+	explained := q.remembered || from.takenAfter == in.history.rollbacks
 	if h.followsUnknown {
 		explained = in.ledger.knowsStart(q.name, h.letter.Follows)
 	}

@@ -28,7 +28,8 @@ type History struct {
 	greeted, toldOfFormer, toldOfNoFormer, toldOfTwin []roster.Key
 	greetedAt                                         time.Duration // when the last of them first greeted it
 
-	learnedNow bool // it has found in this run that it went back
+	ungreeted  *stopwatch // see awaitsGreetings
+	learnedNow bool       // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
 	vigilUntil time.Duration
 	twinGone   host.Alarm
@@ -106,7 +107,7 @@ func (p *formerPast) Code(c *wire.Coder) {
 }
 
 func loadHistory(in *Inbox) *History {
-	h, store := &History{in: in}, in.env.Store
+	h, store := &History{in: in, ungreeted: loadStopwatch(in.env, []byte{rows.OwnerTable})}, in.env.Store
 	if record.Get(store, []byte{rows.PastTable}, &h.past) {
 		return h
 	}
@@ -206,8 +207,13 @@ func (h *History) followTime() {
 		h.leapDue, h.reusedLate = false, false
 		h.save()
 	}
+	h.dateGreeting(now)
+}
+
+// dateGreeting takes a time by which two owners had answered the greeting, if they have.
+func (h *History) dateGreeting(at time.Time) {
 	if h.wariness == undated && len(h.greeted) >= 2 {
-		h.wariness, h.waryBefore, h.unconfirmed = dated, wire.DateOf(now.Add(timers.WaryMargin)), false
+		h.wariness, h.waryBefore, h.unconfirmed = dated, wire.DateOf(at.Add(timers.WaryMargin)), false
 		h.save()
 	}
 }
@@ -280,6 +286,10 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 	}
 	if !slices.Contains(h.greeted, owner) {
 		h.greeted, h.greetedAt = append(h.greeted, owner), in.env.Now()
+		if len(h.greeted) == 2 {
+			h.ungreeted.reset()
+			in.reviewAll()
+		}
 		// Each owner is given this start's mark by itself, since one that was left to pass it on might not.
 		in.answers.ack(in.env.Identity.Name, wire.Ref{ID: wire.MarkOf(in.serials.current)}, way)
 		h.followTime()
@@ -376,7 +386,9 @@ func (in *Inbox) unlink(from string, id wire.ID) {
 func (h *History) Breaks() uint64 { return h.breaks }
 
 // BreakUndated reports whether it has yet to hear the time since the last of those.
-func (h *History) BreakUndated() bool { return h.wariness == undated }
+func (h *History) BreakUndated() bool {
+	return h.wariness == undated || (h.wariness == dated && h.leapDue)
+}
 
 // Restored reports whether the device has lately found that it went back.
 func (h *History) Restored() bool { return h.lately(h.restoredWhen) }

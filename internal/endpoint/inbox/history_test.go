@@ -243,6 +243,7 @@ func TestPositionsAreVoidIfMailCameBeforeTheSign(t *testing.T) {
 	r := start(t)
 	r.connect()
 	r.a.says(r.writer("bilal").writes("one"))
+	r.wait(timers.SecondGreeting + second)
 	r.b.says(&wire.Shown{Answers: []wire.Answer{answerBy(r.Identity, wire.Acked, "amina", wire.ID{}, r.a.greeting().Leaps[0].First)}})
 	r.Expect(errors.Is(r.in.CheckPosition(5, ""), report.ErrVoidPosition), "a script at a lost position would skip the message")
 }

@@ -146,10 +146,12 @@ type correspondent struct {
 	highest       wire.Date  // of the letters that came in time
 	phone         roster.Key // that sealed the last of those
 	last          wire.ID
+	tip           wire.ID // the last that came in its turn
 	runSum        wire.ID // of the letters up to that one that each named the one before; zero if it did not
 	lastLate      bool
 	lastTicked    bool
 	gapAfter      uint64 // History.rollbacks, as it was when a gap was last reported
+	takenAfter    uint64 // and when the last letter was shown
 	shownSinceGap bool   // a letter has come in time since then
 }
 
@@ -160,6 +162,12 @@ func (v *correspondent) Code(c *wire.Coder) {
 	c.Fixed(v.runSum[:])
 	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap)
 	c.Uint(&v.gapAfter)
+	if c.More() {
+		c.Fixed(v.tip[:])
+		c.Uint(&v.takenAfter)
+	} else if !v.lastLate {
+		v.tip = v.last
+	}
 }
 
 func (l ledger) correspondent(name string) (v correspondent) {
@@ -175,8 +183,8 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 // a letter which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
 // But a sender adds some seconds after a break.
 func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, now wire.Date) (late bool) {
-	isNext := v.last != wire.ID{} && (l.After.ID == v.last || l.Follows == v.last.Short())
-	late = overtaken || (l.Written() < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate))
+	isNext := names(l, v.last)
+	late = overtaken || (l.Written() < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate) && !names(l, v.tip))
 	if l.Break {
 		now = now.Add(timers.DateMargin)
 	}
@@ -187,6 +195,7 @@ func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, n
 	}
 	v.last, v.lastLate, v.lastTicked = l.ID, late, l.Form == wire.Ticked
 	if !late {
+		v.tip = l.ID
 		v.highest, v.phone, v.shownSinceGap = max(v.highest, min(l.Written(), now)), phone, true
 	}
 	return late

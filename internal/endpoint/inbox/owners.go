@@ -25,12 +25,15 @@ type owners struct {
 
 type owner struct {
 	overdue, prompt *stopwatch
+	withholding     *stopwatch               // see awaitLetters
 	way             Way                      // on which these were asked:
 	owes            map[uint64]time.Duration // the questions that it has not replied to, and when each was asked
 	mute            bool                     // a whole wait for its reply has run out, and it has given none on that way since
 	overdueBefore   time.Duration            // for how long it had been overdue when that way began
 	pushedAt        time.Duration            // when it last brought a new letter
 }
+
+func (o *owner) hasBeenOverdue() bool { return o.overdue.stored+o.withholding.stored > 0 }
 
 // mostOwed bounds the questions that are remembered of an owner that never replies.
 const mostOwed = 1024
@@ -44,6 +47,7 @@ func (os *owners) of(key roster.Key) *owner {
 	if o == nil {
 		row := func(which byte) []byte { return append(record.Key(rows.OwnerTable, key[:]), which) }
 		o = &owner{overdue: loadStopwatch(os.env, row('o')), prompt: loadStopwatch(os.env, row('p')), owes: make(map[uint64]time.Duration)}
+		o.withholding = loadStopwatch(os.env, row('w'))
 		os.byKey[key] = o
 	}
 	return o
@@ -78,13 +82,26 @@ func (os *owners) awaitReply(key roster.Key, askedAt time.Duration) bool {
 	if os.isAway(key) {
 		return false
 	}
+	os.countOverdue(key, askedAt, os.of(key).overdue)
+	return !os.isAway(key)
+}
+
+// awaitLetters is awaitReply for an owner that alone lists earlier mail. That may be saved mail whose other holder lies, so the owner
+// may be overdue for much longer. The time is still the owner's, and not each name's.
+func (os *owners) awaitLetters(key roster.Key, askedAt time.Duration) bool {
+	if os.of(key).withholding.spent >= timers.LoneListing {
+		return false
+	}
+	os.countOverdue(key, askedAt, os.of(key).withholding)
+	return true
+}
+
+func (os *owners) countOverdue(key roster.Key, askedAt time.Duration, on *stopwatch) {
 	if os.env.Now() > os.dueAt(key, askedAt) {
-		o := os.of(key)
-		o.overdue.tick()
-		o.prompt.reset()
+		on.tick()
+		os.of(key).prompt.reset()
 		os.alarm.NoLater(os.env.Host, os.env.Now()+timers.HoldLook, os.look)
 	}
-	return !os.isAway(key)
 }
 
 // awaitReturn is awaitReply for an owner that is away, and is linked. It may be overdue for only so long on each
@@ -168,7 +185,7 @@ func (os *owners) noteReply(key roster.Key, question uint64) (owed bool) {
 
 func (os *owners) pathsChanged() {
 	for _, relay := range os.env.Home().Relays {
-		if os.of(relay.Key).overdue.stored > 0 {
+		if os.of(relay.Key).hasBeenOverdue() {
 			os.alarm.NoLater(os.env.Host, os.env.Now()+timers.HoldLook, os.look)
 		}
 	}
@@ -178,7 +195,7 @@ func (os *owners) pathsChanged() {
 func (os *owners) look() {
 	for _, relay := range os.env.Home().Relays {
 		o, way := os.of(relay.Key), os.wayTo(relay.Key)
-		if o.overdue.stored == 0 || way == nil || (o.way == way && os.owesLate(relay.Key)) {
+		if !o.hasBeenOverdue() || way == nil || (o.way == way && os.owesLate(relay.Key)) {
 			continue
 		}
 		if o.prompt.tick() < timers.BackAfter {
@@ -187,6 +204,7 @@ func (os *owners) look() {
 		}
 		o.overdueBefore = 0
 		o.overdue.reset()
+		o.withholding.reset()
 		o.prompt.reset()
 	}
 }

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -88,4 +89,52 @@ func (in *Inbox) AwaitsBodyOver(size int64) (from string) {
 		}
 	}
 	return ""
+}
+
+// GreetedAt takes the time of the replies to a pouch. That moves no clock, but any other store had stopped by then.
+func (in *Inbox) GreetedAt(at time.Time) {
+	in.history.dateGreeting(at)
+	in.reviewAll()
+}
+
+// Surveys lists what a pouch should ask about missed mail. Each owner goes on from there for as many pages as it can.
+func (in *Inbox) Surveys() (asks []*wire.Senders) {
+	if in.stranded.needed() {
+		asks = append(asks, &wire.Senders{Stranded: true})
+	}
+	if !in.lost.needed() {
+		return asks
+	}
+	var starts []string
+	for _, owner := range in.env.Home().Relays {
+		if p := in.lost.pageOf(owner.Key); !p.last {
+			starts = append(starts, p.after)
+		} else if p.partial {
+			starts = append(starts, "")
+		}
+	}
+	slices.Sort(starts)
+	for _, after := range slices.Compact(starts) {
+		asks = append(asks, &wire.Senders{Lost: in.lost.lost, After: after})
+	}
+	return asks
+}
+
+// TakeCarriedSenders takes a page that answers one of the Surveys, which may be of an earlier run.
+func (in *Inbox) TakeCarriedSenders(way *Carrier, f *wire.Senders) {
+	s := in.lost
+	if f.Stranded {
+		s = in.stranded
+	}
+	for _, item := range f.Items {
+		if item.Answer != nil && !f.Stranded { // it proves itself, also once two other owners have ended the survey
+			in.believe(item.Answer)
+		}
+	}
+	if !s.needed() {
+		return
+	}
+	s.pages = slices.DeleteFunc(s.pages, func(p page) bool { return p.owner == way.From && f.After == "" && s.canGrow(p) })
+	s.pageOf(way.From).asked = true
+	in.takeSenders(way, f)
 }

@@ -179,7 +179,7 @@ func (in *Inbox) countHolders(blocked, moved *held) (having, lacking int) {
 		brought := slices.ContainsFunc(moved.ways, func(c carrier) bool { key, _ := c.Owner(); return key == owner.Key })
 		if len(list.refs) == wire.MaxEarlier || slices.Contains(list.refs, moved.ref) || (brought && moved.since <= list.at) {
 			having++
-		} else if !list.Incomplete {
+		} else if !list.incomplete {
 			lacking++
 		}
 	}

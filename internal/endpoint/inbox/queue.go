@@ -49,7 +49,7 @@ type queue struct {
 	credited   time.Duration            // how much of linkTime has been taken off that
 	turnedPage []roster.Key             // see notePageTurned
 	listedTo   map[roster.Key]wire.Ref  // likewise
-	// remembered says that some of the name's mail has been taken since the queue began, or an owner has shown an ack of it.
+	// remembered says that some of the name's mail has been taken since the queue began.
 	remembered bool
 }
 

@@ -25,7 +25,7 @@ func (in *Inbox) lacksQuorum(q *queue, h *held) bool {
 		return false
 	}
 	if h.hasUnsureReply() {
-		in.forgetStaleReplies(h)
+		in.forgetStaleReplies(q, h)
 	}
 	return true
 }
@@ -52,17 +52,45 @@ func (in *Inbox) awaitsThirdOwner(q *queue, h *held) bool {
 
 // forgetStaleReplies has owners asked again that may have been given the ack since they replied, and reports whether there
 // are any. A reply keeps for longer the longer its letter has waited, so that even the slowest two are fresh together in the end.
-func (in *Inbox) forgetStaleReplies(h *held) bool {
-	now, had := in.env.Now(), len(h.replies)
-	keeps := max(time.Second+2*in.links.Budget().RetryTimeout(), (now-h.since)/4)
-	maps.DeleteFunc(h.replies, func(_ roster.Key, r reply) bool { return now > r.at+keeps })
+func (in *Inbox) forgetStaleReplies(q *queue, h *held) bool {
+	had, oldest := len(h.replies), in.env.Now()-max(in.replyLife(), (in.env.Now()-h.since)/4)
+	for owner, r := range h.replies {
+		if r.at < oldest && in.owners.wayTo(owner) != nil {
+			in.forgetRepliesBefore(q, oldest)
+			break
+		}
+	}
 	return len(h.replies) < had
+}
+
+func (in *Inbox) replyLife() time.Duration { return time.Second + 2*in.links.Budget().RetryTimeout() }
+
+// forgetRepliesBefore does so for all of a queue's letters, which then share one question. It spares the owners that cannot be asked again.
+func (in *Inbox) forgetRepliesBefore(q *queue, oldest time.Duration) {
+	for _, h := range q.letters {
+		maps.DeleteFunc(h.replies, func(owner roster.Key, r reply) bool { return r.at < oldest && in.owners.wayTo(owner) != nil })
+	}
+}
+
+// lostStoreMayHave reports whether this device went back, and may have taken a letter's message before that.
+func (in *Inbox) lostStoreMayHave(h *held) bool {
+	return in.history.rollbacks > 0 && in.history.mayRepeat(h.letter)
+}
+
+// mayBeRepeat reports whether such a letter is being taken without the word of two owners that have all of the mailbox.
+func (in *Inbox) mayBeRepeat(h *held) bool {
+	return in.lostStoreMayHave(h) && !in.history.canTellIsNew(h) && in.countTakeovers(h).whole < 2
+}
+
+// awaitsGreetings holds a relay's letter at the start of a run, until a second owner has had the chance to show that the store
+// went back. That wait adds up over runs, so a phone that only ever reaches one relay waits once.
+func (in *Inbox) awaitsGreetings(h *held) bool {
+	return len(in.history.greeted) < 2 && !h.wasCarried() && in.history.ungreeted.spent < timers.SecondGreeting && in.history.ungreeted.tick() < timers.SecondGreeting
 }
 
 // mayBeReplayed reports whether a letter is late, and a lost store may have taken it.
 func (in *Inbox) mayBeReplayed(q *queue, h *held) bool {
-	lostStoreMayHave := in.history.rollbacks > 0 && in.history.mayRepeat(h.letter)
-	if !lostStoreMayHave || !in.wouldBeLate(q, h) {
+	if !in.lostStoreMayHave(h) || !in.wouldBeLate(q, h) {
 		return false
 	}
 	last := h

@@ -106,9 +106,12 @@ func (s *survey) resume() {
 
 func (s *survey) pageOf(owner roster.Key) *page {
 	owners := s.in.env.Home().Relays
-	s.pages = slices.DeleteFunc(s.pages, func(p page) bool {
+	isFormer := func(p page) bool {
 		return !slices.ContainsFunc(owners[:], func(r roster.Relay) bool { return r.Key == p.owner })
-	})
+	}
+	if slices.ContainsFunc(s.pages, isFormer) {
+		s.pages, s.looks = slices.DeleteFunc(s.pages, isFormer), 0 // a new owner's list grows as its mail arrives
+	}
 	at := slices.IndexFunc(s.pages, func(p page) bool { return p.owner == owner })
 	if at < 0 {
 		at, s.pages = len(s.pages), append(s.pages, page{owner: owner, alone: make(map[strandedMail]bool)})

@@ -59,9 +59,12 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 		h.continues = in.continuesBox(q, h)
 	}
 	next := in.turnOf(q, h)
+	if in.awaitsGreetings(h) && next == ready { // that wait runs beside any other
+		next = awaitsReplies
+	}
 	if next == ready {
-		h.message.OrderUnknown = !in.isPlaced(h)
-		if h.isInStretch() {
+		h.message.OrderUnknown, h.message.MayRepeat = !in.isPlacedByOwners(h), in.mayBeRepeat(h)
+		if h.isInStretch() && !h.wentAhead {
 			in.unbroken.Put(stretchOf(h.letter), standIn{in.standsInUntil(h), h.message.OrderUnknown})
 		}
 		next = in.decide(q, h)
@@ -88,7 +91,7 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return awaitsReplies
 	case !in.mustAsk(h):
 		return ready
-	case in.lacksReplies(q, h), in.awaitsOrder(q, h), in.awaitsThirdOwner(q, h):
+	case in.lacksReplies(q, h), in.awaitsOrder(q, h), in.awaitsThirdOwner(q, h), in.awaitsTakeover(q, h):
 		return awaitsReplies
 	case in.lacksQuorum(q, h):
 		return awaitsQuorum
@@ -98,7 +101,7 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		}
 	case h.listsEarlier() && in.hasEarlier(q, h):
 		return awaitsEarlier
-	case h.state < awaitsRoom && in.mayBeReplayed(q, h) && in.forgetStaleReplies(h):
+	case h.state < awaitsRoom && in.lostStoreMayHave(h) && in.forgetStaleReplies(q, h):
 		return awaitsReplies
 	}
 	return ready
@@ -206,10 +209,8 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
 		from := in.ledger.correspondent(q.name)
-		inTurn := !h.letter.After.IsZero() && h.letter.After.ID == from.last && !from.lastLate // so only earlier mail has been shown meanwhile
-		overtaken := in.precedes(h.from, from.phone) || (!inTurn && in.ledger.overtaken(q.name, h.ref.ID, from.last))
-		late := from.take(h.letter, h.from.Key, overtaken, in.now())
-		m.Late = m.Late || overtaken || (late && h.goesByDate(from.highest))
+		in.mark(q, h, &from)
+		from.takenAfter = in.history.rollbacks
 		if in.history.Copied() {
 			from.gapAfter = 0 // the copy may take the next one
 		}
@@ -220,6 +221,8 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		}
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m, h.from)
+	} else {
+		in.noteUnshown(h.letter)
 	}
 	in.taken++
 	in.noteAnswered(q, h)
@@ -249,6 +252,7 @@ func (in *Inbox) formerPhoneTook(h *held) []wire.Answer {
 }
 
 func (in *Inbox) answerAsFormerPhone(q *queue, h *held, ofClaims []wire.Answer) {
+	in.noteUnshown(h.letter)
 	in.noteKnown(q.name, h.ref.ID)
 	in.noteAnswered(q, h)
 	in.files.dropBody(h)

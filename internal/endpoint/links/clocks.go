@@ -39,6 +39,23 @@ func (l *Set) AskTheTime() {
 	}
 }
 
+// SecondedClock is the latest time on which two relays of any cells agree, within some slack.
+func (l *Set) SecondedClock(slack time.Duration) (said time.Time, found bool) {
+	var times []time.Time
+	for _, p := range l.ranked {
+		if p.Welcomed() {
+			times = append(times, p.clock.time.Add(l.env.Now()-p.clock.at))
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	for i := 1; i < len(times); i++ {
+		if times[i].Sub(times[i-1]) <= slack {
+			said, found = times[i], true
+		}
+	}
+	return said, found
+}
+
 // ClockOffset is how far the middle one of the relays' clocks is ahead of the device's, which may have been set since they spoke.
 func (l *Set) ClockOffset() time.Duration {
 	var offsets []time.Duration

@@ -23,6 +23,8 @@ const (
 	relaysSlack = 2 * time.Minute
 	// secondOpinion, and two retry timeouts, is how long a device whose clock differs from one relay's waits for another.
 	secondOpinion = 3 * time.Second
+	// otherCellsOpinion is how much longer it waits for a relay of another cell, if it has not heard the time since a break.
+	otherCellsOpinion = 20 * time.Second
 )
 
 // A dater tells the date for new letters.
@@ -62,6 +64,11 @@ func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
 		if d.env.Now() < d.guessAt {
 			return 0, false, false
 		}
+		_, seconded := d.links.SecondedClock(clockSlack)
+		if breakUndated && !seconded && len(d.env.Roster().Cells) > 1 && d.env.Now() < d.guessAt+otherCellsOpinion {
+			d.env.After(&d.alarm, time.Second, d.resume)
+			return 0, false, false
+		}
 	}
 	d.guessing = true
 	return d.guess(breakUndated), true, true
@@ -80,8 +87,12 @@ func (d *dater) atOnce(breakUndated bool) (date wire.Date, guessed bool) {
 // would put the letter behind the next store's mail, if this one were lost before it could put that right.
 //
 // A store that has not heard the time since a break has nothing that keeps its dates above the lost store's, so for it the
-// later clock counts. Mail leaves only under a current roster, whose expiry bounds what a liar can add.
+// later clock counts. Mail leaves only under a current roster, whose expiry bounds what a liar can add. But if any two relays
+// agree, its own clock has no say.
 func (d *dater) guess(breakUndated bool) wire.Date {
+	if said, seconded := d.links.SecondedClock(clockSlack); seconded && breakUndated {
+		return max(wire.DateOf(d.env.Keeper.Told()), min(wire.DateOf(said), wire.DateOf(d.env.Roster().Expires)))
+	}
 	own := wire.DateOf(d.env.Keeper.Latest())
 	relays := min(wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset())), wire.DateOf(d.env.Roster().Expires))
 	heard := d.heardAnyClock()
@@ -157,6 +168,19 @@ func (o *Outbox) noteWriting(m *message) {
 	}
 }
 
+// Restored follows the mark of a restore. A message in the backup was written before all that the lost store wrote later. If the
+// relays did not time it, it gets the earliest time that its place in the stream allows, since the clock may have been set since.
+func (o *Outbox) Restored() {
+	for _, s := range o.active {
+		for _, m := range s.queue {
+			if m.writtenAt == 0 || m.byOwnClock {
+				m.writtenAt, m.byOwnClock = 1, false
+				m.save(o.env.Store)
+			}
+		}
+	}
+}
+
 // settleWriting returns a message's time of writing by the relays' clocks, for its next letter. It has no part of
 // breakLead, or mail that the next store wrote within that would hide that this is late.
 func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date) wire.Date {
@@ -167,6 +191,9 @@ func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date) wire.D
 	if m.byOwnClock {
 		// The offset is rounded so that two copies of a store come to the same time.
 		m.writtenAt, m.byOwnClock = m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), false
+		if l.Break && m.writtenAt > now.Add(relaysSlack) { // the clock has been set, and this store was put back by hand
+			m.writtenAt = 1
+		}
 	}
 	// Whatever the clocks have done, each message of a store was written after the one that it follows.
 	if m.stream.ackedPos < m.pos {

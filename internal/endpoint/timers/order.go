@@ -14,6 +14,10 @@ const (
 	LongestTurn = 2 * time.Minute
 	// An owner that has been overdue for AwayAfter in all is not waited for, until it has been prompt for BackAfter.
 	AwayAfter, BackAfter = 3 * time.Second, time.Minute
+	// LoneListing is how long in all it may be overdue with earlier mail that it alone lists.
+	LoneListing = LongestHold - AwayAfter
+	// SecondGreeting is how long one relay's mail waits at a start for a second to answer the device's greeting.
+	SecondGreeting = 5 * time.Second
 	// DateMargin is how far ahead a true date may be. A sender adds some seconds after a break.
 	DateMargin = 6 * time.Second
 	// SlowestWant is the longest time between two requests for a letter that another names.

@@ -111,6 +111,12 @@ func (d *Device) checkLate(m *Message, in report.Incoming) {
 	if in.Late && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !excused && n.namesakes(d) == 1 {
 		n.Failf("%s shows %s as late", d, m)
 	}
+	if in.OrderUnknown && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !d.Restored && n.namesakes(d) == 1 && len(d.Gaps()) == 0 {
+		n.Failf("%s does not know the place of %s", d, m)
+	}
+	if in.MayRepeat && !d.Restored {
+		n.Failf("%s shows %s as a possible repeat", d, m)
+	}
 }
 
 // noteFinal notes, as a name passes to another phone, which mail its owners know to be delivered.

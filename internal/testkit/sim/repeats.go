@@ -59,14 +59,26 @@ func rollbacksIn(past []byte) uint64 {
 	return count
 }
 
-// checkOnceAcrossRestore fails if the device takes such mail before it has waited for the witness.
+// checkOnceAcrossRestore fails if the device takes such mail before it has waited for the witness, or later and with no mark.
 // A device that was not told must first have found out.
 func (d *Device) checkOnceAcrossRestore(m *Message, pos uint64) {
 	w := d.lost[m]
-	if w == nil || !d.Status().Restored || d.takenUnaware[pos] || d.Net.Elapsed()-d.restoredAt >= secondWitness {
+	if w == nil || !d.Status().Restored || d.takenUnaware[pos] {
+		return
+	}
+	if d.Net.Elapsed()-d.restoredAt >= secondWitness {
+		if in := d.Endpoint.Inbox(pos-1, 1)[0]; !in.MayRepeat && d.twoOwnersHaveAck(m) {
+			d.Net.Failf("P2: %s received %s again with no mark, though two owners have the ack", d, m)
+		}
 		return
 	}
 	if r := w.relay; r.Machine == w.machine && r.Honest() && r.owns(m.Letters[0], d.Endpoint.Bundle()) && r.owns(m.Letters[0], r.Machine.Bundle()) {
 		d.Net.Failf("P2: %s received %s again after its restore, though %s has the ack", d, m, r)
 	}
+}
+
+// twoOwnersHaveAck counts only honest ones, under the device's own roster.
+func (d *Device) twoOwnersHaveAck(m *Message) bool {
+	holders := slices.Clone(d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID()).On)
+	return len(slices.DeleteFunc(holders, func(r *Relay) bool { return !r.Honest() || !r.owns(m.Letters[0], d.Endpoint.Bundle()) })) >= 2
 }

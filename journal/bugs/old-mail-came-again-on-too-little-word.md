@@ -1,0 +1,18 @@
+# Old mail came again on stale word, or on one relay's (L4, L5)
+
+**Who found it.** An audit of the stated limits. `bug-known-restored-phone-repeats-mail-on-stale-replies` shows L4.
+
+**How it showed.** A restored phone showed three texts again, seconds after two relays had their acks. And a liar could replay a letter, unmarked, while the honest relays were slow to answer.
+
+**Cause.** Replies were renewed only for letters that were late. Nothing waited for a second relay at an ordinary start, and nothing said that one relay's word was all there had been.
+
+**Fix.** Every letter that a lost store may have had needs fresh replies. If it is older than the restore, it waits while its owners say "not yet". If fewer than two can speak for it, it is marked `may_repeat`.
+At any start, a relay's letters wait up to 5 s for a second owner to answer the greeting. Nearby mail does not.
+
+**Cost.** The first mail of a run waits for the second handshake. The 5 s add up over runs, so a phone that only ever reaches one relay waits once. It then gets no such guard until it has met two again.
+
+**The check.** `checkOnceAcrossRestore` looked only at the first 10 s. After those it now forbids an unmarked repeat whose ack two honest owners have.
+
+**Left.** A folder that is put back by hand, and reaches only a liar for over 5 s, still takes a replay unmarked.
+
+**Tests.** The last four in `inbox/place_test.go`.
