@@ -254,7 +254,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 		o.abandon(m)
 		return !s.empty()
 	}
-	m.ref = letter.Sign(o.env.Identity.Key, l)
+	m.ref, m.receipts = letter.Sign(o.env.Identity.Key, l), receipts{} // a receipt speaks for one sealing
 	m.stage, m.toKey, m.after, m.newFor, m.mends = sealed, l.ToKey, l.After.ID, wire.KeyID{}, 0
 	if !l.Again {
 		m.mends = breaks
