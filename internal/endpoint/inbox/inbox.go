@@ -48,7 +48,7 @@ type Hooks struct {
 
 	Post     func(from string, ref team.Ref) (unlisted, private bool)
 	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte)
-	Deal     func(sealed []byte)
+	Deal     func(from string, sealed []byte)
 	Annotate func(*report.Incoming) // adds what teams say of a message
 
 	Taking   func(m *rows.Message, by wire.KeyID) // a new message that can be read; it may cease to be automatic

@@ -29,7 +29,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	case isNews:
 		in.hooks.TeamNews(m.Peer, sender != nil && in.cards.View(m.Peer).Excludes(sender.KeyID()), news, m.Body)
 	case isDeal:
-		in.hooks.Deal(sealed)
+		in.hooks.Deal(m.Peer, sealed)
 	case !m.Fields.Automatic():
 		in.add(m)
 	}

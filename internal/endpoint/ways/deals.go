@@ -147,7 +147,7 @@ func (s *Set) Add(sealed *deal.Sealed, to *card.Identity, kept func()) error {
 }
 
 // TakeMessage takes a deal that some device has sent.
-func (s *Set) TakeMessage(value []byte) {
+func (s *Set) TakeMessage(_ string, value []byte) {
 	sealed := new(deal.Sealed)
 	err := wire.Unmarshal(value, sealed)
 	if err == nil {
@@ -165,7 +165,7 @@ func (s *Set) TakeMessage(value []byte) {
 func (s *Set) FollowRoster() {
 	if early := s.stored.early; len(early) > 0 {
 		s.stored.early = nil
-		s.TakeMessage(early)
+		s.TakeMessage("", early)
 	}
 }
 
