@@ -86,6 +86,9 @@ func (d *Device) DeleteThrough(ctx context.Context, last uint64) error {
 	if err := d.CheckPosition(last, ""); err != nil {
 		return err
 	}
+	if err := d.deleteHidden(ctx, d.core.HiddenReceived, d.Delete, last); err != nil {
+		return err
+	}
 	var positions []uint64
 	for message, err := range d.Messages(0) {
 		if err != nil {
@@ -110,6 +113,9 @@ func (d *Device) DeleteThrough(ctx context.Context, last uint64) error {
 
 // DeleteSentThrough is DeleteSent for every message up to a position that is delivered or cancelled.
 func (d *Device) DeleteSentThrough(ctx context.Context, last uint64) error {
+	if err := d.deleteHidden(ctx, d.core.HiddenSent, d.DeleteSent, last); err != nil {
+		return err
+	}
 	var positions []uint64
 	for message, err := range d.Sent(Filter{States: []State{Delivered, Cancelled, Abandoned}}, 0) {
 		if err != nil {
@@ -121,6 +127,16 @@ func (d *Device) DeleteSentThrough(ctx context.Context, last uint64) error {
 		positions = append(positions, message.Pos)
 	}
 	return unlessGone(d.DeleteSent(ctx, positions...))
+}
+
+// deleteHidden comes before a deletion goes by a listing, which leaves hidden messages out, and may end at one.
+func (d *Device) deleteHidden(ctx context.Context, list func() []uint64, remove func(context.Context, ...uint64) error, last uint64) error {
+	hidden, err := read(d, list)
+	hidden = slices.DeleteFunc(hidden, func(pos uint64) bool { return pos > last })
+	if len(hidden) == 0 {
+		return err
+	}
+	return unlessGone(remove(ctx, hidden...))
 }
 
 // unlessGone excuses a message that has expired, or was deleted by another caller, since it was listed.

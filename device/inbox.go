@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -39,7 +40,7 @@ func (d *Device) Inbox(after uint64, limit int) ([]Incoming, error) {
 	if err := d.CheckPosition(after, ""); err != nil {
 		return nil, err
 	}
-	return read(d, func() []Incoming { return d.core.Inbox(after, limit) })
+	return read(d, func() []Incoming { return d.beforeHidden(after, d.core.Inbox(after, limit)) })
 }
 
 // Incoming returns the message at an inbox position.
@@ -70,7 +71,7 @@ func (d *Device) checked(after uint64, messages iter.Seq2[Incoming, error]) iter
 func (d *Device) messages(after uint64) iter.Seq2[Incoming, error] {
 	return func(yield func(Incoming, error) bool) {
 		for pos := after; ; {
-			page, err := read(d, func() []Incoming { return d.page(pos) })
+			page, err := read(d, func() []Incoming { return d.beforeHidden(after, d.page(pos)) })
 			if err != nil {
 				yield(Incoming{}, err)
 			}
@@ -85,6 +86,16 @@ func (d *Device) messages(after uint64) iter.Seq2[Incoming, error] {
 			}
 		}
 	}
+}
+
+// beforeHidden keeps a reader that goes on from a position from passing a timed message which is hidden, and may come back.
+func (d *Device) beforeHidden(after uint64, page []Incoming) []Incoming {
+	for _, hidden := range d.core.HiddenReceived() {
+		if after > 0 && hidden > after {
+			return slices.DeleteFunc(page, func(m Incoming) bool { return m.Pos > hidden })
+		}
+	}
+	return page
 }
 
 // page reads as much of the inbox as is fair to the loop's other work. A message may have any

@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -44,6 +45,11 @@ func (c *claim) against(e entry) time.Duration {
 		return 0
 	}
 	return max(c.off-e.spared, 0)
+}
+
+// ends reports whether a life is over, if the claim is true.
+func (c *claim) ends(e entry, now time.Time) bool {
+	return e.running && !e.end(now).After(now.Add(c.against(e)))
 }
 
 // AwaitRelays begins a run in which the device connects. Revealed is called for each hidden message that proves to be alive.
@@ -119,8 +125,23 @@ func (s *Schedule) Hides(table byte, pos uint64, m *rows.Message) bool {
 	if m.ExpiresMs > now.Add(claimed.off).UnixMilli() || s.env.Store.Get(at) == nil {
 		return false
 	}
-	e := parseEntry(at, s.env.Store.Get(at))
-	return e.running && !e.end(now).After(now.Add(claimed.against(e)))
+	return claimed.ends(parseEntry(at, s.env.Store.Get(at)), now)
+}
+
+// Hidden lists the positions of a table's hidden messages, the lowest first.
+func (s *Schedule) Hidden(table byte) (positions []uint64) {
+	now, claimed := s.Now(), &s.clock.claim
+	for key, value := range record.Rows(s.env.Store, []byte{rows.ExpiryTable}, nil) {
+		e := parseEntry(key, value)
+		if e.ms > now.Add(claimed.off).UnixMilli() {
+			break
+		}
+		if e.table == table && claimed.ends(e, now) {
+			positions = append(positions, e.pos)
+		}
+	}
+	slices.Sort(positions)
+	return positions
 }
 
 // Page is rows.Page without the hidden messages. While the relays are being asked, a page of the inbox ends before the

@@ -38,7 +38,8 @@ type lifeWatch struct {
 	store    *world.Store               // of the last start
 	wholeAt  map[*Message]time.Duration // when each was first shown with nothing more to come
 
-	toldBy    *Relay // the last that has told it the time in this run
+	misledBy  []*Relay // the home relays that have told it the time while they lied, or had a wrong clock
+	toldBy    *Relay   // the last that has told it the time in this run
 	toldUnder *roster.Bundle
 }
 
@@ -81,10 +82,13 @@ func (d *Device) beginUnmarkedLives() {
 // noteWelcome ends the excuse of a wrong clock when a second honest home relay tells the device the time, unless two
 // others may have told it a wrong one.
 func (d *Device) noteWelcome(from *Relay) {
-	n, w, wrong := d.Net, &d.lives, len(d.heardWrongClocks)
-	if slices.ContainsFunc(n.Relays, func(r *Relay) bool { return !r.Honest() }) {
-		wrong++
+	n, w := d.Net, &d.lives
+	home := d.Endpoint.Bundle().Roster
+	cell, _, seated := home.Find(from.Key)
+	if seated && cell == home.Home(d.Identity.Name) && (from.Skew != 0 || !from.Honest()) && !slices.Contains(w.misledBy, from) {
+		w.misledBy = append(w.misledBy, from)
 	}
+	wrong := len(w.misledBy)
 	w.blind = w.blind || wrong >= 2
 	if !w.misled || wrong >= 2 || n.hadDisaster() || !d.Current() || !slices.Contains(d.Home(), from) || !from.Honest() {
 		return
