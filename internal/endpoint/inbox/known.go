@@ -150,6 +150,8 @@ type correspondent struct {
 	runSum        wire.ID // of the letters up to that one that each named the one before; zero if it did not
 	lastLate      bool
 	lastTicked    bool
+	protected     bool   // the last message that was for the user had a key of its own, and came from that phone
+	onlyUnseen    bool   // no message has been for the user
 	gapAfter      uint64 // History.rollbacks, as it was when a gap was last reported
 	takenAfter    uint64 // and when the last letter was shown
 	shownSinceGap bool   // a letter has come in time since then
@@ -160,7 +162,9 @@ func (v *correspondent) Code(c *wire.Coder) {
 	c.Fixed(v.phone[:])
 	c.Fixed(v.last[:])
 	c.Fixed(v.runSum[:])
-	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap)
+	differs := v.protected != v.lastTicked // release 3.0.0 had one flag for both
+	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap, &differs, &v.onlyUnseen)
+	v.protected = differs != v.lastTicked
 	c.Uint(&v.gapAfter)
 	if c.More() {
 		c.Fixed(v.tip[:])

@@ -64,7 +64,7 @@ func (o *Leftover) Take() Taking {
 	}
 	in.take(&queue{name: name}, h, true)
 	from := in.ledger.correspondent(name)
-	from.lastTicked = false // the backup still has its key
+	from.lastTicked, from.protected = false, false // the backup still has its key
 	in.ledger.putCorrespondent(name, from)
 	in.Review(name)
 	return Taken

@@ -26,6 +26,7 @@ type waiting struct {
 	overruledAt *recent.Map[string, time.Duration]
 	// unbroken has the stretches of letters after a break that have had their turn.
 	unbroken   *recent.Map[stretch, standIn]
+	watchWaits func(from string, waits bool)
 	roomWanted int64
 	linkTime   time.Duration // what the thinnest link would have needed for the mail of this run; see noteBrought
 }
@@ -204,6 +205,7 @@ func (in *Inbox) sortedQueues() (queues []*queue) {
 func (in *Inbox) review(q *queue) {
 	q.alarm.Stop()
 	in.useCarriedReplies(q)
+	waits := false // some of its mail is held, or has been let go without an answer
 	for moved := true; moved; {
 		moved = false
 		for at := 0; at < len(q.letters); {
@@ -211,6 +213,7 @@ func (in *Inbox) review(q *queue) {
 			h.ways = slices.DeleteFunc(h.ways, func(c carrier) bool { return c.Closed() })
 			if len(h.ways) == 0 {
 				q.listAfresh()
+				waits = waits || in.mayHoldNews(h)
 			} else if !in.advance(q, h) {
 				at++
 				continue
@@ -221,6 +224,9 @@ func (in *Inbox) review(q *queue) {
 			in.remove(q, at)
 			moved = moved || at > 0 // a letter before it may be a rival with the same id
 		}
+	}
+	if in.watchWaits != nil {
+		in.watchWaits(q.name, waits || slices.ContainsFunc(q.letters, in.mayHoldNews))
 	}
 	if len(q.letters) == 0 {
 		q.alarm.Stop()
@@ -307,4 +313,12 @@ func (in *Inbox) Holding() bool {
 		}
 	}
 	return false
+}
+
+// WatchWaits has f told, at each review of a name's mail, whether any from its present phone is known of and not taken yet.
+func (in *Inbox) WatchWaits(f func(from string, waits bool)) { in.watchWaits = f }
+
+// mayHoldNews is false for a letter that only lacks its large body, since all before it has been taken, and it is no short note.
+func (in *Inbox) mayHoldNews(h *held) bool {
+	return !h.passed && !h.known && h.state != awaitsBody && !in.cards.View(h.letter.From).Excludes(h.letter.FromKey)
 }

@@ -37,7 +37,7 @@ func (in *Inbox) eraseKeyOf(h *held) {
 	overtakes := h.behind || h.followsUnknown || (!l.After.IsZero() && in.ledger.passed(l.From, l.After.ID))
 	if kept := in.grants.Erase(h.from.Key, l, in.now(), grants.Order(overtakes)); kept {
 		from := in.ledger.correspondent(l.From)
-		from.lastTicked = false
+		from.lastTicked, from.protected = false, false
 		in.ledger.putCorrespondent(l.From, from)
 	}
 }
@@ -57,8 +57,23 @@ func (in *Inbox) eraseKeyOfRepeat(f *wire.Deliver) {
 	}
 }
 
-// Protected reports whether any message has come from a name, and whether the last had a key of its own.
+// noteProtection follows a letter that has been taken. One that no user sees says nothing of the messages that she has.
+func (v *correspondent) noteProtection(h *held, was correspondent) {
+	if h.message.Fields.Automatic() {
+		v.protected, v.onlyUnseen = was.protected && v.phone == was.phone, was.onlyUnseen || was.last == wire.ID{}
+	} else {
+		v.protected, v.onlyUnseen = h.letter.Form == wire.Ticked && v.phone == h.from.Key, false
+	}
+}
+
+// Protected reports whether the user has had any message from a name, and whether the last had a key of its own. That counts only
+// while its phone holds the name.
 func (in *Inbox) Protected(name string) (heard, protected bool) {
 	from := in.ledger.correspondent(name)
-	return from.last != wire.ID{}, from.lastTicked
+	heard = from.last != wire.ID{} && !from.onlyUnseen
+	if !from.protected {
+		return heard, false
+	}
+	holder := in.cards.View(name).Holder
+	return heard, holder != nil && holder.Key == from.phone
 }

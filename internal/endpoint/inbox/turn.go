@@ -209,16 +209,18 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
 		from := in.ledger.correspondent(q.name)
+		was := from
 		in.mark(q, h, &from)
 		from.takenAfter = in.history.rollbacks
 		if in.history.Copied() {
 			from.gapAfter = 0 // the copy may take the next one
 		}
 		in.noteWay(h)
-		in.ledger.putCorrespondent(q.name, from)
 		if readable(m) {
 			in.hooks.Taking(m, h.from.KeyID())
 		}
+		from.noteProtection(h, was)
+		in.ledger.putCorrespondent(q.name, from)
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m, h.from)
 	} else {
