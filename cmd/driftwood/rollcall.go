@@ -172,7 +172,7 @@ func (c *rollCallChange) reportStuck(ctx context.Context, what string, listed []
 	}
 	var people []localapi.Person
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
-		people, err = getAll[localapi.Person](ctx, client, namedRollCall{c.stored.ID}.path()+"/people?state=not_reached,revoked")
+		people, err = getAll[localapi.Person](ctx, client, namedRollCall{c.stored.ID}.path()+"/people?state=help,not_reached,revoked")
 		return err
 	})
 	if err != nil {

@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/protocol/card"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -66,4 +69,20 @@ func TestEveryTimeInASheetNamesItsZoneAndAnyDoubt(t *testing.T) {
 	printSheet(out, []localapi.Person{{Name: "amina", State: "seen", Details: said, Answers: []localapi.Answer{{State: "safe", Details: said}}}})
 	dt.Check(out.Flush())
 	contains(t, sheet.String(), "answered safe  2027-01-09T02:04:00Z (when it arrived) | the time is not sure")
+}
+
+func TestAStandDownNamesARevokedPhoneThatHadCalledForHelp(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk, amina := user{t, n.Folder("desk")}, user{t, t.TempDir()}
+	pass := n.Enrol(dt.Must(card.ParseRequest(dt.Must(device.Init(amina.dir, "amina")))))[0]
+	dt.Check(device.Join(amina.dir, pass.Bytes(), n.Bundle.Fingerprint()))
+	amina.start("run").await("running")
+	desk.start("run").await("running")
+	id := strings.TrimSpace(desk.run(0, "rollcall", "start", "--to-file", file(t, []byte("amina")), "Are you safe?", "--wait", "delivered").out)
+	amina.run(0, "rollcall", "answer", id, "help", "--wait", "delivered")
+	revocation := card.Revoke(n.Bundle.Roster.Network, n.Enroller, pass.Card, 2)
+	dt.Check(ops.Client{Key: n.Enroller, Patience: dt.Patience}.PublishCards(dt.Context(t), n.Bundle, []*card.Card{revocation}))
+	desk.awaitColumn("revoked", "true", "rollcall", "show", id)
+	contains(t, desk.run(4, "rollcall", "close", id, "Stay where you are").remarks, "The stand-down for amina waits")
 }

@@ -97,7 +97,7 @@ func TestARestoredCallersTableSaysWhomItLacks(t *testing.T) {
 	standby.start("run").await("running")
 	standby.awaitColumn("id", id, "rollcall", "list")
 	standby.awaitColumn("state", "not_reached safe", "rollcall", "show", id)
-	standby.run(4, "rollcall", "remind", id, "--to-file", list)
+	contains(t, standby.run(4, "rollcall", "remind", id, "--to-file", list).remarks, "cannot get it yet")
 	standby.awaitColumn("name", "nobody amina", "rollcall", "show", id)
 }
 

@@ -35,6 +35,7 @@ type Mail struct {
 	Offline bool
 
 	Hindrance    func() Hindrance
+	WatchWaits   func(func(from string, waits bool)) // tells whether the inbox knows of a name's mail that it has yet to take
 	InCamp       func() bool
 	MembersClock func() (now wire.Date, heard bool) // the time by some other device of the camp
 }
@@ -42,7 +43,8 @@ type Mail struct {
 func (e *Endpoint) mail() Mail {
 	return Mail{
 		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Offline: e.offline,
-		Hindrance: e.hindrance, InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock,
+		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits,
+		InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock,
 	}
 }
 

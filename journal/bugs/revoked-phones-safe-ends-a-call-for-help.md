@@ -7,7 +7,7 @@ the table, and the count of `help` is 0. The manual says that a revoked phone's 
 
 **Cause.** `answers.add` in `app/rollcall/answers.go` marks the call for help as corrected for good. `judge` does not ask which phone corrected it.
 
-**Fix.** While her name is revoked, her last call for help stands. Once she has a new phone, that is asked, and the row has the doubt `new_phone` as before.
+**Fix.** While her name is revoked, her last call for help stands. Once she has a new phone, that is asked, and the row has the doubt `new_phone` (see `new-phone-ends-a-call-for-help.md`).
 
 **Cost.** Someone who was truly safe, and then lost her phone, shows as needing help until then.
 

@@ -63,7 +63,11 @@ func (p *page) load(hash string) {
 	p.agreeToLeave()
 	p.do(chromedp.Navigate(p.url + hash))
 	p.until(`document.querySelector("main, #locked")`)
-	p.do(chromedp.MouseClickXY(1, 1)) // a window without the focus marks nothing as read
+	// A window without the focus marks nothing as read. The click that gives it must not touch whatever the page has in that corner.
+	p.run(`window.corner = document.documentElement.appendChild(document.createElement("div"));
+		corner.style.cssText = "position: fixed; top: 0; left: 0; width: 4px; height: 4px; z-index: 99"`)
+	p.do(chromedp.MouseClickXY(1, 1))
+	p.run(`window.corner?.remove()`)
 }
 
 func (p *page) reload() {

@@ -112,3 +112,16 @@ func TestAnswersReachTheDeviceInTheOrderOfTheirTouches(t *testing.T) {
 	eventually(t, "both answers", func() bool { return len(dt.Must(bilal.RollCalls().People(id, device.Selection{}))[0].Answers) == 2 })
 	awaitCount(t, bilal, id, device.Help)
 }
+
+func TestANewQuestionComesAboveAnOldOneThatSheHasOpened(t *testing.T) {
+	atBothWidthsWith(t, func(t *testing.T, _ *dt.Network, _, bilal *device.Device, p *page) {
+		ask(t, bilal, device.Question{Text: "Morning check"})
+		p.click(".question button", "I am safe")
+		p.click("#rollcalls .row", "Morning check")
+		p.shows("dialog .content .question", "Morning check")
+		id := ask(t, bilal, device.Question{Text: "The dam has burst"})
+		p.shows("dialog #asking", "The dam has burst")
+		p.click("#asking button", "I need help")
+		awaitCount(t, bilal, id, device.Help)
+	})
+}

@@ -99,7 +99,7 @@ func (s *Set) findMine(typed string) (*call, error) {
 	return c, err
 }
 
-// Remind asks again those who have no answer that counts, unless the last question is still on its way. It also asks
+// Remind asks again those who have no sure answer, unless the last question is still on its way. It also asks
 // any of some names that have no row. A call that has ended takes names only while it lacks people, and tells them of its end.
 func (s *Set) Remind(typed string, names []string) error { return s.RemindOf(typed, "", names) }
 
@@ -137,7 +137,7 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 	}
 	c.question = question
 	for _, p := range silent {
-		if p.pos == 0 || s.progress(p).State >= report.Delivered {
+		if !s.isUnderWay(p.last) {
 			s.owe(duty{c.id, p.name}, aloud)
 		}
 	}
@@ -146,7 +146,9 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 }
 
 // silent reports whether a reminder is for her.
-func (p *peer) silent() bool { return p.state != Help && p.state != Safe && p.state != Revoked }
+func (p *peer) silent() bool {
+	return !p.revoked && p.state != Safe && (p.state != Help || p.doubt() != NoDoubt)
+}
 
 // Close tells everyone that a call is over. Answers are still taken. Closing it again changes nothing.
 func (s *Set) Close(typed, text string) error {

@@ -45,7 +45,7 @@ func (c *call) unknown() int { return max(c.census.count-(c.rows()-c.unplaced), 
 // takeCensus keeps the larger. The phones of release 3.0.0 keep only the header's number.
 func (c *call) takeCensus(n *note) {
 	told := n.census
-	if told.count == 0 && n.asked > c.asked {
+	if told.count == 0 && (n.asked > c.asked || c.uncounted) {
 		told.count = n.asked
 	}
 	switch own := c.census; {
@@ -59,7 +59,7 @@ func (c *call) takeCensus(n *note) {
 
 // enlist gives rows to the added, who are those of the given names that had none.
 func (s *Set) enlist(c *call, given, added []string) {
-	incomplete := c.unknown() > 0
+	incomplete := c.unknown() > 0 || c.uncounted
 	if !incomplete && len(added) > 0 {
 		if placed := c.rows() - c.unplaced; placed > c.census.count {
 			c.census = census{count: placed}
@@ -67,7 +67,7 @@ func (s *Set) enlist(c *call, given, added []string) {
 		s.count(c, added...)
 	}
 	for _, name := range added {
-		s.savePeer(c, &peer{name: name, unsure: c.recovered || incomplete, unplaced: incomplete})
+		s.savePeer(c, &peer{name: name, unsure: c.recovered || incomplete, unplaced: incomplete, inherited: incomplete})
 		s.owe(duty{c.id, name}, aloud)
 	}
 	if incomplete {
@@ -109,7 +109,7 @@ func (s *Set) placeByList(c *call, given []string) {
 		}
 		for _, name := range names {
 			p := s.peer(c, name)
-			p.unplaced, c.unplaced = false, max(c.unplaced-1, 0)
+			c.place(p)
 			s.savePeer(c, p)
 		}
 		return
@@ -120,6 +120,9 @@ func (s *Set) placeByList(c *call, given []string) {
 // told, or moves it by whole seconds, and repeats it in each note. So her phone's note shows whether it had the call before.
 func (c *call) headerFor(p *peer) header {
 	h := c.header
+	if c.uncounted {
+		h.asked = c.census.count
+	}
 	if p.unplaced {
 		h.startMs = min(h.startMs+1, lastMs)
 	}
@@ -131,10 +134,35 @@ func (s *Set) placeByNote(c *call, p *peer, n *note) {
 	if !p.unplaced {
 		return
 	}
-	p.unplaced, c.unplaced = false, max(c.unplaced-1, 0)
-	if (n.startMs-c.startMs)%time.Second.Milliseconds() != 0 {
+	switch p.newcomer = (n.startMs-c.startMs)%time.Second.Milliseconds() != 0; {
+	case !p.newcomer:
+		c.place(p)
+	case !c.uncounted:
+		c.place(p)
 		s.count(c, p.name)
 	}
+}
+
+// placeByWitness follows the first word that a restored caller has of its lost store's census. Its own has not grown until now,
+// since the phones would have kept the larger, and forgotten that one.
+func (s *Set) placeByWitness(c *call) {
+	c.uncounted = false
+	if c.unplaced > 0 {
+		s.placeByList(c, nil)
+		complete := c.unknown() == 0
+		for _, p := range slices.Collect(s.peers(c, "")) {
+			if p.unplaced && (complete || p.newcomer) {
+				c.place(p)
+				s.count(c, p.name)
+				s.savePeer(c, p)
+			}
+		}
+	}
+	s.save(c)
+}
+
+func (c *call) place(p *peer) {
+	p.unplaced, p.newcomer, c.unplaced = false, false, max(c.unplaced-1, 0)
 }
 
 // witnesses stands for a name in the duty that tellWitnesses does.
@@ -143,10 +171,14 @@ const witnesses = ""
 // tellWitnesses has a few of those who were asked first keep the new census. A caller that loses its
 // store would otherwise take their answers for everyone's.
 func (s *Set) tellWitnesses(c *call) {
-	const enough = 16
-	asked := slices.DeleteFunc(slices.Collect(s.peers(c, "")), func(p *peer) bool { return p.revoked })
-	slices.SortStableFunc(asked, func(a, b *peer) int { return cmp.Compare(a.askedAt, b.askedAt) })
-	for _, p := range asked[:min(len(asked), enough)] {
+	for _, p := range witnessesAmong(slices.Collect(s.peers(c, ""))) {
 		s.owe(duty{c.id, p.name}, quietly)
 	}
+}
+
+func witnessesAmong(all []*peer) []*peer {
+	const enough = 16
+	asked := slices.DeleteFunc(slices.Clone(all), func(p *peer) bool { return p.revoked })
+	slices.SortStableFunc(asked, func(a, b *peer) int { return cmp.Compare(a.askedAt, b.askedAt) })
+	return asked[:min(len(asked), enough)]
 }

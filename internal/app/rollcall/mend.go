@@ -43,6 +43,16 @@ func (s *Set) Gap(from string) {
 	}
 }
 
+// followWaits stores the doubt that a name's waiting mail casts, since the table is also read by a program that does not connect.
+func (s *Set) followWaits(from string, waits bool) {
+	for c, p := range s.shared(from) {
+		if c.mine && waits != p.mailWaits && (!waits || p.state == Safe) && s.hasRoomForRow() {
+			p.mailWaits = waits
+			s.savePeer(c, p)
+		}
+	}
+}
+
 // restateTo follows a name's word that it has lost mail.
 func (s *Set) restateTo(name string) {
 	for c := range s.shared(name) {
@@ -70,10 +80,12 @@ func (s *Set) WentBack() {
 		if !s.mends(c) {
 			continue
 		}
-		c.restored = c.mine
+		c.restored, c.uncounted = c.mine, c.mine
 		c.counts, c.unplaced = [states]int{}, 0 // a repair may have cost rows
-		for _, p := range slices.Collect(s.peers(c, "")) {
-			p.unsure, p.stored = true, false
+		all := slices.Collect(s.peers(c, ""))
+		told := witnessesAmong(all)
+		for _, p := range all {
+			p.unsure, p.stored, p.witness = true, false, c.mine && slices.Contains(told, p)
 			if p.unplaced {
 				c.unplaced++
 			}
@@ -105,10 +117,10 @@ func (s *Set) followCard(c *call, p *peer) {
 		return
 	}
 	replaced := p.key != (wire.KeyID{}) || (p.pos != 0 && (view.Holder.Serial > 1 || len(view.Keys()) > 1))
-	if replaced && (s.phase(c) == Open || needsHelp(c, p)) {
+	if replaced && (s.phase(c) == Open || needsHelp(c, p) || (c.mine && slices.ContainsFunc(p.answers, func(a answer) bool { return a.help }))) {
 		s.owe(duty{c.id, p.name}, quietly)
 		if c.mine {
-			p.reached, p.seen, p.askedAt = false, false, 0
+			p.reached, p.seen, p.witness, p.askedAt = false, false, false, 0
 		}
 	}
 	p.key = view.Holder.KeyID()

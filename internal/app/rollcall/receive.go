@@ -68,16 +68,20 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 		c, news = s.add(&call{caller: m.Peer, source: m.Peer, header: n.header, guessed: n.guessed, question: n.topic}), true
 	}
 	if c.deleted {
-		// Only its caller's own reminder brings it back, and only its end is still news.
+		// Only its end is still news. It comes back by a reminder, or if the caller doubts a call for help that only she can end.
 		news = n.kind == closeNote && c.closedMs == erasedMs
 		if news {
 			c.closedMs, _ = s.nowMs()
 			s.save(c)
 		}
-		if c.closedMs != erasedMs || !m.Fields.Has(label.RollCall) {
+		reminds, doubtsHelp := n.kind == questionNote && m.Fields.Has(label.RollCall), n.again && len(n.helps) > 0
+		if !reminds && !doubtsHelp {
 			return news && text != ""
 		}
-		c.header, c.question, c.guessed, c.closedMs, c.deleted = n.header, n.topic, n.guessed, 0, false
+		c.header, c.question, c.guessed, c.deleted = n.header, n.topic, n.guessed, false
+		if c.closedMs == erasedMs {
+			c.closedMs, news = 0, true
+		}
 		s.takeUp(c)
 	}
 	c.takeCensus(n)
@@ -137,6 +141,9 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	}
 	s.followCard(c, p)
 	inTurn := by == p.key && !m.Late
+	if c.uncounted && p.witness && inTurn {
+		defer s.placeByWitness(c) // once her own row is saved
+	}
 	if by == p.key {
 		p.reached, p.seen = true, p.seen || n.seen || n.kind == answerNote
 	} else if !p.stored {

@@ -25,6 +25,7 @@ type call struct {
 	guessed     bool     // its times are by a phone's clock
 	recovered   bool     // its caller knows it only from the answers
 	restored    bool     // its caller's store has gone back since its start
+	uncounted   bool     // and no witness has yet said how many people the lost store had asked
 	lateHelp    bool     // a call for help has come since it was closed
 	deleted     bool     // only a trace of it is kept
 	keySum      [16]byte // of the key that makes its start safe to repeat
@@ -51,7 +52,7 @@ func (c *call) Code(w *wire.Coder) {
 	w.String(&c.question, MaxText)
 	w.String(&c.closingText, MaxText)
 	w.Count(&c.closedMs)
-	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored, &c.lateHelp, &c.guessed)
+	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored, &c.lateHelp, &c.guessed, &c.uncounted)
 	w.Fixed(c.keySum[:])
 	for state := range c.counts {
 		wire.Int(w, &c.counts[state], math.MaxInt32)
@@ -83,14 +84,19 @@ type peer struct {
 	withdrawn bool       // the user has cancelled the question to her, or her own latest answer
 
 	// At the caller:
-	state    State  // under which it is counted
-	askedAt  uint64 // the position of the first question to its present phone
-	reached  bool
-	revoked  bool
-	unasked  bool
-	unplaced bool     // see census.go
-	first    uint64   // the position of the first question that is for her to read
-	copies   []uint64 // those of the quiet notes that were queued behind it
+	state     State  // under which it is counted
+	askedAt   uint64 // the position of the first question to its present phone
+	reached   bool
+	revoked   bool
+	unasked   bool
+	unplaced  bool     // see census.go
+	inherited bool     // she was added while the table lacked people, and may be one of those
+	newcomer  bool     // she is unplaced, and her phone has shown that it was not asked before
+	witness   bool     // a lost store would have told her phone of anyone whom it added
+	mailWaits bool     // the inbox knows of mail from her that it has yet to take
+	last      uint64   // the position of the last question that is for her to read
+	first     uint64   // the position of the first question that is for her to read
+	copies    []uint64 // those of the quiet notes that were queued behind it
 
 	// At an answerer:
 	helps []answerID // hers that stood at the caller, when it last said
@@ -104,7 +110,8 @@ func (p *peer) Code(c *wire.Coder) {
 	c.Fixed(p.key[:])
 	c.Uint(&p.pos)
 	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
-	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.delivered, &p.cancelled, &p.withdrawn)
+	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.delivered, &p.cancelled, &p.withdrawn,
+		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited)
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)
@@ -112,14 +119,22 @@ func (p *peer) Code(c *wire.Coder) {
 		c.Uint(&p.first)
 		wire.List(c, &p.copies, mostCopies, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 	}
+	if c.More() {
+		c.Uint(&p.last)
+	} else {
+		p.last = p.pos
+	}
 }
 
-// counting is the answer that gives her her state, or nil. Whoever took a revoked phone may have given its "safe", so that
-// ends no call for help.
+// counting is the answer that gives her her state, or nil. Whoever took a phone that was then revoked or replaced may have
+// given its "safe", so only the phone that holds her name ends a call for help.
 func (p *peer) counting() *answer {
 	counting := p.answers.counting()
+	if counting != nil && (counting.help || (counting.by == p.key && !p.revoked)) {
+		return counting
+	}
 	for i, a := range slices.Backward(p.answers) {
-		if p.revoked && a.help && (counting == nil || !counting.help) {
+		if a.help {
 			return &p.answers[i]
 		}
 	}
@@ -135,6 +150,8 @@ func (p *peer) doubt() Doubt {
 		return NewPhone
 	case p.unsure:
 		return MailLost
+	case p.mailWaits:
+		return MailWaiting
 	}
 	return NoDoubt
 }
@@ -217,4 +234,9 @@ func (s *Set) savePeer(c *call, p *peer) {
 func (s *Set) save(c *call) {
 	record.Put(s.Env.Store, callKey(c.id), c)
 	s.announce(c)
+}
+
+// hasRoomForRow comes before a write that can wait, since one that the disk refuses holds up every later one.
+func (s *Set) hasRoomForRow() bool {
+	return s.Env.Store.Failing() == nil && s.Env.Store.Take(3*MaxText)
 }

@@ -240,18 +240,21 @@ func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 		body += cutMark
 	}
 	asks, isCopy := v == aloud && n.kind == questionNote, v == quietly && s.mayBeCancelled(p.first)
-	if (p.withdrawn && !asks) || (isCopy && len(p.copies) == mostCopies && n.kind == questionNote) {
+	if (p.withdrawn && !asks && (n.kind == questionNote || p.isUntold())) || (isCopy && len(p.copies) == mostCopies && n.kind == questionNote) {
 		return
 	}
 	s.tell(c, p, n, body, v)
 	p.askedAt, p.withdrawn = cmp.Or(p.askedAt, p.pos), false
 	if asks {
-		p.first = cmp.Or(p.first, p.askedAt)
+		p.first, p.last = cmp.Or(p.first, p.askedAt), p.pos
 	}
 	if isCopy && len(p.copies) < mostCopies {
 		p.copies = append(p.copies, p.pos)
 	}
 }
+
+// isUntold reports whether her only question was cancelled. If a lost store may have asked her before, she must hear of the end.
+func (p *peer) isUntold() bool { return p.withdrawn && !p.inherited }
 
 // endFirst follows the end of the first question to a person. It returns the messages that must be cancelled with it.
 func (p *peer) endFirst(cancelled bool) (copies []uint64) {
@@ -300,6 +303,12 @@ func (s *Set) send(to string, n *note, body string, v voice) (pos uint64) {
 func (s *Set) mayBeCancelled(pos uint64) bool {
 	sent, found := s.Outbox.Find(pos)
 	return pos > s.Outbox.Last() || (found && sent.State == report.Queued)
+}
+
+// isUnderWay reports whether the message at a position may yet be delivered.
+func (s *Set) isUnderWay(pos uint64) bool {
+	sent, found := s.Outbox.Find(pos)
+	return pos > s.Outbox.Last() || (found && sent.State < report.Delivered)
 }
 
 // progress describes the last message to a peer. Its row may have left the outbox, so the peer keeps how it ended.

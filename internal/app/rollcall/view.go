@@ -57,11 +57,12 @@ const (
 	NewPhone           // her answer is from a phone that has since been replaced
 	OrderUnknown       // she has said both "help" and "safe", and nothing shows that "safe" was later
 	NotReceiving       // the caller's device has a Hindrance
+	MailWaiting        // it knows of later mail from her, which it cannot take yet
 )
 
 // String is empty for NoDoubt.
 func (d Doubt) String() string {
-	return [...]string{"", "mail_lost", "new_phone", "order_unknown", "not_receiving"}[d]
+	return [...]string{"", "mail_lost", "new_phone", "order_unknown", "not_receiving", "mail_waiting"}[d]
 }
 
 // A Clock says where a time comes from.
@@ -301,7 +302,7 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 	for _, p := range some {
 		sent := s.progress(p)
 		switch {
-		case p.withdrawn && c.mine && c.closedMs != 0: // she was never asked
+		case p.isUntold() && c.mine && c.closedMs != 0: // she was never asked
 		case p.withdrawn && !(c.mine && s.owes(duty{c.id, p.name})):
 			return "", false, &UnsentError{p.name, report.Cancelled}
 		case s.owes(duty{c.id, p.name}), p.pos != 0 && sent.State < state && !(c.mine && sent.NoDevice):

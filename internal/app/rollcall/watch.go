@@ -136,7 +136,6 @@ func (s *Set) lookUp(c *call) {
 }
 
 func (s *Set) endBatch(c *call) {
-	const roomForRow = 3 * MaxText
 	w, batch := &c.watch, c.watch.asking
 	w.asking = nil
 	w.alarm.Stop()
@@ -153,7 +152,7 @@ func (s *Set) endBatch(c *call) {
 	} else {
 		s.rest(c, min(watchShare*batch.took, time.Minute))
 	}
-	if s.Env.Store.Failing() == nil && s.Env.Store.Take(roomForRow) {
+	if s.hasRoomForRow() {
 		record.Put(s.Env.Store, callKey(c.id), c)
 	}
 }

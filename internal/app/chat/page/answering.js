@@ -55,7 +55,11 @@ export function question(roll, hasCalled = false) {
   const { state, caller, display_name, desk_name, started, time_by } = roll;
   return {
     key: [roll.id],
-    make: () => box("question"),
+    make: () => {
+      const made = box("question");
+      made.dataset.id = roll.id;
+      return made;
+    },
     update: (made) => arrange(made, [
       { key: ["from", display_name, desk_name, started, time_by], make: () => box("", box("line", text("speaker", words.rollCall), who(caller, display_name, desk_name)), origin(roll)) },
       roll.revoked && { key: ["revoked"], make: () => box("reason", words.phoneRevoked) },

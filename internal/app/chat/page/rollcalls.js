@@ -52,6 +52,7 @@ export class RollCalls {
     const room = Math.max(mostRows - urgent.filter(({ state }) => state === "open").length, 0);
     const shown = others.filter((roll) => urgent.includes(roll) || plain.slice(0, room).includes(roll));
     arrange(this.#asking, [asked && question(asked, others.some((roll) => !roll.mine && hasHelp(roll)))]);
+    this.#raise();
     arrange(this.#rows, [
       ...shown.map((roll) => ({ key: [roll.id], make: () => element("button", { className: "row" }), update: (/** @type {HTMLElement} */ made) => fillRow(made, roll) })),
       others.length > shown.length && { key: [], make: () => button(words.showMore, () => this.openAll()) },
@@ -72,10 +73,10 @@ export class RollCalls {
     return asked;
   }
 
-  /** Nothing outside a dialog can be touched, so the question moves into it, unless that has one of its own. */
+  /** Nothing outside a dialog can be touched, so the question moves into it, unless that shows the same one. */
   #raise() {
     const top = topDialog();
-    const home = top && !top.querySelector(".content .question") ? top : this.view;
+    const home = top && !top.querySelector(`.content .question[data-id="${this.#shown.id}"]`) ? top : this.view;
     if (this.#asking.parentElement !== home) home.prepend(this.#asking);
   }
 
