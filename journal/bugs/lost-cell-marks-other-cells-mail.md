@@ -1,0 +1,12 @@
+# A lost cell leaves other cells' mail marked `order_unknown`
+
+Open. Release 3.0.0 has no such mark.
+
+**Who found it.** An independent test of ["not yet" during moves](new-owners-said-none-for-not-yet.md).
+
+**How it shows.** A cell is lost and written off, a later roster follows, and `status --check` passes. The first text of a restored or replaced sender is still marked,
+though neither her mailbox nor the recipient's was ever in that cell.
+
+**Cause.** `holdersSince` waits for every awaited relay for as long as the roster lists it, and one takeover stands for all of a relay's mailboxes. Relays never hear of a write-off.
+
+**Script.** `cases/bug-core-lost-cell-marks-other-cells-mail`.
