@@ -224,9 +224,9 @@ func TestMailThatExpiredWhileTheDeviceWasOffIsNeverShown(t *testing.T) {
 
 func TestAFolderGivesBackTheRoomOfDeletedMail(t *testing.T) {
 	t.Parallel()
-	// What is left is each message's trace, which goes after half a year, and the keys that it skipped, which go after 32 days.
+	// What is left is each message's trace, which goes after half a year, and the keys that it skipped, which are kept twice and go after 32 days.
 	t.Run("unprotected", func(t *testing.T) { deleteAndMeasure(t, false, 100) })
-	t.Run("protected", func(t *testing.T) { deleteAndMeasure(t, true, 1800) })
+	t.Run("protected", func(t *testing.T) { deleteAndMeasure(t, true, 100+2*1700) })
 }
 
 func deleteAndMeasure(t *testing.T, protected bool, mostEach int64) {

@@ -148,3 +148,8 @@ its clock shows the next day. For the same reason the simulation does not requir
 | `TestNoGapIsSuspectedWhereTheOwnersKnowThatThereIsNone` | Owners [cannot know that](bugs/a-gap-in-a-camp-went-unreported.md). Its successor requires exactly one gap, marked `unsure`. |
 | `TestAWaryPhoneWaitsForTwoOwnersThatAreLinkedThoughTheyAreSlow` | The first owner replies once more, since its reply is 30 s old. |
 | `TestPositionsAreVoidIfMailCameBeforeTheSign` | The sign comes 6 s later, since mail now waits for a second greeting. |
+
+## Skipped keys are kept twice
+
+`mail.db` now has [two copies of every skipped key](bugs/one-lost-file-lost-waiting-mail.md), so four tests of its size allow twice the bytes for those keys: the three `TestTheKeysOf...` of `endpoint/grants`, and
+`TestAFolderGivesBackTheRoomOfDeletedMail`. None of them has a fault in it.

@@ -87,6 +87,8 @@ So a rise from 420 to 500 µs, which one pair of runs had put down to asks, coul
 
 ## An emptied recipient and a destroyed sender
 
+This section was wrong about the last two rows of its table, [and both are now built](bugs/one-lost-file-lost-waiting-mail.md).
+
 No rule saves that letter. Nobody can seal it again, so the recipient would need a key that outlives its store. Each place for one was weighed.
 
 | A spare key | Why not |

@@ -132,7 +132,7 @@ func TestANewPhoneGetsWaitingMailAndThenGrantsAfresh(t *testing.T) {
 }
 
 func TestADeviceThatLostItsSeedGetsItsMailAndGrantsAfterThirtyDays(t *testing.T) {
-	t.Run("with its store", func(t *testing.T) { loseSeedAndWait(t, (*sim.Device).Empty) })
+	t.Run("with its store", func(t *testing.T) { loseSeedAndWait(t, (*sim.Device).LoseKeys) })
 	t.Run("to damage", func(t *testing.T) { loseSeedAndWait(t, (*sim.Device).LoseTrees) })
 }
 
@@ -154,7 +154,7 @@ func loseSeedAndWait(t *testing.T, lose func(*sim.Device)) {
 
 func TestARestoreStartsAYoungSeedsWaitAgain(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	to.Empty()
+	to.LoseKeys()
 	passDays(n, 3)
 	backup := to.Backup()
 	passDays(n, 1)

@@ -106,7 +106,7 @@ func TestANewPhoneOpensItsPredecessorsMailWithTheBackup(t *testing.T) {
 func TestMailThatTheLostPhoneHadRefusedIsRecoveredToo(t *testing.T) {
 	var emptied sim.Backup
 	l := leaveMail(t, func(l leftMail) {
-		l.lost.Empty()
+		l.lost.LoseKeys()
 		l.Run(minute)
 		emptied = l.lost.Backup()
 	})

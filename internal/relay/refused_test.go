@@ -35,7 +35,7 @@ func refuseMail(t *testing.T, texts int) refusedMail {
 	}
 	n.AwaitSaved(minute, r.messages...)
 	from.Destroy()
-	to.Empty()
+	to.LoseKeys()
 	n.Run(sim.Soon)
 	n.Await("the refusals", 5*minute, func() bool { return queuedAtHome(to) == 0 })
 	return r
@@ -81,7 +81,7 @@ func TestRefusedMailReachesAPhoneThatIsRestored(t *testing.T) {
 			sim.DestroyAll(former)
 		},
 		"another store without the keys": func(r refusedMail) {
-			r.to.Empty()
+			r.to.LoseKeys()
 			r.Run(minute)
 			if len(r.to.Gaps()) == 0 || queuedAtHome(r.to) > 0 {
 				r.Failf("that store reports %d gaps, and %d letters wait", len(r.to.Gaps()), queuedAtHome(r.to))

@@ -15,6 +15,9 @@ func (f Folder) MailKey() (box.Key, error) {
 	return (&held{key: key}).mailOptions().Key, err
 }
 
+// SecretsKey gives him the key of the second file of keys too.
+var SecretsKey = secretsKey
+
 // Credentials are the keys and the card that such an examiner finds.
 func (f Folder) Credentials() (*card.Identity, *card.Card, error) {
 	h, err := f.unlocked(ErrNotJoined)

@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/sparekv"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -60,7 +61,7 @@ func (f Folder) Open() (_ *Parts, err error) {
 	if files.vault, err = h.pinnedVault(); err != nil {
 		return nil, err
 	}
-	if files.mail, err = h.openUpgraded(p.Identity); err != nil {
+	if files.mail, err = h.openToRun(p.Identity); err != nil {
 		return nil, err
 	}
 	files.keepCredentials()
@@ -70,11 +71,11 @@ func (f Folder) Open() (_ *Parts, err error) {
 }
 
 type lockedBackend struct {
-	*sqlitekv.DB
+	*sparekv.Store
 	lock io.Closer
 }
 
-func (b lockedBackend) Close() error { return errors.Join(b.DB.Close(), b.lock.Close()) }
+func (b lockedBackend) Close() error { return errors.Join(b.Store.Close(), b.lock.Close()) }
 
 // A sealedVault is a small value that is sealed and kept twice.
 type sealedVault struct {
@@ -143,7 +144,7 @@ func (v *sealedVault) Save(value []byte) error {
 
 // Files are the folder of a device that is open. They are safe for concurrent use.
 type Files struct {
-	mail  *sqlitekv.DB
+	mail  *sparekv.Store
 	vault *sealedVault
 
 	identity, card []byte // as they were read, since their files may have gone bad

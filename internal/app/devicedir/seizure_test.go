@@ -21,7 +21,8 @@ import (
 
 // examine returns all that can be had from a folder with its secret.
 func examine(t *testing.T, f devicedir.Folder) []byte {
-	return kvtest.Recover(t, f.Dir, dt.Must(f.MailKey()))
+	key := dt.Must(f.MailKey())
+	return append(kvtest.Recover(t, f.Dir, key), kvtest.Recover(t, f.Dir, devicedir.SecretsKey(key))...)
 }
 
 // givesAway also looks for the hashes against which a guess could be tested.

@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv/boltfile"
+	"tideline.example/driftwood/internal/platform/kv/sparekv"
 )
 
 // wipingFile is there from the start of a wipe to its end, so that the next program finishes it.
@@ -72,7 +73,7 @@ func (f Folder) wipe() error {
 	for _, name := range []string{mailFile, addressFile, addressFile + draftSuffix} {
 		err = errors.Join(err, unlessAbsent(disk.Remove(f.path(name))))
 	}
-	if err = errors.Join(err, f.dropRestoring(), f.removeStores()); err != nil {
+	if err = errors.Join(err, f.dropRestoring(), f.removeStores(), sparekv.Destroy(disk, f.path(secretsFile))); err != nil {
 		return err
 	}
 	return errors.Join(unlessAbsent(disk.Remove(f.path(wipingFile))), disk.SyncDir(f.Dir))

@@ -25,7 +25,7 @@ func TestLettersAtTicksThatNoHonestSenderUsesLeaveNoRows(t *testing.T) {
 		l := &wire.Letter{Form: wire.Ticked, Seal: record.Numbered(nil, uint64(letter.TickOf(now.Add(100*day))+i))[3:]}
 		r.Host.Random(l.ID[:])
 		r.Expect(whole.Has(letter.TickIn(l).Leaf(l.ID)), "the grant lacks that tick")
-		r.Erase(from, l, now, InTurn)
+		r.Erase(from, l, now)
 	}
 	for i := range wire.Day(timers.SkippedKeyDays) {
 		r.calendar.days = append(r.calendar.days, wire.DayOf(now.Time())+1+i)
@@ -45,9 +45,9 @@ func TestAPairThatAWrongTimeLeftFarAheadStillErasesItsKeys(t *testing.T) {
 	r, from := newRig(t), roster.Key{1}
 	now := wire.DateOf(r.Keeper.Now())
 	r.grant(from)
-	r.Erase(from, r.write(from, now).Letter, now, InTurn)
+	r.Erase(from, r.write(from, now).Letter, now)
 	trueTime := now.Add(-100 * day)
 	r.grant(from)
 	next := r.write(from, trueTime)
-	r.Expect(r.opens(next) && !r.Erase(from, next.Letter, trueTime, InTurn) && !r.opens(next), "the key stays")
+	r.Expect(r.opens(next) && !r.Erase(from, next.Letter, trueTime) && !r.opens(next), "the key stays")
 }

@@ -17,11 +17,11 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-func TestTheKeysOf75LettersADayStayUnder5MB(t *testing.T) {
+func TestTheKeysOf75LettersADayStayUnder10MB(t *testing.T) {
 	for _, senders := range []int{8, 100} {
 		size := largestStore(newRig(t), t, senders, 75, 100)
 		t.Log(size, "bytes for", senders, "senders")
-		if size > 5e6 || size < 1e6 {
+		if size > 10e6 || size < 1e6 {
 			t.Fail()
 		}
 	}
@@ -57,7 +57,7 @@ func largestStore(r rig, t *testing.T, senders, lettersADay, days int) (size int
 		}
 		for wire.DayOf(now.Time()) == today {
 			taken := r.write(senderKey(r.Chance.IntN(senders)), now)
-			r.Erase(taken.from, taken.Letter, now, InTurn)
+			r.Erase(taken.from, taken.Letter, now)
 			now = now.Add(time.Duration(math.Ceil(r.Chance.ExpFloat64() * float64(day) / float64(lettersADay))))
 		}
 		var writes []kv.Write

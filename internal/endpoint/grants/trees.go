@@ -53,7 +53,7 @@ type spanRow struct {
 func (r *spanRow) Code(c *wire.Coder) { r.keys.Code(c); r.skippedOn.Code(c) }
 
 // putSpan files a span under its last leaf, so that the first row from any leaf on is the only one that can have it.
-func putSpan(store host.Store, prefix []byte, row spanRow, suffix ...byte) {
+func putSpan(store host.Store, prefix []byte, row spanRow) {
 	const thirdOfAPage = 78 // nodes; only two longer rows fit into a page of the store, so such a span is halved
 	nodes := row.keys.Nodes()
 	if nodes > thirdOfAPage {
@@ -61,7 +61,7 @@ func putSpan(store host.Store, prefix []byte, row spanRow, suffix ...byte) {
 	}
 	for rest := row.keys; !rest.Empty(); {
 		row.keys, rest = rest.Cut(nodes)
-		record.Put(store, append(row.keys.Last().Append(bytes.Clone(prefix)), suffix...), &row)
+		record.Put(store, row.keys.Last().Append(bytes.Clone(prefix)), &row)
 	}
 }
 
@@ -142,16 +142,10 @@ func (t *Trees) KeyOf(sender roster.Key, l *wire.Letter) letter.MessageKey {
 	return letter.NewMessageKey(letter.TickIn(l), l.ID, c.secret)
 }
 
-// An Order says whether a letter has come before earlier mail from its name.
-type Order bool
-
-// The keys that an overtaking letter skips may yet be needed, so the store keeps those twice.
-const InTurn, Overtaking Order = false, true
-
 // Erase erases the key of a letter whose id is known, at the latest in this transaction. The letter must have opened.
 // Otherwise the thief of a sender could name the leaf of its saved mail, and so recall that.
 // It reports whether the key has had to stay, to spare the disk.
-func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date, order Order) (kept bool) {
+func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date) (kept bool) {
 	if l.Form != wire.Ticked {
 		return false
 	}
@@ -161,12 +155,8 @@ func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date, order Or
 		return found
 	}
 	t.latest = cut{}
-	skipped, today := name.key(rows.SkippedKeyTable), wire.DayOf(now.Time())
-	if order == Overtaking || rows.IsOvertakenSpan(c.key) {
-		putSpan(t.store, skipped, spanRow{c.before, today}, rows.OvertakenMark)
-	} else {
-		putSpan(t.store, skipped, spanRow{c.before, today})
-	}
+	today := wire.DayOf(now.Time())
+	putSpan(t.store, name.key(rows.SkippedKeyTable), spanRow{c.before, today})
 	if c.after.Empty() {
 		t.store.Delete(c.key)
 	} else {

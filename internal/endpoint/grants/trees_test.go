@@ -62,7 +62,7 @@ func TestLettersInAnyOrderEachLoseOnlyTheirOwnKey(t *testing.T) {
 	}
 	r.Chance.Shuffle(len(letters), func(i, j int) { letters[i], letters[j] = letters[j], letters[i] })
 	for i, taken := range letters {
-		r.Erase(taken.from, taken.Letter, start, InTurn)
+		r.Erase(taken.from, taken.Letter, start)
 		for j, s := range letters {
 			r.Expect(r.opens(s) == (j > i), "after letter %d, letter %d opens: %v", i, j, r.opens(s))
 		}
@@ -73,7 +73,7 @@ func TestALaterGrantGivesNoKeyOfAnEarlierTick(t *testing.T) {
 	r, from := newRig(t), roster.Key{1}
 	r.grant(from)
 	taken := r.write(from, start)
-	r.Erase(from, taken.Letter, start, InTurn)
+	r.Erase(from, taken.Letter, start)
 	r.grant(from)
 	next := r.write(from, start.Add(-day))
 	r.Expect(next.key.Tick == taken.key.Tick+1 && r.opens(next), "tick %d follows %d", next.key.Tick, taken.key.Tick)
@@ -103,7 +103,7 @@ func TestOnlyKeysThatAreOldAndWereSkippedLongAgoArePruned(t *testing.T) {
 	r := newRig(t)
 	skipAndTake := func(from roster.Key, sealed, taken time.Duration) (skipped sent) {
 		skipped = r.write(from, start.Add(sealed))
-		r.Erase(from, r.write(from, start.Add(sealed)).Letter, start.Add(taken), InTurn)
+		r.Erase(from, r.write(from, start.Add(sealed)).Letter, start.Add(taken))
 		return skipped
 	}
 	var old, kept []sent

@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -34,8 +33,7 @@ func (in *Inbox) eraseKeyOf(h *held) {
 	if h.contents != opened || l.Form != wire.Ticked {
 		return
 	}
-	overtakes := h.behind || h.followsUnknown || (!l.After.IsZero() && in.ledger.passed(l.From, l.After.ID))
-	if kept := in.grants.Erase(h.from.Key, l, in.now(), grants.Order(overtakes)); kept {
+	if kept := in.grants.Erase(h.from.Key, l, in.now()); kept {
 		from := in.ledger.correspondent(l.From)
 		from.lastTicked, from.protected = false, false
 		in.ledger.putCorrespondent(l.From, from)
@@ -53,7 +51,7 @@ func (in *Inbox) eraseKeyOfRepeat(f *wire.Deliver) {
 		return
 	}
 	if _, err := in.openBoxed(l, from); err == nil {
-		in.grants.Erase(from.Key, l, in.now(), grants.InTurn)
+		in.grants.Erase(from.Key, l, in.now())
 	}
 }
 

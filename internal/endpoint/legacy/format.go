@@ -18,7 +18,7 @@ const (
 )
 
 // firstTables are all that a store can have before its device has first run, and given it a format.
-var firstTables = []byte{rows.RewindTable, rows.SeedTable, rows.CalendarTable}
+var firstTables = []byte{rows.RewindTable, rows.SeedTable, rows.TreeTable, rows.SkippedKeyTable, rows.CalendarTable, rows.SecretsMarkTable}
 
 // FormatOf returns a store's format, or zero if it has never been used. Only damage takes that row from one that has.
 // Such a store is marked as salvaged, and is given the earliest format that has such rows.

@@ -12,8 +12,6 @@ func Expendable(key []byte) bool {
 	switch key[0] {
 	case InboxTable, PageTable, PartTable, SeenTable, DeletedTable, FateTable, SealedTable, CarriedTable:
 		return true
-	case SkippedKeyTable:
-		return !IsOvertakenSpan(key)
 	}
 	return false
 }

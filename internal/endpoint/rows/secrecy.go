@@ -9,13 +9,7 @@ const (
 	TreeTable       = 0xdc // tree; it holds the leaves above the highest that is used
 	SkippedKeyTable = 0xdd // tree, and last leaf of a span below that
 	CalendarTable   = 0xde // one row
+
+	// SecretsMarkTable has one row. The tables from SeedTable up to it are also kept outside the store.
+	SecretsMarkTable = 0xdf
 )
-
-// OvertakenMark ends the key of a skipped span that a known letter may still need.
-const OvertakenMark = 1
-
-// IsOvertakenSpan reports whether a key bears that mark.
-func IsOvertakenSpan(key []byte) bool {
-	const unmarked = 1 + 8 + 16 // the table, the tree and the leaf
-	return key[0] == SkippedKeyTable && len(key) > unmarked
-}

@@ -65,7 +65,8 @@ type Device struct {
 
 	// See repeats.go.
 	restoredAt   time.Duration
-	takenUnaware map[uint64]bool // by position
+	emptiedOf    map[*Message]bool // it had received these when it lost its store
+	takenUnaware map[uint64]bool   // by position
 	lost         map[*Message]*witness
 }
 

@@ -4,14 +4,38 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
 // A device's folder can go back (Restore), be emptied, or run twice.
 
-// Empty starts the device again with its keys and its roster, and no store.
+// Empty starts the device again without its store. The folder has a second copy of the keys for protected mail.
 func (d *Device) Empty() {
 	d.Net.Logf("the store of %s is emptied", d)
-	d.Restore(Backup{d.Net.Pinned(d.Endpoint.Bundle()), memory{lastTo: make(map[string]*Message)}})
+	if d.emptiedOf == nil {
+		d.emptiedOf = make(map[*Message]bool)
+	}
+	for _, m := range d.Inbox {
+		d.emptiedOf[m] = true
+	}
+	d.restartWith(func(table byte) bool { return table >= rows.SeedTable && table <= rows.SecretsMarkTable })
+}
+
+// LoseKeys is Empty for a folder that has lost that copy too. Only its identity and its roster are left.
+func (d *Device) LoseKeys() {
+	d.Net.Logf("%s loses its store, and both copies of its keys", d)
+	d.restartWith(func(byte) bool { return false })
+}
+
+func (d *Device) restartWith(keeps func(table byte) bool) {
+	disk := d.Net.Pinned(d.Endpoint.Bundle())
+	for key, value := range d.Disk.Table() {
+		if keeps(key[0]) {
+			disk.Fill([]byte(key), value)
+		}
+	}
+	d.Restore(Backup{disk, memory{lastTo: make(map[string]*Message)}})
 }
 
 // Copy starts the backup on another machine. The copy is a thief's as far as the checks go: nothing is
@@ -29,12 +53,16 @@ func (d *Device) Copy(b Backup) *Device {
 	return twin
 }
 
-// emptyDevice has a phone lose its keys, at times under mail that only relays have. Its owner may then find a backup.
+// emptyDevice has a phone lose its store or its keys too, at times under mail that only relays have. Its owner may then find a backup.
 func (s *storm) emptyDevice() {
 	d, from := s.anyDevice(), s.anyDevice()
 	d.Start()
+	empty := d.Empty
+	if s.OneIn(2) {
+		empty = d.LoseKeys
+	}
 	if from == d || len(d.pending)+len(from.pending) > 0 || s.OneIn(2) {
-		d.Empty()
+		empty()
 		s.burst(from, d)
 		return
 	}
@@ -46,7 +74,7 @@ func (s *storm) emptyDevice() {
 			return
 		}
 		from.Restore(forgetful)
-		d.Empty()
+		empty()
 		s.later(func() {
 			if !d.Destroyed {
 				d.Restore(backup)

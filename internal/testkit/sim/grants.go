@@ -43,12 +43,14 @@ func (d *Device) LoseTrees() {
 	d.Start()
 }
 
-// noteKeyless allows a store that has lost its seed to refuse a protected letter. No other may.
+// noteKeyless allows a folder that has lost both copies of its seed to refuse a protected letter. Any other may refuse
+// only what it has received before, since it then erased the key.
 func (d *Device) noteKeyless(sent *wire.Letter) {
-	if sent.Form != wire.Ticked || d.Disk.Table()[seedMark] != nil {
+	if sent.Form != wire.Ticked {
 		return
 	}
-	if l := d.Net.Letters[letter.RefOf(sent)]; l != nil && l.To.Key == d.Key {
+	l := d.Net.Letters[letter.RefOf(sent)]
+	if l != nil && l.To.Key == d.Key && (d.Disk.Table()[seedMark] == nil || d.emptiedOf[l.Message]) {
 		l.keyless, l.Message.damaged = true, true
 		if l.Message.garbledAt == nil {
 			l.Message.garbledAt = make(map[*Device]time.Duration)
