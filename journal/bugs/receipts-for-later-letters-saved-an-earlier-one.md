@@ -11,8 +11,9 @@ one before that: she refused it, or another copy of the sender cancelled it.
 later letter, the sender offers each missing one by itself. A relay of 3.0.0 answers such an offer too, so the wire has not changed. A pouch's reply now
 has every receipt, where it had the last for each name.
 
-**Two mistakes.** The rule that nothing is sealed behind a second sealing guarded one case of this, and was taken out. Each refusal in a backlog then sent all the rest again, so it is back.
-And after a burn, a letter was confirmed again by its two remaining receipts, and nothing then counted them.
+**Three mistakes.** The rule that nothing is sealed behind a second sealing guarded one case of this, and was taken out. Each refusal in a backlog then sent all the rest again, so it is back.
+And after a burn, a letter was confirmed again by its two remaining receipts, and nothing then counted them. Last, a message whose letter was acknowledged kept its receipts
+when it was sealed for a new phone, and so was not sent. A seed of `TestHarsh` found that, and `TestReceiptsForOneSealingDoNotCountForTheNext` shows it.
 
 **Cost.** Each letter whose receipts were lost costs about 250 bytes more, and they come a round trip later. A letter behind one that the owners reject stays `queued`.
 Beside relays of 3.0.0, a pouch shows only its last letter to each name as being at the relays, and the others are carried again.

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/index"
@@ -74,4 +75,17 @@ func TestTheLedgerIsASetWithOneRowForEachSpan(t *testing.T) {
 		record.Each(r.Store, rows.DeliveredTable, func(_, _ []byte) { spans-- })
 		r.Expect(spans == 0, "it has %d rows too many", -spans)
 	}
+}
+
+// The old phone has the second letter, so that message is out of the queue when the stream forgets its receipts.
+func TestReceiptsForOneSealingDoNotCountForTheNext(t *testing.T) {
+	r := start(t)
+	letters := r.write("text", strings.Repeat("long", 2500))
+	r.vouchFor(letters[1], 0, 1)
+	r.answer(r.bilal, wire.Acked, letters[1])
+	r.answer(r.bilal, wire.Refused, letters[0])
+	r.answer(r.bilal, wire.Acked, r.uploads()[0])
+	r.startAfresh(r.streams["bilal"])
+	r.FollowCard("bilal")
+	r.Expect(len(r.uploads()) == 1 && r.waiting[2].stage == sealed, "the new letter has not left, or counts as saved")
 }

@@ -118,7 +118,7 @@ func (o *Outbox) unseal(s *stream, from uint64) {
 
 // requeue gives up a message's letter. One that is shown as saved stays so, since its owners still hold that letter.
 func (o *Outbox) requeue(m *message) {
-	m.stage, m.after, m.beforeAck, m.where = written, wire.ID{}, nil, report.Whereabouts{}
+	m.stage, m.after, m.beforeAck, m.where, m.receipts = written, wire.ID{}, nil, report.Whereabouts{}, receipts{}
 	if !m.left {
 		m.ref.Date, m.toKey, m.key = 0, wire.KeyID{}, letter.MessageKey{}
 	}
@@ -254,7 +254,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 		o.abandon(m)
 		return !s.empty()
 	}
-	m.ref, m.receipts = letter.Sign(o.env.Identity.Key, l), receipts{} // a receipt speaks for one sealing
+	m.ref = letter.Sign(o.env.Identity.Key, l)
 	m.stage, m.toKey, m.after, m.newFor, m.mends = sealed, l.ToKey, l.After.ID, wire.KeyID{}, 0
 	if !l.Again {
 		m.mends = breaks
