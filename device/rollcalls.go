@@ -122,7 +122,7 @@ func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
 	if q.Team == "" {
 		_, err = changeInTurn(ctx, r.d, q.To, func() (any, error) { return nil, start() })
 	} else {
-		_, err = r.d.Teams().post(ctx, func(done func(Outgoing, error)) {
+		_, err = r.d.Teams().withList(ctx, q.Team, false, func(done func(Outgoing, error)) {
 			refusal := start()
 			r.d.core.Sync(func() { done(Outgoing{}, refusal) })
 		})

@@ -19,12 +19,16 @@ const MaxMembers = team.MaxMembers
 type (
 	// Team is the newest list that this device has of one: its ID, such as north@amina; its Name, and the Manager
 	// who founded it; its State; the list's Version; the Members and the Managers; and whether it is for Announcements.
+	// It also has whom this device was AddedBy, the Doubts that wait for the user, and those whom an update has Dropped.
 	Team = report.Team
 	// Member is a device's Name, and a DisplayName in any script.
 	Member = team.Member
 	// TeamUpdate is a change to a team: members to Add or Remove, managers to Appoint or Demote, and who its Posters are.
 	// With Replace, Add has all the members but for the managers, and the team is made if need be.
 	TeamUpdate = team.Update
+	// TeamDoubt is a change that came From someone, and that may have been made after its signer lost her place or her phone.
+	// Its Update says what it would do, and Settle takes its ID.
+	TeamDoubt = report.Doubt
 	// TeamState is how this device stands to a team.
 	TeamState = report.TeamState
 )
@@ -65,8 +69,11 @@ func (d *Device) Teams() Teams { return Teams{d} }
 // List returns them in order of id.
 func (t Teams) List() ([]Team, error) { return read(t.d, t.d.core.Teams().List) }
 
-// Find returns one.
+// Find returns one. It waits a moment for a change that has come, and whose signer is being looked up.
 func (t Teams) Find(name string) (found Team, err error) {
+	moment, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	t.awaitRelays(moment, func() bool { return !t.d.core.Teams().Judging(name) })
 	_, stopped := read(t.d, func() any {
 		found, err = t.d.core.Teams().Find(name)
 		return nil
@@ -82,8 +89,25 @@ func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, er
 
 // Update changes a team that this device manages, and returns once the change is queued for every member. Those
 // who were removed are told so. If another manager removes someone at the same time, the removal stands.
+// It first waits a little for the changes that the relays hold. After a restore, Replace needs the present list, as Post does.
 func (t Teams) Update(ctx context.Context, name string, u TeamUpdate) (Team, error) {
-	return changeInTurn(ctx, t.d, nil, func() (Team, error) { return t.d.core.Teams().Update(name, u) })
+	return t.update(ctx, name, func() (Team, error) { return t.d.core.Teams().Update(name, u) })
+}
+
+func (t Teams) update(ctx context.Context, name string, write func() (Team, error)) (Team, error) {
+	var updated Team
+	_, err := t.withList(ctx, name, true, func(done func(Outgoing, error)) {
+		var refusal error
+		if updated, refusal = write(); refusal != nil {
+			done(Outgoing{}, refusal)
+			return
+		}
+		t.d.core.Sync(func() { done(Outgoing{}, nil) })
+	})
+	if err != nil {
+		return Team{}, err
+	}
+	return updated, nil
 }
 
 // UpdateAll is Update for several teams, by name. It checks them all before it changes any.
@@ -113,7 +137,7 @@ func (t Teams) Edit(ctx context.Context, name string, version uint64, members []
 
 // UpdateVersion is to Update as Edit is to Set.
 func (t Teams) UpdateVersion(ctx context.Context, name string, version uint64, u TeamUpdate) (Team, error) {
-	return changeInTurn(ctx, t.d, nil, func() (Team, error) {
+	return t.update(ctx, name, func() (Team, error) {
 		found, err := t.d.core.Teams().Find(name)
 		if err != nil || found.Version != version {
 			return Team{}, cmp.Or(err, ErrTeamChanged)
@@ -122,7 +146,12 @@ func (t Teams) UpdateVersion(ctx context.Context, name string, version uint64, u
 	})
 }
 
-// Accept makes a team's members contacts.
+// Settle takes or declines one of a team's Doubts. A manager does so for all its members. It fails with ErrTeamChanged if that doubt is gone.
+func (t Teams) Settle(ctx context.Context, name string, doubt uint64, take bool) (Team, error) {
+	return changeInTurn(ctx, t.d, nil, func() (Team, error) { return t.d.core.Teams().Settle(name, doubt, take) })
+}
+
+// Accept makes a team's members contacts. After ErrOldList, it says that the newest list which the device has been given will do.
 func (t Teams) Accept(ctx context.Context, name string) (Team, error) {
 	return change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Accept(name) })
 }
@@ -144,17 +173,21 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 	if err != nil {
 		return Outgoing{}, err
 	}
-	return t.post(ctx, func(done func(Outgoing, error)) { t.d.core.Teams().Post(name, body, terms, done) })
+	return t.withList(ctx, name, false, func(done func(Outgoing, error)) { t.d.core.Teams().Post(name, body, terms, done) })
 }
 
-// post runs try on the loop, and again for each new list while it is refused for an old one.
-func (t Teams) post(ctx context.Context, try func(done func(Outgoing, error))) (Outgoing, error) {
+// withList runs try on the loop once the device has caught up with a team, and again for each new list while it is refused for an old one.
+func (t Teams) withList(ctx context.Context, name string, toChange bool, try func(done func(Outgoing, error))) (Outgoing, error) {
 	p := t.d.line.join()
 	defer p.leave()
 	t.d.awaitWord(ctx)
-	t.d.awaitHome(ctx)
+	isNew, _ := read(t.d, func() bool { _, err := t.d.core.Teams().Find(name); return errors.Is(err, ErrNoTeam) })
+	if !isNew || !toChange {
+		t.d.awaitHome(ctx)
+	}
 	patient, cancel := context.WithTimeout(ctx, listWait)
 	defer cancel()
+	t.awaitRelays(patient, t.d.core.Teams().CatchUp(name, toChange))
 	changed := make(chan struct{}, 1)
 	defer t.d.listen(func(e Event) {
 		if e.Kind == report.TeamChanged {
@@ -171,6 +204,16 @@ func (t Teams) post(ctx context.Context, try func(done func(Outgoing, error))) (
 		}
 		t.d.host.Do(t.d.core.Teams().Ask)
 		t.d.sleep(patient, changed)
+	}
+}
+
+// awaitRelays returns once done, which runs on the loop, reports true. It does not wait without a link to a relay.
+func (t Teams) awaitRelays(ctx context.Context, done func() bool) {
+	for ctx.Err() == nil {
+		if over, err := read(t.d, func() bool { return done() || len(t.d.core.Status().Connected) == 0 }); over || err != nil {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

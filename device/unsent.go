@@ -112,7 +112,7 @@ func (u Unsent) Send(ctx context.Context, conversation, key string) (Outgoing, e
 		return Outgoing{}, err
 	}
 	if _, isTeam := team.ParseID(id); isTeam {
-		return u.d.Teams().post(ctx, func(done func(Outgoing, error)) { u.move(id, key, u.d.core.Teams().Post, done) })
+		return u.d.Teams().withList(ctx, id, false, func(done func(Outgoing, error)) { u.move(id, key, u.d.core.Teams().Post, done) })
 	}
 	p := u.d.line.join(id)
 	defer p.leave()

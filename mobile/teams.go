@@ -55,8 +55,19 @@ type Team struct {
 	State         string // accepted, invited, left, removed or unknown
 	Version       int64
 	Members       *MemberList
-	Managers      string // one name a line
-	Announcements bool   // only managers post
+	Managers      string     // one name a line
+	Announcements bool       // only managers post
+	AddedBy       string     // the manager who brought this device into it
+	Doubt         *TeamDoubt // the first that waits for the user, or nil
+	Dropped       string     // in the answer to a change, those whom it has removed, one name a line
+}
+
+// A TeamDoubt is a change that may have been made after its signer lost her place or her phone. Its lists have one name a line.
+type TeamDoubt struct {
+	DoubtID                          int64
+	From                             string
+	Adds, Removes, Appoints, Demotes string
+	Restricts, Opens                 bool // it lets only managers post, or all members
 }
 
 func team(t device.Team, err error) (*Team, error) {
@@ -64,8 +75,18 @@ func team(t device.Team, err error) (*Team, error) {
 		return nil, err
 	}
 	members := &MemberList{t.Members[:len(t.Members):len(t.Members)]} // so that Add makes a copy
-	return &Team{t.ID, t.Name, t.Manager, t.State.String(), int64(t.Version), members, strings.Join(t.Managers, "\n"), t.Announcements}, nil
+	shown := &Team{t.ID, t.Name, t.Manager, t.State.String(), int64(t.Version), members, oneALine(t.Managers), t.Announcements, t.AddedBy, nil, oneALine(t.Dropped)}
+	if len(t.Doubts) > 0 {
+		d := t.Doubts[0]
+		shown.Doubt = &TeamDoubt{
+			int64(d.ID), d.From, oneALine(d.Added()), oneALine(d.Remove), oneALine(d.Appoint), oneALine(d.Demote),
+			d.Posters == device.OnlyManagers, d.Posters == device.AllMembers,
+		}
+	}
+	return shown, nil
 }
+
+func oneALine(names []string) string { return strings.Join(names, "\n") }
 
 // Teams is a device's teams. Its methods take a team's id, or its name if that is unambiguous.
 type Teams struct{ teams device.Teams }
@@ -145,6 +166,11 @@ func (t *Teams) SetAnnouncements(name string, onlyManagers bool) (*Team, error) 
 // Accept makes a team's members contacts.
 func (t *Teams) Accept(name string) (*Team, error) {
 	return team(t.teams.Accept(context.Background(), name))
+}
+
+// Settle takes or declines a team's doubt. A manager does so for all its members.
+func (t *Teams) Settle(name string, doubtID int64, take bool) (*Team, error) {
+	return team(t.teams.Settle(context.Background(), name, uint64(doubtID), take))
 }
 
 // Leave erases a team's list. Its posts still come until a manager removes this device.

@@ -20,14 +20,16 @@ import (
 )
 
 type teamCommand struct {
-	Set    teamSetCommand    `cmd:"" help:"Make a team or replace its members, or do so for every team in a staff list."`
-	Add    teamAddCommand    `cmd:"" help:"Add members or managers to a team that you manage."`
-	Remove teamRemoveCommand `cmd:"" help:"Remove members or managers from a team that you manage."`
-	Demote teamDemoteCommand `cmd:"" help:"Make managers of a team ordinary members."`
-	List   teamListCommand   `cmd:"" help:"Print this device's teams, or one team's members."`
-	Accept teamAcceptCommand `cmd:"" help:"Accept an invitation, which makes the members your contacts."`
-	Leave  teamLeaveCommand  `cmd:"" help:"Leave a team or decline it, which erases its list from this device."`
-	End    teamEndCommand    `cmd:"" help:"End a team that you manage, and tell its members."`
+	Set     teamSetCommand     `cmd:"" help:"Make a team or replace its members, or do so for every team in a staff list."`
+	Add     teamAddCommand     `cmd:"" help:"Add members or managers to a team that you manage."`
+	Remove  teamRemoveCommand  `cmd:"" help:"Remove members or managers from a team that you manage."`
+	Demote  teamDemoteCommand  `cmd:"" help:"Make managers of a team ordinary members."`
+	List    teamListCommand    `cmd:"" help:"Print this device's teams, or one team's members."`
+	Accept  teamAcceptCommand  `cmd:"" help:"Accept an invitation, which makes the members your contacts."`
+	Confirm teamConfirmCommand `cmd:"" help:"Take a change that this device could not check."`
+	Decline teamDeclineCommand `cmd:"" help:"Turn down a change that this device could not check."`
+	Leave   teamLeaveCommand   `cmd:"" help:"Leave a team or decline it, which erases its list from this device."`
+	End     teamEndCommand     `cmd:"" help:"End a team that you manage, and tell its members."`
 }
 
 func teamPath(name string) string { return "/v1/teams/" + url.PathEscape(name) }
@@ -45,6 +47,10 @@ func (f format) printTeam(w io.Writer, t localapi.Team) error {
 		kind = "  (announcements)"
 	}
 	_, err := fmt.Fprintf(w, "%-8s  %4d  %s%s\n", t.State, people, text.Safe(t.ID), kind)
+	if t.Dropped != nil {
+		cli.Remarkf("Removed from %s: %s.", text.Safe(t.ID), strings.Join(t.Dropped, ", "))
+	}
+	remarkDoubts(t)
 	return err
 }
 

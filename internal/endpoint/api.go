@@ -47,7 +47,7 @@ func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
 	ask, last := e.links.AskLead(), e.inbox.Taken()
 	return func() (bool, bool) {
 		over, answered := ask()
-		arriving := (over && !answered) || e.inbox.Taken() != last || e.inbox.Files().Downloads().Busy()
+		arriving := (over && !answered) || e.inbox.Taken() != last || e.inbox.Files().Downloads().Busy() || e.teams.Busy()
 		return arriving || over, arriving
 	}
 }

@@ -36,5 +36,8 @@ func (e *Endpoint) cardChanged(name string) {
 	e.members.FollowCard(name)
 	if contact, _ := e.cards.Contact(name); contact.KeyChanged {
 		e.index.Changed(name)
+		if contact.Key != "" {
+			e.teams.NewPhone(name)
+		}
 	}
 }

@@ -194,6 +194,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		Opened: func(p *links.Path, first bool) {
 			if first {
 				e.cards.ResumeSearches()
+				e.teams.Connected()
 			}
 			e.fresh.AskThrough(p)
 			e.outbox.Resume()
@@ -249,7 +250,9 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 			legacy.PlaceDrafts(e.env, to, drafts, cards)
 		},
 	})
-	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{Wrote: e.index.Wrote, Joined: e.index.Raise})
+	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Wrote: e.index.Wrote, Joined: e.index.Raise, Inbox: func() teams.Inbox {
+		return teams.Inbox{Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy()}
+	}})
 	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants}
 	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {

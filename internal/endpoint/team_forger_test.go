@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -117,7 +119,7 @@ func TestAManagerTakesBackWhatARevokedKeyWouldGiveLater(t *testing.T) {
 // Besides all that happens in the other random test, managers withhold changes, and former ones and thieves backdate them.
 func TestRandomForgeriesAddNobodyToATeam(t *testing.T) {
 	eachTeamRun(t, func(r *teamRun) {
-		f := &forger{teamRun: r, accomplice: r.Devices[5]}
+		f := &forger{teamRun: r, accomplice: r.Devices[5], managers: make(map[*sim.Device][]string), signedFor: make(map[team.Hash]bool)}
 		r.Must(r.update(r.manager, team.Update{Add: membersOf(f.accomplice)}))
 		r.awaitList(r.manager, r.a, r.b, r.c, f.accomplice)
 		isWrong := func() bool { return r.cameBack() || f.succeeded() }
@@ -133,6 +135,14 @@ type forger struct {
 	*teamRun
 	accomplice *sim.Device
 	kept, sent []forgery
+
+	managers  map[*sim.Device][]string // on each device's list, at the last look
+	signedFor map[team.Hash]bool       // a thief's changes that some device took on a manager's signature
+}
+
+// isForged reports whether a change adds a name that no true one does, or removes one that no true one does.
+func isForged(d report.Doubt) bool {
+	return slices.Contains(d.Remove, bystander) || slices.ContainsFunc(d.Added(), func(name string) bool { return strings.HasPrefix(name, "mole") })
 }
 
 // A forgery adds a name that no true change does.
@@ -217,13 +227,18 @@ func (f *forger) haveAManagerInCommon(a, b *sim.Device) bool {
 func (f *forger) succeeded() bool {
 	for _, d := range f.people {
 		// The threat model says that a manager can sign for a thief's change until the device has heard of her dismissal.
-		signsForThief := func(c forgery) bool { return !c.stolen && f.list(d).Holds(c.Hash()) }
+		managers := slices.Concat(f.managers[d], f.team(d).Managers)
+		f.managers[d] = f.team(d).Managers
+		signsForThief := func(c forgery) bool {
+			return !c.stolen && slices.Contains(managers, c.Signer()) && f.list(d).Holds(c.Hash())
+		}
 		for _, c := range f.sent {
 			if !slices.Contains(f.team(d).Members, c.Edits[0].Member) {
 				continue
 			}
 			isOut := slices.ContainsFunc(c.dismissals, f.list(d).Holds) && !f.list(d).Manages(c.Signer())
-			if isOut || (c.stolen && !slices.ContainsFunc(f.sent, signsForThief)) {
+			f.signedFor[c.Hash()] = f.signedFor[c.Hash()] || slices.ContainsFunc(f.sent, signsForThief)
+			if isOut || (c.stolen && !f.signedFor[c.Hash()]) {
 				f.t.Logf("%s lists %s, whom %s forged (stolen: %v)", d, c.Edits[0].Name, c.phone, c.stolen)
 				return true
 			}

@@ -7,7 +7,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 )
@@ -44,10 +43,9 @@ func TestADismissedFoundersNewPhoneDropsNobodyWhomSheLists(t *testing.T) {
 	}
 }
 
-func TestKnownADismissalBringsBackNobodyWhomANewPhoneLeftOff(t *testing.T) {
-	known.Bug(t, "A dismissal can undo a list from the founder's new phone", "the list changes")
+func TestADismissalBringsBackNobodyWhomANewPhoneLeftOff(t *testing.T) {
 	defer func(seed uint64) { *sim.FirstSeed = seed }(*sim.FirstSeed)
-	for range 40 { // it takes one order of the messages, which about one seed in five gives
+	for range 40 { // for different orders of the messages
 		dismissWhileANewPhoneSetsTheList(t)
 		*sim.FirstSeed++
 	}

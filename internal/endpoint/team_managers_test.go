@@ -264,10 +264,20 @@ func (r *teamRun) settle(isWrong func() bool) {
 		for _, d := range r.people {
 			if r.includes(d, d) {
 				r.On(d, func() { d.Endpoint.Teams().Accept(r.id) })
+				r.answerDoubts(d)
 				r.tryPost(d)
 			}
 		}
 		r.Never("someone who comes back", spread, isWrong)
+	}
+}
+
+// answerDoubts does what a user does whose phone shows a change: she finds out whether it is true, and says so.
+func (r *teamRun) answerDoubts(d *sim.Device) {
+	for range len(r.team(d).Doubts) {
+		if doubts := r.team(d).Doubts; doubts != nil {
+			r.On(d, func() { d.Endpoint.Teams().Settle(r.id, doubts[0].ID, !isForged(doubts[0])) })
+		}
 	}
 }
 

@@ -54,11 +54,21 @@ func membersOf(devices ...*sim.Device) (members []team.Member) {
 
 func (w *crew) set(manager *sim.Device, members ...*sim.Device) {
 	w.On(manager, func() {
-		_, err := manager.Endpoint.Teams().Update("north", only(members...))
-		w.Must(err)
+		w.Must(setAnyway(manager, "north", members))
 	})
 	// Until then, a device that is restored may still get the list from a relay.
 	w.Await("the lists to be delivered", minute, func() bool { return manager.Status().Undelivered == 0 })
+}
+
+// setAnyway sets a team as a user does who, told that her list may be old, accepts that list.
+func setAnyway(manager *sim.Device, name string, members []*sim.Device) error {
+	teams := manager.Endpoint.Teams()
+	_, err := teams.Update(name, only(members...))
+	if errors.Is(err, report.ErrOldList) {
+		teams.Accept(name)
+		_, err = teams.Update(name, only(members...))
+	}
+	return err
 }
 
 func only(members ...*sim.Device) team.Update {
@@ -133,8 +143,15 @@ func (w *crew) inject(from, to *sim.Device, body []byte, field label.Field) {
 	w.Await("the delivery of what was injected", minute, func() bool { return from.Status().Undelivered == 0 })
 }
 
+func (w *crew) queue(from, to *sim.Device, changes ...*team.Change) {
+	w.On(from, func() {
+		from.Endpoint.Inject(to.Identity.Name, team.Batch{Changes: changes}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: changes[0].Team, Version: 1}))
+	})
+}
+
 func (w *crew) offer(from, to *sim.Device, changes ...*team.Change) {
-	w.inject(from, to, team.Batch{Changes: changes}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: changes[0].Team, Version: 1}))
+	w.queue(from, to, changes...)
+	w.Await("the delivery of the changes", minute, func() bool { return from.Status().Undelivered == 0 })
 	w.Run(5 * second) // for the look-up of its signer
 }
 

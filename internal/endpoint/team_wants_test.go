@@ -25,7 +25,7 @@ func (w *crew) tryPost(from *sim.Device) (err error) {
 }
 
 func (w *crew) setNamed(name string, members ...*sim.Device) (err error) {
-	w.On(w.manager, func() { _, err = w.manager.Endpoint.Teams().Update(name, only(members...)) })
+	w.On(w.manager, func() { err = setAnyway(w.manager, name, members) })
 	return err
 }
 
@@ -143,7 +143,7 @@ func TestAReplacedMemberGetsTheListsOfAllItsTeams(t *testing.T) {
 	w.a.Kill()
 	w.Run(spread) // so that it answers every question at once
 	w.a.Start()
-	w.Await("every list", spread, func() bool { return len(w.b.Endpoint.Teams().List()) == teams })
+	w.Await("every list", spread, func() bool { return len(w.b.Endpoint.Teams().List()) == teams+1 }) // and north
 }
 
 func TestSettingTheSameListAgainReachesANewPhone(t *testing.T) {

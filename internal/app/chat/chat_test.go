@@ -385,6 +385,8 @@ func TestATeam(t *testing.T) {
 		p.click("nav button", "New team")
 		p.press("#team-name", "فريق الشمال")
 		p.upload("staff-list", "staff.csv", []byte("\ufeffname;display name\r\nbilal;بلال حداد\r\nchen;Chén Wěi\r\n"))
+		p.shows(".member", "chen")
+		p.click("dialog button", "Save")
 		p.shows("#peer", "فريق الشمال")
 		p.press("#text", "Meet at the depot at six\r")
 		p.shows("#messages .tick", "Delivered to 1 of 2")

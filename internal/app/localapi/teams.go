@@ -26,6 +26,21 @@ type Team struct {
 	Managers        []string `json:"managers"`
 	Announcements   bool     `json:"announcements"`              // only managers post
 	UnlistedManager bool     `json:"unlisted_manager,omitempty"` // who belongs to it all the same
+
+	AddedBy string      `json:"added_by,omitempty"` // the manager who brought this device into it
+	Doubts  []TeamDoubt `json:"doubts,omitempty"`
+	Dropped []string    `json:"dropped,omitempty"` // those whom this call has removed
+}
+
+// TeamDoubt is a change that waits for a manager's word, or the user's.
+type TeamDoubt struct {
+	ID            uint64   `json:"id"`
+	From          string   `json:"from"`
+	Add           []string `json:"add,omitempty"`
+	Remove        []string `json:"remove,omitempty"`
+	Appoint       []string `json:"appoint,omitempty"`
+	Demote        []string `json:"demote,omitempty"`
+	Announcements *bool    `json:"announcements,omitempty"`
 }
 
 // Member is one of a team.
@@ -76,6 +91,14 @@ func briefTeam(t device.Team) Team {
 	brief := Team{ID: t.ID, Name: t.Name, Manager: t.Manager, State: t.State.String(), Version: t.Version, Size: len(t.Members)}
 	brief.Managers, brief.Announcements = append([]string{}, t.Managers...), t.Announcements
 	brief.UnlistedManager = slices.Contains(t.Managers, t.Manager) && !slices.ContainsFunc(t.Members, func(m device.Member) bool { return m.Name == t.Manager })
+	brief.AddedBy, brief.Dropped = t.AddedBy, t.Dropped
+	for _, d := range t.Doubts {
+		doubt := TeamDoubt{ID: d.ID, From: d.From, Add: d.Added(), Remove: d.Remove, Appoint: d.Appoint, Demote: d.Demote}
+		if d.Posters != 0 {
+			doubt.Announcements = new(d.Posters == device.OnlyManagers)
+		}
+		brief.Doubts = append(brief.Doubts, doubt)
+	}
 	return brief
 }
 
@@ -120,6 +143,28 @@ func (s *server) routeTeams(mux *http.ServeMux) {
 	mux.Handle("DELETE /v1/teams/{team}", one(func(c *call, name string) (device.Team, error) { return teams.Set(c.Context(), name, nil) }))
 	mux.Handle("POST /v1/teams/{team}/accept", one(func(c *call, name string) (device.Team, error) { return teams.Accept(c.Context(), name) }))
 	mux.Handle("POST /v1/teams/{team}/leave", one(func(c *call, name string) (device.Team, error) { return teams.Leave(c.Context(), name) }))
+	for verb, take := range map[string]bool{"confirm": true, "decline": false} {
+		mux.Handle("POST /v1/teams/{team}/"+verb, one(func(c *call, name string) (device.Team, error) {
+			doubt, err := c.number("doubt", 0)
+			if err != nil || doubt == 0 {
+				return device.Team{}, badRequest("doubt must be the id of one of the team's doubts")
+			}
+			return teams.Settle(c.Context(), name, doubt, take)
+		}, "doubt"))
+	}
+	mux.Handle("POST /v1/teams/{team}/preview", route(previewTeam, "format", "column", "team_column"))
+}
+
+// previewTeam answers with the members whom a staff list gives a team, and changes nothing.
+func previewTeam(c *call) error {
+	u, err := c.readUpdate(c.PathValue("team"))
+	if err != nil {
+		return err
+	}
+	for _, m := range u.Add {
+		c.line(Member(m))
+	}
+	return nil
 }
 
 func (s *server) teams(c *call) error {

@@ -14,9 +14,20 @@ var (
 	ErrNotManager    = errors.New("only its managers can change a team")
 	ErrOnlyManagers  = errors.New("that team is for announcements, so only its managers can post")
 	ErrTeamChanged   = errors.New("the team has been changed since that version")
-	ErrOldList       = errors.New("the team's list may be old, since this device was restored: wait for the present one, or check the members and accept the team again")
+	ErrOldList       = errors.New("the team's list may be old, since this device was restored: wait for the present one, or check the members and accept the team again ('team accept')")
 	ErrBadTeam       = errors.New("the team was not set")
 )
+
+// ErrDoubtedList is the ErrOldList of a device that has been sent a change, and cannot take it yet.
+var ErrDoubtedList error = doubtedList{}
+
+type doubtedList struct{}
+
+func (doubtedList) Error() string {
+	return "the team's list may be old, since a change to it waits: look at the team ('team list'), and settle the change or accept the team again ('team accept')"
+}
+
+func (doubtedList) Unwrap() error { return ErrOldList }
 
 // TeamState is how a device stands to a team.
 type TeamState uint8
@@ -45,6 +56,18 @@ type Team struct {
 	Members       []team.Member
 	Managers      []string // the founder belongs to the team while she is one, listed or not
 	Announcements bool     // only managers post
+	AddedBy       string   // the manager who brought this device into it
+	Doubts        []Doubt
+
+	Dropped []string // in the answer to an update, those whom it has removed
+}
+
+// A Doubt is a change that may be true, or may have been made after its signer lost her place or her phone. It counts
+// once a manager or the user has confirmed it.
+type Doubt struct {
+	ID          uint64 // it changes with the list
+	From        string // who sent it
+	team.Update        // what it would do; Add also has those whose display names would change
 }
 
 // A Post is how far a message to many has come. It counts those that have been erased too, as they ended.

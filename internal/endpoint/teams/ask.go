@@ -60,9 +60,9 @@ func (s *Set) WentBack() {
 		if h.list.Changes == nil {
 			continue
 		}
-		h.unsure = !h.justSet
+		h.unsure, h.dismissedBlind = !h.justSet, h.hasDismissed
 		if h.justSet { // the user set it before the device knew, and it is to stand
-			s.publishOrLog(h, team.Update{}, s.cutoff(true))
+			s.publishOrLog(h, h.list, team.Update{}, s.cutoff(true))
 		}
 		s.store(h)
 		others := h.list.Others(s.self())
@@ -88,8 +88,15 @@ func (s *Set) want(ref team.Ref, from string, wait time.Duration) {
 	w := want{ref: ref, from: from, dueMs: s.nowMs() + wait.Milliseconds()}
 	var earlier want
 	if record.Get(s.env.Store, w.key(), &earlier) {
-		if earlier.asked == 0 && ref.Version != anyList {
+		switch {
+		case ref.Version == anyList:
+		case earlier.ref.Version == anyList && !earlier.met(s.get(ref.ID)) && earlier.asked == 0:
 			return
+		case earlier.asked == 0 && earlier.ref.Version != anyList: // one question will do, for the higher version and at the earlier time
+			w.dueMs = min(w.dueMs, earlier.dueMs)
+			if ref.Serial == earlier.ref.Serial {
+				w.ref.Version = max(ref.Version, earlier.ref.Version)
+			}
 		}
 	} else if ref.Version != anyList && !s.mayWant(from) {
 		return
@@ -138,7 +145,7 @@ func (s *Set) askIfDue() {
 		switch {
 		case w.met(h):
 			s.env.Store.Delete(w.key())
-		case s.env.Now() < s.awaited[w.ref.ID] && !h.unsure: // posts wait for that answer
+		case s.env.Now() < s.awaited[w.ref.ID] && !h.unsure && w.ref.Version != anyList: // posts wait for that answer
 			s.nextAsk.NoLater(s.env.Host, s.awaited[w.ref.ID], s.askIfDue)
 		case wait > 0 && wait <= w.patience(): // a longer one is from a clock that was wrong
 			s.nextAsk.NoLater(s.env.Host, s.env.Now()+wait, s.askIfDue)
@@ -169,3 +176,29 @@ func (s *Set) ask(h *held, w *want) {
 
 // Ask is for a caller that waits for a list, when the device may just have become able to send.
 func (s *Set) Ask() { s.askIfDue() }
+
+// noteGuide remembers someone who has written to a team that was left, since its managers may all go. The first few stay,
+// so that strangers cannot push those managers out.
+func (s *Set) noteGuide(h *held, name string) {
+	if !slices.Contains(h.guides, name) {
+		if len(h.guides) >= team.MaxManagers+hinters {
+			h.guides = slices.Delete(h.guides, team.MaxManagers, team.MaxManagers+1)
+		}
+		h.guides = append(h.guides, name)
+		s.store(h)
+	}
+}
+
+// askGuides asks for the list of a team that was left. Release 3.0.0 kept no guides, so the founder is one.
+func (s *Set) askGuides(h *held) {
+	guides := h.guides
+	if !slices.Contains(guides, h.ref.Founder) {
+		guides = append(slices.Clone(guides), h.ref.Founder)
+	}
+	for _, name := range guides {
+		if name != s.self() {
+			s.want(team.Ref{ID: h.ref.ID, Version: anyList}, name, 0)
+		}
+	}
+	s.askIfDue()
+}

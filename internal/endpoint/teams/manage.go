@@ -15,6 +15,7 @@ const lostClockLead = 24 * time.Hour
 // Update changes a team that this device manages, and tells the members. One that replaces the members may also
 // make a team or, with no members, end it. A Sync must follow.
 func (s *Set) Update(typed string, u team.Update) (report.Team, error) {
+	s.hurry(typed)
 	h, err := s.findToUpdate(typed, u)
 	if err != nil {
 		return report.Team{}, err
@@ -23,10 +24,11 @@ func (s *Set) Update(typed string, u team.Update) (report.Team, error) {
 		u.Remove = h.list.Others(s.self())
 	}
 	var cutoff uint64
-	if u.Replace && (h.unsure || h.list.Changes == nil) {
-		cutoff = s.cutoff(h.unsure)
+	if restored := h.unsure || h.forgetful; u.Replace && (restored || h.list.Changes == nil) {
+		cutoff = s.cutoff(restored)
 	}
-	if err := s.publish(h.list, u, cutoff); err != nil {
+	before := h.list
+	if err := s.publish(before, before, u, cutoff); err != nil {
 		return report.Team{}, err
 	}
 	h = s.get(h.ref.ID)
@@ -34,10 +36,14 @@ func (s *Set) Update(typed string, u team.Update) (report.Team, error) {
 	case ends(u):
 		s.save(report.Removed, h.list)
 	case u.Replace && h.open():
-		h.unsure, h.justSet = false, true
+		h.unsure, h.forgetful, h.justSet = false, false, true
 		s.store(h)
 	}
-	return h.describe(), nil
+	updated := s.describe(h)
+	updated.Dropped = slices.DeleteFunc(before.Others(s.self()), func(name string) bool {
+		return h.list.Has(name) || (h.list.Changes == nil && !slices.Contains(u.Remove, name))
+	})
+	return updated, nil
 }
 
 func ends(u team.Update) bool { return u.Replace && len(u.Add)+len(u.Appoint) == 0 }
@@ -72,6 +78,8 @@ func (s *Set) findToUpdate(typed string, u team.Update) (*held, error) {
 		return nil, fmt.Errorf("%w, and this device does not manage %s", report.ErrNotManager, h.ref.ID)
 	case h.list.Changes == nil && (ends(u) || !u.Replace):
 		return nil, fmt.Errorf("%w: %s", report.ErrNoTeam, h.ref.ID)
+	case h.unsure && h.open() && u.Replace: // it would drop members whom the device cannot show
+		return nil, report.ErrOldList
 	}
 	return h, s.checkRoom(h.ref.ID, u.Add)
 }
@@ -105,52 +113,6 @@ func (s *Set) findToSet(typed string) (*held, error) {
 	return nil, ambiguous(append(others, own))
 }
 
-// publish signs an update. Those who stay get just its changes, unless it sets the whole list or adds them again: that is
-// how a manager reaches members' new phones. One who leaves also sends the whole list, since nobody can ask her for it later.
-func (s *Set) publish(before *team.List, u team.Update, cutoff uint64) error {
-	changes, err := s.plan(before, u, cutoff)
-	if err != nil || (changes == nil && u.Add == nil) {
-		return err
-	}
-	for _, c := range changes {
-		c.Sign(s.env.Roster().Network, s.env.Identity)
-	}
-	list := before.With(changes...)
-	whole, members := team.Batch{Changes: list.Changes}.Bytes(), list.Others(s.self())
-	removed := slices.DeleteFunc(before.Others(s.self()), list.Has)
-	if err := s.outbox.MayAccept(len(whole), len(members)+len(removed)); err != nil {
-		return err
-	}
-	var staying, joining []string
-	for _, name := range members {
-		if u.Replace || !list.Has(s.self()) || !before.Has(name) || slices.ContainsFunc(u.Add, func(m team.Member) bool { return m.Name == name }) {
-			joining = append(joining, name)
-		} else if changes != nil {
-			staying = append(staying, name)
-		}
-	}
-	s.tell(list.Ref, team.Batch{Changes: changes, Partial: true}.Bytes(), staying...)
-	s.tell(list.Ref, whole, joining...)
-	for _, name := range removed {
-		s.sayFarewell(list, name)
-	}
-	if list.Has(s.self()) {
-		s.save(report.Accepted, list)
-	} else {
-		s.save(report.Removed, list)
-	}
-	return nil
-}
-
-// publishOrLog is for an update that the device makes by itself.
-func (s *Set) publishOrLog(h *held, u team.Update, cutoff uint64) {
-	if err := s.publish(h.list, u, cutoff); err != nil {
-		s.env.Log.Warn("could not send a change to a team", "error", err)
-		h.unsure = true
-		s.store(h)
-	}
-}
-
 // checkRoom refuses a member who would have no room for another team of this founder's.
 func (s *Set) checkRoom(id team.ID, members []team.Member) error {
 	for _, m := range members {
@@ -167,8 +129,8 @@ func (s *Set) checkRoom(id team.ID, members []team.Member) error {
 	return nil
 }
 
-// Accept makes a team's members contacts. A team that was left asks for the list again. After a restore, it
-// says that the list which the device holds will do. A Sync must follow.
+// Accept makes a team's members contacts. A team that was left asks for the list again. If posts wait, as after
+// a restore, it says that the newest list which the device has been given will do. A Sync must follow.
 func (s *Set) Accept(typed string) (report.Team, error) {
 	h, err := s.find(typed)
 	switch {
@@ -177,13 +139,13 @@ func (s *Set) Accept(typed string) (report.Team, error) {
 	case h.state == report.Removed:
 		return report.Team{}, report.ErrNotMember
 	}
-	h.unsure = false
+	h.unsure, h.forgetful = false, h.forgetful || h.unsure
 	s.save(report.Accepted, h.list)
 	if !h.open() {
-		s.want(team.Ref{ID: h.ref.ID, Version: anyList}, h.ref.Founder, 0)
-		s.askIfDue()
+		s.askGuides(h)
 	}
-	return h.describe(), nil
+	s.stopWaiting(h)
+	return s.describe(h), nil
 }
 
 // Leave erases a team's list, and takes no new one. Posts still come until a manager removes this
@@ -194,16 +156,20 @@ func (s *Set) Leave(typed string) (report.Team, error) {
 	case err != nil:
 		return report.Team{}, err
 	case h.state == report.Left || h.state == report.Removed:
-		return h.describe(), nil
+		return s.describe(h), nil
 	case h.state == report.Accepted && h.list.Manages(s.self()):
 		return report.Team{}, fmt.Errorf("%w: a manager can end it or remove herself, but not leave it", report.ErrBadTeam)
 	}
-	return s.save(report.Left, team.Merge(h.ref.ID)).describe(), nil
+	if h.open() {
+		h.guides = slices.Clone(h.list.Managers)
+	}
+	return s.describe(s.save(report.Left, team.Merge(h.ref.ID))), nil
 }
 
 // Post sends one message to every other member, which also accepts an invitation. It calls done with
 // the first of them, once all are on disk.
 func (s *Set) Post(typed string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
+	s.hurry(typed)
 	h, err := s.find(typed)
 	if err == nil && !s.outbox.SentUnder(terms.Key, h.ref.String(), false) {
 		err = s.mayPost(h)
@@ -220,6 +186,7 @@ func (s *Set) Post(typed string, body []byte, terms report.Terms, done func(repo
 
 // Audience returns a team's id and its other members, for a roll call. It refuses what Post would.
 func (s *Set) Audience(typed string) (id string, others []string, err error) {
+	s.hurry(typed)
 	h, err := s.find(typed)
 	if err != nil {
 		return "", nil, err
@@ -233,6 +200,8 @@ func (s *Set) mayPost(h *held) error {
 		return fmt.Errorf("%w, or is alone in it: %s is %s", report.ErrNotMember, h.ref.ID, h.state)
 	case h.unsure:
 		return report.ErrOldList
+	case slices.ContainsFunc(s.newsOf(h.ref.ID), func(n *news) bool { return n.pressing }):
+		return report.ErrDoubtedList
 	case h.list.Announcements && !h.list.Manages(s.self()):
 		return fmt.Errorf("%w: write to one of %v", report.ErrOnlyManagers, h.list.Managers)
 	}

@@ -33,38 +33,23 @@ const (
 
 	// Bounds on what others can make a device store.
 	mostWants, mostWantsOfOne = 256, 64
-	mostNewsOfOne             = 8 << 20 // bytes that wait to be checked, counting newsOverhead for each message
-	newsOverhead              = 16 << 10
 )
 
 type spreading struct {
 	said     *recent.Map[saying, pace.Ration]
 	supplied pace.Ration
 	nextAsk  host.Alarm
-	awaited  map[team.ID]time.Duration  // until when an answer is waited for
-	checking map[string][]news          // by sender; the first waits for the relays' word on its signers, and the rest for their turn
-	early    *recent.Map[team.ID, news] // farewells that came before any list
+	awaited  map[team.ID]time.Duration // until when an answer is waited for
 }
 
 func newSpreading() spreading {
-	return spreading{
-		said: recent.New[saying, pace.Ration](4096), early: recent.New[team.ID, news](mostTeamsOfOne),
-		awaited: make(map[team.ID]time.Duration), checking: make(map[string][]news),
-	}
+	return spreading{said: recent.New[saying, pace.Ration](4096), awaited: make(map[team.ID]time.Duration)}
 }
 
 type saying struct {
 	to       string
 	ref      team.Ref
 	withList bool
-}
-
-// TakePost follows a post that enters the inbox. It reports whether its sender is not on the list, and
-// whether the team takes no posts from her. Such a post is shown as a message to this device alone.
-func (s *Set) TakePost(from string, ref team.Ref) (unlisted, private bool) {
-	h := s.get(ref.ID)
-	s.compare(h, from, ref, s.askDelay(h, from))
-	return !h.list.Has(from), h.list.Announcements && !h.list.Manages(from)
 }
 
 // compare follows word of which list a sender holds. Whichever of the two is behind will ask the other.
@@ -76,42 +61,15 @@ func (s *Set) compare(h *held, from string, theirs team.Ref, wait time.Duration)
 	}
 }
 
-// TakeNews takes changes to a team, or hears which list a member holds. One sender's news keeps its order.
-func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byte) {
-	waiting := 0
-	for _, n := range s.checking[from] {
-		waiting += newsOverhead + len(n.packed)
-	}
-	if waiting < mostNewsOfOne {
-		s.checking[from] = append(s.checking[from], news{from, senderEnded, ref, slices.Clone(packed)})
-	}
-	if waiting == 0 {
-		s.takeNextNews(from)
-	}
-}
-
-func (s *Set) takeNextNews(from string) {
-	if len(s.checking[from]) == 0 {
-		delete(s.checking, from)
-		return
-	}
-	n := s.checking[from][0]
-	done := func() {
-		s.checking[from] = s.checking[from][1:]
-		s.takeNextNews(from)
-	}
-	switch h := s.get(n.ref.ID); {
-	case len(n.packed) > 0:
-		s.takeChanges(n, done)
-		return
-	case h.behind(n.ref):
-		if h.state != report.UnknownTeam || n.ref.Founder == s.self() {
-			s.want(n.ref, from, 0)
+// NewPhone follows a name that has passed to another phone, which has none of its teams. A few members of each say so, and it then asks.
+func (s *Set) NewPhone(name string) {
+	s.env.Host.After(0, func() {
+		for _, h := range s.all() {
+			if h.state == report.Accepted && h.has(name) && !h.unsure && s.mayHint(h.list, name) && s.maySay(saying{to: name, ref: h.ref}) {
+				s.tell(h.ref, nil, name)
+			}
 		}
-	case h.ref.Version > n.ref.Version || n.ref.Serial != 0:
-		s.answer(h, from)
-	}
-	done()
+	})
 }
 
 // behind reports whether it is for this device to ask for another's list. Any list that it has may be later
@@ -151,7 +109,9 @@ func (s *Set) mayHint(list *team.List, poster string) bool {
 func (s *Set) answer(h *held, to string) {
 	share := mostSupplied / max(len(h.packed), 1)
 	// Two restored members would confirm each other's lists. And others take a manager's word, which she has not given to an invitation.
-	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.self()))
+	// But one who has signed the last change herself needs nobody's word.
+	byAnother := func(c *team.Change) bool { return c.Signer() != to || s.hasEndedKey(c) }
+	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.self()) || !slices.ContainsFunc(h.list.Heads(), byAnother))
 	switch {
 	case h.packed == nil || (h.has(to) && !vouches) || !s.maySay(saying{to, h.ref, true}):
 	case !h.hasFarewell() && !h.has(to):
@@ -164,13 +124,17 @@ func (s *Set) answer(h *held, to string) {
 }
 
 func (s *Set) sayFarewell(list *team.List, name string) {
+	if packed := farewell(list, name); packed != nil {
+		s.tell(team.Ref{ID: list.ID}, packed, name)
+	}
+}
+
+func farewell(list *team.List, name string) []byte {
 	changes := list.Farewell(name)
 	if name == list.Founder { // her new phone would take herself for the only manager
 		changes = append(list.AppointmentsBefore(name), changes...)
 	}
-	if changes != nil {
-		s.tell(team.Ref{ID: list.ID}, team.Batch{Changes: changes}.Bytes(), name)
-	}
+	return team.Batch{Changes: changes}.Bytes()
 }
 
 // tell says which list this device holds, and may send changes too.

@@ -8,70 +8,70 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// news is one message about a team.
-type news struct {
-	from        string
-	senderEnded bool // it is from a phone that has been revoked or replaced since
-	ref         team.Ref
-	packed      []byte
-}
-
-// takeChanges checks changes that have come, from their signer or from anyone else. It may ask relays before it calls done.
-func (s *Set) takeChanges(n news, done func()) {
+// judge takes some news, sets it aside or drops it, unless it turns out to wait for something. The cheap checks come
+// first. It returns about how many steps all that took.
+func (s *Set) judge(n *news) (work int) {
+	const toUnpack = 1 << 14
 	h := s.get(n.ref.ID)
-	if h.state == report.Left {
-		done()
-		return
-	}
 	batch, err := team.Parse(n.ref.ID, n.packed)
-	if err != nil || (batch.Partial && !h.list.Precedes(batch.Changes[0])) {
-		n.ref.Version = max(n.ref.Version, h.ref.Version+1)
-		s.compare(h, n.from, n.ref, 0)
-		done()
-		return
+	if err != nil {
+		s.drop(n)
+		s.askForAll(h, n)
+		return toUnpack + min(len(n.packed)<<10, stepsATurn)
 	}
-	if n.withdraws(h.list, batch.Changes) {
+	work = toUnpack + team.Work(batch.Changes)
+	fresh := h.list.Unknown(slices.Concat(s.doubtedBefore(n, batch), batch.Changes))
+	if !n.verified && slices.ContainsFunc(fresh, func(c *team.Change) bool { return !c.Signed(s.env.Roster().Network) }) {
+		s.drop(n)
+		return work
+	}
+	n.verified, n.needs = true, s.needsOf(h, n, fresh)
+	if s.waits(n) {
+		return work
+	}
+	fresh = slices.DeleteFunc(fresh, s.unproven(h))
+	switch lacked := h.list.Lacked(slices.Concat(fresh, batch.Changes)); {
+	case batch.Partial && lacked != nil:
+		s.awaitParents(h, n, fresh)
+		n.needs.parent = lacked
+	case h.list.Changes == nil:
+		work += s.takeFirst(h, n, fresh, batch.Changes)
+	case n.withdraws(h.list, batch.Changes, s.sourceOf(n)):
 		s.save(report.UnknownTeam, team.Merge(n.ref.ID))
-		done()
-		return
-	}
-	fresh := batch.Changes
-	if h.list.Changes != nil || slices.ContainsFunc(fresh, (*team.Change).Gives) { // a farewell alone does not show who the managers are
-		fresh = h.list.Unknown(fresh)
-	}
-	if slices.ContainsFunc(fresh, func(c *team.Change) bool { return !c.Signed(s.env.Roster().Network) }) {
-		done()
-		return
-	}
-	// Relays stop a revoked key's own mail, but its thief could send changes from another phone.
-	var signers []string
-	isUnproven := s.unproven(h)
-	for _, c := range h.list.Unknown(fresh) {
-		if (isUnproven(c) || c.Signer() != n.from) && !slices.Contains(signers, c.Signer()) {
-			signers = append(signers, c.Signer())
+		s.drop(n)
+	case slices.ContainsFunc(fresh, (*team.Change).IsLegacyFarewell):
+		if h.list.Manages(n.from) && !slices.ContainsFunc(h.list.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
+			s.save(report.Removed, team.Merge(n.ref.ID))
 		}
+		s.drop(n)
+	default:
+		work += s.merge(h, n, fresh)
 	}
-	s.refresh(signers, func(answered bool) {
-		if h := s.get(n.ref.ID); answered && h.state != report.Left {
-			s.merge(h, n, slices.DeleteFunc(fresh, s.unproven(h)))
-		}
-		done()
-	})
+	if len(fresh) > 0 {
+		work += h.list.Work()
+	}
+	return work
 }
 
-// refresh asks the relays who holds each of some names now.
-func (s *Set) refresh(names []string, done func(answered bool)) {
-	if len(names) == 0 {
-		done(true)
-		return
-	}
-	s.cards.Refresh(names[0], func(answered bool) {
-		if answered {
-			s.refresh(names[1:], done)
-		} else {
-			done(false)
+// needsOf says what must be known before some changes are judged.
+func (s *Set) needsOf(h *held, n *news, fresh []*team.Change) (needed needs) {
+	// Relays stop a revoked key's own mail, but its thief could send changes from another phone. A manager answers for those that she sends.
+	from, isUnproven := s.sourceOf(n), s.unproven(h)
+	byManager := h.open() && h.list.Manages(from.Name) && !from.Ended
+	seen := make(map[string]bool)
+	for _, c := range fresh {
+		if signer := c.Signer(); !seen[signer] && (isUnproven(c) || (signer != from.Name && !byManager)) {
+			seen[signer], needed.signers = true, append(needed.signers, signer)
 		}
-	})
+	}
+	// The one relay that has brought the news may have left out the end of its sender's key.
+	needed.sender = h.open() && !from.Ended && slices.ContainsFunc(fresh, (*team.Change).Gives)
+	needed.reading = h.isShared() && slices.ContainsFunc(fresh, (*team.Change).Takes)
+	return needed
+}
+
+func (s *Set) sourceOf(n *news) team.Source {
+	return team.Source{Name: n.from, Ended: n.senderEnded || (n.key != wire.KeyID{} && s.cards.View(n.from).Excludes(n.key))}
 }
 
 // unproven returns a test of whether nothing shows that a change's key has held its signer's name. Its card is void
@@ -81,11 +81,14 @@ func (s *Set) unproven(h *held) func(*team.Change) bool {
 		name string
 		key  wire.KeyID
 	}
-	proven := make(map[phone]bool)
-	for _, c := range h.list.Changes {
-		proven[phone{c.Signer(), c.Card.KeyID()}] = true
-	}
+	var proven map[phone]bool
 	return func(c *team.Change) bool {
+		if proven == nil {
+			proven = make(map[phone]bool)
+			for _, earlier := range h.list.Changes {
+				proven[phone{earlier.Signer(), earlier.Card.KeyID()}] = true
+			}
+		}
 		p := phone{c.Signer(), c.Card.KeyID()}
 		proven[p] = proven[p] || s.cards.Check(c.Card) != nil || slices.Contains(s.cards.View(p.name).Keys(), p.key)
 		return !proven[p]
@@ -96,110 +99,45 @@ func (s *Set) hasEndedKey(c *team.Change) bool {
 	return s.cards.View(c.Signer()).Excludes(c.Card.KeyID())
 }
 
-// merge acts on changes whose signatures are good.
-func (s *Set) merge(h *held, n news, fresh []*team.Change) {
-	before, from := h.list, n.from
-	merged := team.Merge(before.ID, slices.Concat(fresh, h.changes())...)
-	resignsEarly := func(c *team.Change) bool { return c.Signer() == from && c.Removes(from) && !merged.Precedes(c) }
-	switch {
-	case !merged.Fits() || !s.mayCarry(merged, h.state):
-		s.env.Log.Warn("ignored changes to a team, as they are too large", "from", from)
-	case before.Changes == nil:
-		s.join(h, from, merged)
-		if h.hasFarewell() && n.ref.Version != 0 {
-			s.answer(h, from)
+// askForAll asks the sender of some news for her whole list.
+func (s *Set) askForAll(h *held, n *news) {
+	ref := n.ref
+	ref.Version = max(ref.Version, h.ref.Version+1)
+	s.compare(h, n.from, ref, 0)
+}
+
+// awaitParents sets aside changes that have come ahead of what they follow. A manager's removal of a member counts at once.
+// Her dismissal of a manager cannot, since without its parents it would void all that the other had given. So posts wait.
+func (s *Set) awaitParents(h *held, n *news, fresh []*team.Change) {
+	fresh = slices.DeleteFunc(fresh, func(c *team.Change) bool { return c.Signer() != n.from || c.Gives() || c.Cutoff > 0 })
+	byManager := h.open() && h.list.Manages(n.from) && !s.isContested(h, n, fresh)
+	n.pressing = byManager && slices.ContainsFunc(fresh, h.list.Dismisses)
+	s.setAside(h, n, early)
+	s.askForAll(h, n)
+	if removals := slices.DeleteFunc(fresh, h.list.Dismisses); byManager && len(removals) > 0 {
+		if list := h.list.With(removals...); list.Fits() && s.mayCarry(list, h.state) {
+			s.moveTo(h, n, list)
 		}
-		s.orderFarewell(n, fresh)
-	case slices.ContainsFunc(fresh, (*team.Change).IsLegacyFarewell):
-		if before.Manages(from) && !slices.ContainsFunc(before.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
-			s.save(report.Removed, team.Merge(before.ID))
-		}
-	case n.ref.Version == 0 && before.Manages(from) && slices.ContainsFunc(fresh, resignsEarly):
-		// She stays a manager here until the rest has come, since it may take her word to believe that.
-	case n.senderEnded && !before.Manages(s.self()) && merged.Exceeds(before):
-		// It may be a true removal that was saved before the phone was lost, so what it takes away still counts.
-		taken := before.With(slices.DeleteFunc(fresh, (*team.Change).Gives)...)
-		s.advance(h, n, taken)
-		if h.open() && before.Manages(from) && taken.Exceeds(merged) { // a list of release 2 does both in one
-			h.unsure = true
-			s.store(h)
-		}
-	default:
-		s.advance(h, n, merged)
 	}
 }
 
-// orderFarewell keeps a farewell that has overtaken the first list, and takes it again after that. Alone, it
-// does not show that its signer is a manager. If it is forgotten, the device is told when it posts.
-func (s *Set) orderFarewell(n news, fresh []*team.Change) {
-	if farewell, kept := s.early.Get(n.ref.ID); kept && s.get(n.ref.ID).open() {
-		s.early.Delete(n.ref.ID)
-		s.TakeNews(farewell.from, farewell.senderEnded, farewell.ref, farewell.packed)
-	} else if len(fresh) > 0 && !slices.ContainsFunc(fresh, (*team.Change).Gives) && len(n.packed) <= newsOverhead {
-		s.early.Put(n.ref.ID, n)
+// takeFirst is for a device that has no list. A farewell that has overtaken the first list waits for that, since alone
+// it does not show that its signer is a manager.
+func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) {
+	if slices.ContainsFunc(fresh, (*team.Change).Gives) {
+		list := team.Merge(n.ref.ID, slices.Concat(fresh, h.changes())...)
+		s.join(h, n.from, list)
+		work = list.Work()
 	}
-}
-
-// advance goes from the list that is held to a merged one, if its sender's word is enough for that.
-func (s *Set) advance(h *held, n news, merged *team.List) {
-	before, from, theirs := h.list, n.from, n.ref
-	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: n.senderEnded}, s.hasEndedKey)
-	if verdict == team.Refuse && !n.senderEnded && before.Has(from) && s.startedAnew(before, merged) {
-		verdict = team.Take // she was dismissed before she had this phone
+	if h.hasFarewell() && n.ref.Version != 0 {
+		s.answer(h, n.from)
 	}
-	if verdict == team.Refuse {
-		s.env.Log.Warn("ignored changes to a team that no manager has passed on", "from", from)
-		for _, manager := range before.Managers {
-			if before.Has(from) && manager != s.self() && s.cards.Usable(manager) != nil {
-				s.want(merged.Ref, manager, 0)
-			}
-		}
-		if !before.Has(from) && theirs.Version != 0 && s.mayHint(before, from) && s.maySay(saying{from, h.ref, true}) {
-			s.sayFarewell(before, from) // she may have removed the managers, and would not believe them
-		}
-		return
+	if h = s.get(n.ref.ID); h.list.Changes == nil && n.ref.Version == 0 && slices.ContainsFunc(all, (*team.Change).Takes) {
+		s.setAside(h, n, early)
+	} else {
+		s.drop(n)
 	}
-	// A manager who has lost her store cannot tell a thief's changes from true ones. The user, or the next member, must confirm them.
-	unchecked := verdict == team.TakeBack && ((h.unsure && s.isWanted(before.ID, from)) || s.startedAnew(before, merged))
-	h.unsure = h.unsure && (theirs.Version == 0 || unchecked)
-	switch {
-	case !merged.Has(s.self()):
-		s.save(report.Removed, merged)
-		s.forgetOldEnds(before.ID)
-		if s.startedAnew(before, merged) {
-			s.withdraw(h, before)
-		}
-	case h.state == report.Removed && len(merged.Others(s.self())) > 0: // this manager had ended it
-		s.save(report.Accepted, merged)
-	default:
-		s.save(h.state, merged)
-	}
-	if verdict == team.TakeBack && !unchecked {
-		s.publishOrLog(h, merged.Undoing(before), 0)
-		return
-	}
-	for _, name := range merged.Overlooked(s.self(), before) {
-		if !merged.Has(name) {
-			s.sayFarewell(merged, name)
-		} else if h.open() {
-			s.tell(h.ref, h.packed, name)
-		}
-	}
-	switch {
-	case theirs.Version != 0:
-		s.correct(h, from, theirs)
-	case h.has(from): // she has sent a farewell that has been undone
-		s.answer(h, from)
-	}
-}
-
-// startedAnew reports whether this is the founder's new phone, which set the team before it had the list of the last
-// one. All that it then gets is as a first list. A farewell, which gives nothing, is not that list.
-func (s *Set) startedAnew(before, merged *team.List) bool {
-	byAnotherKey := func(c *team.Change) bool { return !s.env.Identity.Owns(c.Card) }
-	byLastPhone := func(c *team.Change) bool { return c.Signer() == s.self() && byAnotherKey(c) }
-	givenByAnother := func(c *team.Change) bool { return c.Gives() && byAnotherKey(c) }
-	return !slices.ContainsFunc(before.Changes, givenByAnother) && slices.ContainsFunc(merged.Changes, byLastPhone)
+	return work
 }
 
 // join takes a first list. One whose last change has an ended key may be a thief's, so the user must accept
@@ -207,10 +145,10 @@ func (s *Set) startedAnew(before, merged *team.List) bool {
 func (s *Set) join(h *held, from string, list *team.List) {
 	switch {
 	case list.Changes == nil || !list.Has(s.self()) || !list.Has(from):
-	case h.hasFarewell() && !list.Holds(h.changes()[0].Hash()): // the list is from before its signer was appointed
+	case h.hasFarewell() && !h.isKnownTo(list): // the list is from before its signer was appointed
 	case h.state == report.Removed && !h.hasFarewell() && !list.Manages(from): // release 2 left nothing to tell an old list by
-	case h.state != report.Accepted && !s.hasRoom(list):
-		s.env.Log.Warn("ignored a new team, as this device has too many", "from", from)
+	case !list.Fits() || !s.mayCarry(list, report.Accepted) || (h.state != report.Accepted && !s.hasRoom(list)):
+		s.env.Log.Warn("ignored a new team, as this device has no room for it", "from", from)
 	case slices.ContainsFunc(list.Heads(), s.hasEndedKey):
 		s.save(report.Invited, list)
 	case h.state == report.Accepted || s.trusts(list.ID, list.Founder) || (list.Manages(from) && s.trusts(list.ID, from)):
@@ -218,6 +156,12 @@ func (s *Set) join(h *held, from string, list *team.List) {
 	default:
 		s.save(report.Invited, list)
 	}
+}
+
+// isKnownTo reports whether a list has the start of the farewell that is held.
+func (h *held) isKnownTo(list *team.List) bool {
+	farewell := h.changes()
+	return farewell == nil || list.Holds(farewell[0].Hash())
 }
 
 // trusts reports whether a new team needs no accepting: the user already deals with a manager of it, and it
@@ -231,4 +175,153 @@ func (s *Set) trusts(id team.ID, manager string) bool {
 		known = known || (h.state == report.Accepted && h.list.Manages(manager))
 	}
 	return known
+}
+
+// merge acts on changes to a list that is held, whose signatures are good.
+func (s *Set) merge(h *held, n *news, fresh []*team.Change) (work int) {
+	before, merged, from := h.list, h.list.With(fresh...), s.sourceOf(n)
+	if merged.Version == before.Version {
+		s.drop(n)
+		if n.standing == unjudged {
+			s.hearNothingNew(h, n)
+		}
+		return 0
+	}
+	// A manager stays one here until all that her dismissal follows has come, since it may take her word to believe that.
+	dismissesEarly := func(c *team.Change) bool { return before.Dismisses(c) && !c.Removes(s.self()) && !merged.Precedes(c) }
+	takenByAnother := func(c *team.Change) bool { return c.Takes() && (c.Signer() != n.from || (s.hasEndedKey(c) && !from.Ended)) }
+	if from.Ended && n.standing == doubted { // her name may since have been made a manager, on another phone
+		from.Former = true
+	}
+	switch {
+	case !merged.Fits() || !s.mayCarry(merged, h.state):
+		s.env.Log.Warn("ignored changes to a team, as they are too large", "from", n.from)
+		s.drop(n)
+	case n.ref.Version == 0 && slices.ContainsFunc(fresh, dismissesEarly):
+		s.setAside(h, n, early)
+		s.askManagers(before, merged.Ref)
+	case n.inTime && !merged.Exceeds(before) && !slices.ContainsFunc(fresh, takenByAnother):
+		s.drop(n)
+		s.vouch(h, n, merged)
+	case s.isContested(h, n, fresh):
+		s.doubt(h, n, merged, true)
+	default:
+		s.follow(h, n, merged, before.Judge(merged, s.self(), from, s.hasEndedKey), from)
+	}
+	return 4 * merged.Work()
+}
+
+// follow acts on the verdict of the list that is held.
+func (s *Set) follow(h *held, n *news, merged *team.List, verdict team.Verdict, from team.Source) {
+	before := h.list
+	// A manager who has lost her store cannot tell a thief's changes from true ones. The user, or the next member, must confirm them.
+	isAnew := s.startedAnew(before, merged) && before.Has(n.from) && (!from.Ended || verdict == team.TakeBack)
+	isRestored := h.unsure && s.isWanted(before.ID, n.from) && verdict == team.TakeBack
+	wasDismissedFirst := h.dismissedBlind && before.Has(n.from) && !merged.Manages(s.self()) && !merged.Exceeds(before)
+	switch {
+	case verdict == team.Take || isAnew || isRestored || wasDismissedFirst:
+		s.drop(n)
+		if n.ref.Version != 0 && verdict != team.TakeBack {
+			h.unsure, h.forgetful = false, false
+		}
+		s.advance(h, n, merged)
+	case verdict == team.TakeBack:
+		s.drop(n)
+		s.moveTo(h, n, merged)
+		s.publishOrLog(h, before, merged.Undoing(before), 0)
+	default:
+		if certain := before.Certain(merged, from, s.hasEndedKey); certain != before {
+			s.moveTo(h, n, certain)
+		}
+		if !h.unsure && before.Has(n.from) && h.list.Manages(s.self()) && merged.Manages(s.self()) && merged.Exceeds(h.list) {
+			merged = s.forestall(h, merged)
+		}
+		s.doubt(h, n, merged, false)
+		s.showTheDoor(before, n)
+	}
+}
+
+// forestall has a manager take back what doubted changes give, since some members may have them. It returns what they then make of her list.
+func (s *Set) forestall(h *held, merged *team.List) *team.List {
+	s.publishOrLog(h, h.list, merged.Undoing(h.list), 0)
+	for _, name := range slices.DeleteFunc(merged.Others(s.self()), h.list.Has) {
+		s.sayFarewell(h.list, name)
+	}
+	return merged.With(h.list.Beyond(merged)...)
+}
+
+// hearNothingNew follows a list that has no change which this device lacks.
+func (s *Set) hearNothingNew(h *held, n *news) {
+	if !h.list.Has(n.from) {
+		s.showTheDoor(h.list, n)
+		return
+	}
+	if n.ref.Version != 0 && (h.unsure || h.forgetful) {
+		h.unsure, h.forgetful = false, false
+		s.store(h)
+		s.notify(h.ref.ID)
+	}
+	s.reply(h, n)
+}
+
+// showTheDoor is for a sender who is not on the list. She may have removed the managers, and would not believe them.
+func (s *Set) showTheDoor(list *team.List, n *news) {
+	if !list.Has(n.from) && n.ref.Version != 0 && s.mayHint(list, n.from) && s.maySay(saying{n.from, list.Ref, true}) {
+		s.sayFarewell(list, n.from)
+	}
+}
+
+// moveTo stores the list that some news has brought.
+func (s *Set) moveTo(h *held, n *news, list *team.List) {
+	if n.backlog && h.list.Exceeds(list) {
+		h.suspect(s.reading.firstPos, s.hooks.Inbox().Last)
+	}
+	switch {
+	case !list.Has(s.self()):
+		s.save(report.Removed, list)
+		s.forgetOldEnds(list.ID)
+	case h.state == report.Removed && len(list.Others(s.self())) > 0: // this manager had ended it
+		s.save(report.Accepted, list)
+	default:
+		s.save(h.state, list)
+	}
+}
+
+// advance goes to a merged list, and tells those who may lack some of it.
+func (s *Set) advance(h *held, n *news, merged *team.List) {
+	before := h.list
+	s.moveTo(h, n, merged)
+	if !merged.Has(s.self()) && s.startedAnew(before, merged) {
+		s.withdraw(h, before)
+	}
+	if meant := merged.WithLatestPhone(s.cards.Own()); h.state == report.Accepted && merged.Manages(s.self()) && merged.EditsTo(meant) != nil {
+		s.publishOrLog(h, merged, merged.Restoring(meant), 0)
+		merged = h.list
+	}
+	for _, name := range merged.Overlooked(s.self(), before) {
+		if !merged.Has(name) {
+			s.sayFarewell(merged, name)
+		} else if h.open() {
+			s.tell(h.ref, h.packed, name)
+		}
+	}
+	s.reply(h, n)
+}
+
+func (s *Set) reply(h *held, n *news) {
+	switch {
+	case n.ref.Version != 0:
+		s.correct(h, n.from, n.ref)
+	case h.has(n.from): // she has sent a farewell that has been undone
+		s.answer(h, n.from)
+	}
+}
+
+// startedAnew reports whether this is the founder's new phone, which set the team before it had the list of the last
+// one. All that it then gets is as a first list. A farewell, which gives nothing, is not that list.
+func (s *Set) startedAnew(before, merged *team.List) bool {
+	byAnotherKey := func(c *team.Change) bool { return !s.env.Identity.Owns(c.Card) }
+	byLastPhone := func(c *team.Change) bool { return c.Signer() == s.self() && byAnotherKey(c) }
+	givenByAnother := func(c *team.Change) bool { return c.Gives() && byAnotherKey(c) }
+	return !slices.ContainsFunc(before.Changes, givenByAnother) && slices.ContainsFunc(merged.Changes, byLastPhone)
 }

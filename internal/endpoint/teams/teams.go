@@ -1,6 +1,7 @@
-// Package teams keeps a device's teams: their lists (teams.go), what its user does with them
-// (manage.go), how lists spread between members (spread.go), are asked for (ask.go) and are taken
-// (take.go), and the contacts that they give (people.go). Package protocol/team has the rule that merges two lists.
+// Package teams keeps a device's teams: their lists (teams.go, room.go), what its user does with them (manage.go, publish.go),
+// how lists spread between members (spread.go) and are asked for (ask.go), the posts that come (posts.go), and the contacts that
+// they give (people.go). Changes that come are stored (news.go), wait for the rest of the mail (mailbox.go), and are then taken
+// (take.go) or shown to the user (doubts.go). Package protocol/team has the rule that merges two lists.
 package teams
 
 import (
@@ -11,6 +12,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -23,11 +25,21 @@ import (
 type Hooks struct {
 	Wrote  func(name string) bool    // the user has written to the name
 	Joined func(conversation string) // the device is new to a team
+	Inbox  func() Inbox
+}
+
+// Inbox is how far the device's mail has come.
+type Inbox struct {
+	Taken    uint64 // letters, in this run
+	Last     uint64 // position
+	Holding  bool   // a letter that has come waits for its turn
+	Fetching bool   // a large body or a file is on its way
 }
 
 // A Set is a device's teams.
 type Set struct {
 	env    *env.Env
+	links  *links.Set
 	cards  *directory.Directory
 	outbox *outbox.Outbox
 	hooks  Hooks
@@ -35,6 +47,8 @@ type Set struct {
 	teams  map[team.ID]*held // nil until one is needed
 	people *people           // nil after a change
 	spreading
+	newsroom
+	reading reading
 }
 
 // held is a team's row.
@@ -49,8 +63,14 @@ type held struct {
 	// unsure marks a list that may have members who were removed, as after a restore. No post goes until
 	// another member has sent its list, or the user has said that this one will do.
 	unsure bool
+	// forgetful marks such a list once the user has said so. It may lack members whom she had added.
+	forgetful bool
 	// justSet marks a list that the user has set since this start, perhaps before the device knew that it was restored.
 	justSet bool
+
+	hearing
+	guides   []string // whom to ask for the list of a team that was left
+	suspects []span
 }
 
 func (h *held) Code(c *wire.Coder) {
@@ -58,7 +78,13 @@ func (h *held) Code(c *wire.Coder) {
 	wire.Int(c, &h.state, report.Removed)
 	c.Bytes(&h.packed)
 	if c.More() {
-		c.Flags(&h.unsure)
+		c.Flags(&h.unsure, &h.forgetful)
+	}
+	if c.More() {
+		name := func(name *string, c *wire.Coder) { c.Name(name) }
+		wire.List(c, &h.dismissedOffline, team.MaxMembers, name)
+		wire.List(c, &h.guides, team.MaxMembers, name)
+		wire.List(c, &h.suspects, mostSuspect, (*span).code)
 	}
 }
 
@@ -75,23 +101,25 @@ func (h *held) open() bool { return h.list.Changes != nil && h.state != report.R
 
 func (h *held) has(name string) bool { return h.open() && h.list.Has(name) }
 
-func (h *held) describe() report.Team {
+func (s *Set) describe(h *held) report.Team {
 	t := report.Team{ID: h.ref.String(), Name: h.ref.Name, Manager: h.ref.Founder, State: h.state, Version: h.ref.Version}
 	if h.open() {
 		t.Members, t.Managers, t.Announcements = h.list.Members, h.list.Managers, h.list.Announcements
+		t.AddedBy, t.Doubts = h.list.AddedBy(s.self()), s.describeDoubts(h.ref.ID)
 	}
 	return t
 }
 
 // New opens the set.
-func New(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, hooks Hooks) *Set {
-	return &Set{env: env, cards: cards, outbox: outbox, hooks: hooks, spreading: newSpreading()}
+func New(env *env.Env, links *links.Set, cards *directory.Directory, outbox *outbox.Outbox, hooks Hooks) *Set {
+	return &Set{env: env, links: links, cards: cards, outbox: outbox, hooks: hooks, spreading: newSpreading(), newsroom: newNewsroom()}
 }
 
 // Start goes on with the work that needs a link.
 func (s *Set) Start() {
 	s.prefetch()
 	s.askIfDue()
+	s.review()
 }
 
 func (s *Set) self() string { return s.env.Identity.Name }
@@ -102,6 +130,7 @@ func (s *Set) load() map[team.ID]*held {
 		return s.teams
 	}
 	s.teams = make(map[team.ID]*held)
+	s.loadNews()
 	var accepted, others []*held
 	for _, h := range record.Values[held](s.env.Store, []byte{rows.TeamTable}, nil) {
 		if h.state == report.Accepted {
@@ -161,7 +190,15 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	h.ref, h.state, h.list, h.packed = list.Ref, state, list, team.Batch{Changes: kept}.Bytes()
 	h.weights = weightsOf(list)
 	if !h.open() {
-		h.unsure, h.justSet = false, false
+		h.unsure, h.forgetful, h.justSet, h.suspects = false, false, false, nil
+	} else {
+		h.guides = nil
+	}
+	if list.Changes == nil && wasOpen {
+		s.dropNews(func(n *news) bool { return n.ref.ID == list.ID && (n.standing != unjudged || state == report.Left) })
+	}
+	if s.isManagedByAnother(h) && !s.reading.caughtUp && !s.reading.running {
+		s.read()
 	}
 	s.store(h)
 	s.teams[list.ID], s.people = h, nil
@@ -169,8 +206,15 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 		s.hooks.Joined(list.String())
 	}
 	s.prefetch()
-	s.env.Store.Sync(func() { s.env.Notify(report.Event{Kind: report.TeamChanged, Conversation: list.String()}) })
+	s.notify(list.ID)
+	if len(s.kept) > 0 {
+		s.reviewAt(s.env.Now())
+	}
 	return h
+}
+
+func (s *Set) notify(id team.ID) {
+	s.env.Store.Sync(func() { s.env.Notify(report.Event{Kind: report.TeamChanged, Conversation: id.String()}) })
 }
 
 func (s *Set) store(h *held) {
@@ -180,13 +224,13 @@ func (s *Set) store(h *held) {
 // List returns the teams in order of id.
 func (s *Set) List() (teams []report.Team) {
 	for _, h := range s.all() {
-		teams = append(teams, h.describe())
+		teams = append(teams, s.describe(h))
 	}
 	return teams
 }
 
 // Describe returns the team with an id, known or not.
-func (s *Set) Describe(id team.ID) report.Team { return s.get(id).describe() }
+func (s *Set) Describe(id team.ID) report.Team { return s.describe(s.get(id)) }
 
 // Find returns the team that a person means by its id or its name.
 func (s *Set) Find(typed string) (report.Team, error) {
@@ -194,7 +238,7 @@ func (s *Set) Find(typed string) (report.Team, error) {
 	if err != nil {
 		return report.Team{}, err
 	}
-	return h.describe(), nil
+	return s.describe(h), nil
 }
 
 // Spelled returns the id under which a team is held. Release 2.0.0 left some letters of a name decomposed.
@@ -213,7 +257,11 @@ func (s *Set) Spelled(id team.ID) team.ID {
 // named lists the teams that have an id, or a name.
 func (s *Set) named(typed string) []*held {
 	name := team.Name(typed)
-	return slices.DeleteFunc(s.all(), func(h *held) bool { return team.Name(h.ref.Name) != name && team.Name(h.ref.String()) != name })
+	return slices.DeleteFunc(s.all(), func(h *held) bool { return !isNamed(h.ref.ID, name) })
+}
+
+func isNamed(id team.ID, name string) bool {
+	return team.Name(id.Name) == name || team.Name(id.String()) == name
 }
 
 // find never chooses between two teams of one name, except that an accepted one has it rather than one that
@@ -238,14 +286,4 @@ func ambiguous(teams []*held) error {
 		ids = append(ids, h.ref.String())
 	}
 	return fmt.Errorf("%w: give one of %s", report.ErrAmbiguousTeam, strings.Join(ids, ", "))
-}
-
-// Annotate adds what the teams say of a message's sender, and of the team that it was posted to.
-func (s *Set) Annotate(in *report.Incoming) {
-	in.DisplayName, in.DeskName = s.Person(in.From).DisplayName, s.cards.Nameplate(in.From).Text
-	if id, isPost := team.ParseID(in.Team); isPost {
-		h := s.get(id)
-		// A post may come ahead of the list that adds its sender.
-		in.TeamState, in.Unlisted = h.state, in.Unlisted && !h.has(in.From)
-	}
 }

@@ -16,12 +16,12 @@ func (s *Set) withdraw(h *held, sent *team.List) {
 
 // withdraws reports whether news is such a farewell, from the only signer of the list that is held. It needs no
 // checking, since she could as well have ended that list. But an ended phone could then put another in its place.
-func (n news) withdraws(list *team.List, changes []*team.Change) bool {
+func (n *news) withdraws(list *team.List, changes []*team.Change, from team.Source) bool {
 	byAnother := func(c *team.Change) bool { return c.Signer() != n.from }
 	removesHer := func(c *team.Change) bool { return byAnother(c) && c.Removes(n.from) }
 	hersAlone := list.Changes != nil && list.Manages(n.from) && !slices.ContainsFunc(list.Changes, byAnother)
 	// A list that goes back to her last phone is the true one, and its other managers are believed.
 	byAnotherKey := func(c *team.Change) bool { return c.Card.Key != list.Changes[0].Card.Key }
 	hasTrueManager := len(list.Managers) > 1 && slices.ContainsFunc(list.Changes, byAnotherKey)
-	return hersAlone && !hasTrueManager && !n.senderEnded && n.ref.Version == 0 && slices.ContainsFunc(changes, removesHer)
+	return hersAlone && !hasTrueManager && !from.Ended && n.standing == unjudged && n.ref.Version == 0 && slices.ContainsFunc(changes, removesHer)
 }

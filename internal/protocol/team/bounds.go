@@ -33,7 +33,16 @@ func (l *List) Weight() (weight int) {
 	return weight
 }
 
-// Work is about what the merge took, in steps of a few nanoseconds.
+// Work is about what it takes to read and check some changes, in steps of a few nanoseconds.
+func Work(changes []*Change) (work int) {
+	const ofASignature = 1 << 12
+	for _, c := range changes {
+		work += ofASignature + c.Weight()/4
+	}
+	return work
+}
+
+// Work is about what the merge took, in the same steps.
 func (l *List) Work() int { return l.mergeSteps + l.Weight()/4 }
 
 // Fits reports whether the list is within the bounds. One that is not may be unfinished, and must not be used.

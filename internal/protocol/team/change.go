@@ -84,6 +84,11 @@ func (c *Change) Gives() bool {
 	return slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb >= Add })
 }
 
+// Takes reports whether the change may take any right away.
+func (c *Change) Takes() bool {
+	return c.Cutoff > 0 || slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb < Add })
+}
+
 // Removes reports whether the change takes a name off the list.
 func (c *Change) Removes(name string) bool {
 	return slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb == Remove && e.Name == name })
@@ -123,7 +128,12 @@ func (s *statement) Code(c *wire.Coder) {
 	c.Uint(&s.Cutoff)
 	c.Flags(&s.Gapped)
 	wire.List(c, &s.Parents, maxChanges, func(h *Hash, c *wire.Coder) { c.Fixed(h[:]) })
-	wire.List(c, &s.Edits, MaxManagers*MaxMembers, func(e *Edit, c *wire.Coder) {
+	CodeEdits(c, &s.Edits)
+}
+
+// CodeEdits codes as many as one change can have.
+func CodeEdits(c *wire.Coder, edits *[]Edit) {
+	wire.List(c, edits, MaxManagers*MaxMembers, func(e *Edit, c *wire.Coder) {
 		wire.Int(c, &e.Verb, Open)
 		if e.Verb != Restrict && e.Verb != Open {
 			e.code(c)

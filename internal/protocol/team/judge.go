@@ -3,22 +3,23 @@ package team
 import (
 	"math/big"
 	"slices"
-	"strings"
 )
 
 // A Verdict is what a device does with changes that someone has sent it.
 type Verdict uint8
 
 const (
-	Refuse   Verdict = iota
-	Take             // it merges them
-	TakeBack         // it merges them, and as a manager takes back all that they gave
+	Doubt    Verdict = iota // it sets them aside, and asks
+	Take                    // it merges them
+	TakeBack                // it merges them, and as a manager takes back all that they gave
 )
 
 // A Source is the device that has sent some changes.
 type Source struct {
 	Name  string
 	Ended bool // it has been revoked or replaced
+	// Former says that it is not the phone of a manager who has its name.
+	Former bool
 }
 
 // mostHandovers bounds the work of judging: how many managers in a row, each appointed by the last, are believed at once.
@@ -30,34 +31,40 @@ const mostJudging = 4 * maxSteps
 // Judge decides whether the device self goes from this list to a merged one. IsEnded says whether a
 // change has the key of a revoked or replaced phone.
 //
-// Nothing shows whether a change was made before its signer lost her place or her phone, or was only dated so. Hence
-// nobody outside the team is listened to. And a list takes a new right, or any change of an ended key, only on
-// the word of one of its own managers: she has sent it, or has signed for it with a good key.
+// Nothing in a change shows whether it was made before its signer lost her place or her phone, or was only dated so.
+// Hence nobody outside the team is listened to. And a list gains or loses a right, or takes any change of an ended key, only
+// on the word of one of its own managers: she has sent it, or has signed for it with a good key. If her phone has ended
+// since it sent a removal, that still counts, since relays take no mail from an ended phone.
 func (l *List) Judge(merged *List, self string, from Source, isEnded func(*Change) bool) Verdict {
+	sure, believed := l.believes(merged, from, isEnded)
 	switch {
-	case l.believes(merged, from, isEnded):
+	case believed:
 		return Take
-	case l.Has(from.Name) && l.Manages(self) && merged.Manages(self):
+	case l.Has(from.Name) && l.Manages(self) && merged.Manages(self) && (from.manages(sure) || !sure.Exceeds(merged)):
 		return TakeBack
 	}
-	return Refuse
+	return Doubt
 }
 
-// believes goes towards a merged list by what the managers have signed for, and then by what their appointees have.
-func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) bool {
-	if !l.Has(from.Name) && !merged.Has(from.Name) {
-		return false
+func (s Source) manages(l *List) bool { return !s.Former && l.Manages(s.Name) }
+
+// believes goes towards a merged list by what the managers have signed for, and then by what their appointees have. It returns how far it came.
+func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) (sure *List, believed bool) {
+	if known := isEnded; from.Ended {
+		isEnded = func(c *Change) bool { return c.Signer() == from.Name || known(c) }
 	}
-	sure := l
+	if !l.Has(from.Name) && !merged.Has(from.Name) {
+		return l, false
+	}
+	sure = l
 	isDoubtful := func(c *Change) bool { return !sure.Holds(c.Hash()) && isEnded(c) }
 	work := 0
 	for range mostHandovers {
-		byManager := sure.Manages(from.Name)
-		if byManager && !from.Ended {
-			return true
-		}
-		if !merged.Exceeds(sure) && (byManager || !slices.ContainsFunc(merged.Changes, isDoubtful)) {
-			return true
+		switch gives := merged.Exceeds(sure); {
+		case from.manages(sure) && (!from.Ended || !gives):
+			return sure, true
+		case !gives && !sure.Exceeds(merged) && !slices.ContainsFunc(merged.Changes, isDoubtful):
+			return sure, true
 		}
 		more := sure.signedFor(merged, isEnded)
 		if more == nil || work > mostJudging {
@@ -66,7 +73,48 @@ func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) b
 		sure = sure.With(more...)
 		work += sure.Work()
 	}
-	return false
+	return sure, false
+}
+
+// Certain returns the list with as much of a doubted one as needs no asking: what managers have signed for, and what a manager's
+// phone took away before it ended. Without the rest, a dismissal can void what its subject gave. It then waits too.
+func (l *List) Certain(merged *List, from Source, isEnded func(*Change) bool) *List {
+	sure, _ := l.believes(merged, from, isEnded)
+	var removals []*Change
+	if from.manages(sure) {
+		removals = slices.DeleteFunc(merged.Beyond(sure), (*Change).Gives)
+	}
+	common := slices.DeleteFunc(l.rights(), func(e Edit) bool { return merged.denials([]Edit{e}) != nil })
+	for _, more := range [][]*Change{removals, slices.DeleteFunc(slices.Clone(removals), merged.Dismisses), nil} {
+		if part := sure.With(more...); part.Fits() && part.denials(common) == nil && (part.Managers != nil || merged.Managers == nil) {
+			return part
+		}
+	}
+	return l
+}
+
+// Crosses reports whether one of some changes takes a right away, though one of some dismissals of its signer was made at the same time.
+func (l *List) Crosses(dismissals, changes []*Change) bool {
+	against := make(map[string][]int)
+	for _, d := range dismissals {
+		for _, e := range d.Edits {
+			if e.Verb <= Demote {
+				against[e.Name] = append(against[e.Name], l.places[d.Hash()])
+			}
+		}
+	}
+	crossed := make(map[string][]bool)
+	return slices.ContainsFunc(changes, func(c *Change) bool {
+		switch signer := c.Signer(); {
+		case against[signer] == nil || !c.Takes():
+			return false
+		case !l.Holds(c.Hash()): // the list is past the bounds
+			return true
+		case crossed[signer] == nil:
+			crossed[signer] = l.concurrentWithAny(against[signer])
+		}
+		return crossed[c.Signer()][l.places[c.Hash()]]
+	})
 }
 
 // signedFor returns the new changes of a merged list that a manager of this one has signed, or had when she signed
@@ -88,49 +136,4 @@ func (l *List) signedFor(merged *List, isEnded func(*Change) bool) (changes []*C
 		}
 	}
 	return changes
-}
-
-// Undoing returns the update that takes back every right which another list lacks, and which this one has or its
-// further changes name. One that gives nothing yet might do so when more of what it follows has come.
-func (l *List) Undoing(other *List) Update {
-	given := l.rights()
-	for _, c := range l.Changes {
-		if !other.Holds(c.Hash()) {
-			given = append(given, c.Edits...)
-		}
-	}
-	return Update{undo: other.denials(given)}
-}
-
-// Exceeds reports whether the list has a right that another lacks.
-func (l *List) Exceeds(other *List) bool { return other.denials(l.rights()) != nil }
-
-// rights returns edits that give all that the list does.
-func (l *List) rights() (given []Edit) {
-	for _, name := range l.Others("") {
-		given = append(given, Edit{Add, Member{Name: name}})
-	}
-	for _, name := range l.Managers {
-		given = append(given, Edit{Appoint, Member{Name: name}})
-	}
-	if !l.Announcements {
-		given = append(given, Edit{Verb: Open})
-	}
-	return given
-}
-
-// denials returns the edits that take back what some others give beyond the list.
-func (l *List) denials(given []Edit) (taken []Edit) {
-	for _, e := range given {
-		switch {
-		case (e.Verb == Add || e.Verb == Appoint) && !l.Has(e.Name):
-			taken = append(taken, Edit{Remove, Member{Name: e.Name}})
-		case e.Verb == Appoint && !l.Manages(e.Name):
-			taken = append(taken, Edit{Demote, Member{Name: e.Name}})
-		case e.Verb == Open && l.Announcements:
-			taken = append(taken, Edit{Verb: Restrict})
-		}
-	}
-	slices.SortFunc(taken, func(a, b Edit) int { return strings.Compare(a.Name, b.Name) })
-	return slices.Compact(taken)
 }

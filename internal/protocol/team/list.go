@@ -123,10 +123,13 @@ func (l *List) giveRights() bool {
 func (l *List) isSpent() bool { return l.steps > maxSteps }
 
 // Unknown returns, once each, those of some changes that the list lacks and that a merge would not leave out. It is
-// far cheaper than a merge, or than a check of their signatures.
+// far cheaper than a merge, or than a check of their signatures. It returns none if they are past the bounds.
 func (l *List) Unknown(changes []*Change) (fresh []*Change) {
 	changes = slices.DeleteFunc(slices.Clone(changes), func(c *Change) bool { return l.Holds(c.Hash()) })
 	picked := byManagers(changes, l.hasAppointed)
+	if !withinBounds(picked) {
+		return nil
+	}
 	for _, c := range changes {
 		if picked[c.Hash()] != nil {
 			delete(picked, c.Hash())
@@ -301,9 +304,45 @@ func (l *List) Holds(hash Hash) bool {
 	return held
 }
 
-// Precedes reports whether the list has all of a change's parents.
+// Precedes reports whether the list has all that a change's signer had seen.
 func (l *List) Precedes(c *Change) bool {
-	return !slices.ContainsFunc(c.Parents, func(parent Hash) bool { return !l.Holds(parent) })
+	return !slices.ContainsFunc(c.Parents, func(parent Hash) bool { return !l.leadsUpTo(parent, c) })
+}
+
+func (l *List) leadsUpTo(parent Hash, c *Change) bool {
+	at, held := l.places[parent]
+	return held && (l.whole[at] || c.Gapped)
+}
+
+// Lacked returns a parent of one of some new changes that is not among them, if the list lacks it or what it follows. Otherwise it returns nil.
+func (l *List) Lacked(changes []*Change) *Hash {
+	given := make(map[Hash]bool)
+	for _, c := range changes {
+		given[c.Hash()] = !l.Holds(c.Hash())
+	}
+	for _, c := range changes {
+		for _, parent := range c.Parents {
+			if given[c.Hash()] && !given[parent] && !l.leadsUpTo(parent, c) {
+				return &parent
+			}
+		}
+	}
+	return nil
+}
+
+// Beyond returns the changes that another list lacks, parents first.
+func (l *List) Beyond(other *List) (changes []*Change) {
+	for _, c := range l.Changes {
+		if !other.Holds(c.Hash()) {
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}
+
+// Dismisses reports whether a change removes or demotes someone who has ever been a manager on this list.
+func (l *List) Dismisses(c *Change) bool {
+	return slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb <= Demote && l.hasAppointed(e.Name) })
 }
 
 // Heads returns the changes that no other follows.
@@ -328,6 +367,16 @@ func (l *List) Find(name string) (Member, bool) {
 
 // NamedBy is the manager who gave a member her display name.
 func (l *List) NamedBy(name string) string { return l.namedBy[name] }
+
+// AddedBy is the manager who last brought someone into the team.
+func (l *List) AddedBy(name string) string {
+	for _, at := range l.did[action{Add, name}] {
+		if l.gives[at] && l.sawAll(at, l.did[action{Remove, name}]) {
+			return l.Changes[at].Signer()
+		}
+	}
+	return l.Founder
+}
 
 // Manages reports whether a name is a manager's.
 func (l *List) Manages(name string) bool { return slices.Contains(l.Managers, name) }

@@ -19,7 +19,8 @@ const (
 	OnlyManagers                // the team is for announcements
 )
 
-// An Update is what a manager asks for. What is so already is passed over.
+// An Update is what a manager asks for. What is so already is passed over, unless she takes it away by name: another
+// manager may just have given it back, and only a signed change wins over that.
 type Update struct {
 	Add     []Member // one who is a member keeps her display name, unless another is given
 	Replace bool     // Add has all the members and their display names; the managers stay too
@@ -29,6 +30,14 @@ type Update struct {
 	Posters Posters
 
 	undo []Edit // made even if they change nothing yet
+}
+
+// Added returns the names in Add.
+func (u Update) Added() (names []string) {
+	for _, m := range u.Add {
+		names = append(names, m.Name)
+	}
+	return names
 }
 
 // Tidy puts members as people give them into a list's form, or says what is wrong with them.
@@ -153,20 +162,23 @@ func (l *List) edits(u Update) (edits []Edit, err error) {
 		switch {
 		case slices.Contains(u.Appoint, name) || (stays[name] && slices.Contains(u.Remove, name)):
 			return nil, fmt.Errorf("%q is both added and removed", name)
-		case !l.Has(name) && name != l.Founder && l.did[action{Add, name}] == nil: // or a slip of the finger would pass for a removal
+		case !l.Has(name) && !slices.Contains(u.Remove, name),
+			!l.Has(name) && name != l.Founder && l.did[action{Add, name}] == nil: // or a slip of the finger would pass for a removal
 			return nil, fmt.Errorf("%q is not in it", name)
 		}
 	}
-	for _, name := range l.Others("") {
+	named := slices.Concat(l.Others(""), u.Remove, u.Demote)
+	slices.Sort(named)
+	for _, name := range slices.Compact(named) {
 		switch {
-		case slices.Contains(u.Remove, name) || (u.Replace && !stays[name] && !l.Manages(name)):
+		case slices.Contains(u.Remove, name) || (u.Replace && l.Has(name) && !stays[name] && !l.Manages(name)):
 			edits = append(edits, Edit{Remove, Member{Name: name}})
-		case slices.Contains(u.Demote, name) && l.Manages(name):
+		case slices.Contains(u.Demote, name):
 			edits = append(edits, Edit{Demote, Member{Name: name}})
 		}
 	}
 	switch {
-	case u.Posters == OnlyManagers && !l.Announcements:
+	case u.Posters == OnlyManagers && (!l.Announcements || !u.Replace):
 		edits = append(edits, Edit{Verb: Restrict})
 	case u.Posters == AllMembers && l.Announcements:
 		edits = append(edits, Edit{Verb: Open})

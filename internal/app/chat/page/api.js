@@ -18,7 +18,8 @@
  * @typedef {{name: string, display_name: string}} Member
  * @typedef {Member & {teams: string[], key?: string}} Contact
  * @typedef {{id: string, name: string, manager: string, managers: string[], announcements: boolean, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
- *   state: "accepted" | "invited" | "left" | "removed" | "unknown"}} Team
+ *   state: "accepted" | "invited" | "left" | "removed" | "unknown", added_by?: string, doubts?: Doubt[]}} Team
+ * @typedef {{id: number, from: string, add?: string[], remove?: string[], appoint?: string[], demote?: string[], announcements?: boolean}} Doubt
  * @typedef {{body: string, reply_to?: string, unkept?: number, id?: string, tag?: string}} Draft
  * @typedef {{id: string, body: string, written: string, reply_to?: string, location?: Place, expires_in?: string,
  *   attachments?: Attachment[], unkept?: number, reason?: string}} Unsent

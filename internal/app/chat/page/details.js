@@ -10,7 +10,7 @@ import { whyReceiving, whySending } from "./protection.js";
 import { go } from "./route.js";
 import { attempt, choices, confirmSheet, field, formSheet, sheet } from "./sheet.js";
 import { status } from "./status.js";
-import { editTeam } from "./teams.js";
+import { doubtNotice, editTeam } from "./teams.js";
 import { words } from "./words.js";
 
 /** @import {Contact, Conversation, Team} from "./api.js" */
@@ -31,12 +31,13 @@ export function notice(conversation, eraseDraft) {
   const { id, team, draft } = conversation;
   const name = nameOf(id, conversation.display_name);
   if (conversation.key_changed) return box("notice", fill(words.keyChanged, { name }), button(words.checkKey, () => checkKey(conversation)));
+  const accept = () => attempt(() => post(`${teamPath(id)}/accept`));
   if (team?.state === "invited") {
-    return box("notice", fill(words.invited, { name: team.manager }),
-      box("buttons", button(words.accept, () => attempt(() => post(`${teamPath(id)}/accept`))), button(words.leave, () => leave(id))));
+    return box("notice", fill(words.invited, { name: team.added_by ?? team.manager }), box("buttons", button(words.accept, accept), button(words.leave, () => leave(id))));
   }
+  if (team?.doubts) return doubtNotice(team, team.doubts[0]);
   if (canWrite(conversation)) return box("");
-  return box("notice", team && isIn(team) ? words.onlyManagersPost : words.notMember, draft && box("left-draft", text("drafted", fill(words.said, { name: words.draft })), textBody(draft.body), button(words.deleteDraft, eraseDraft)));
+  return box("notice", team && isIn(team) ? words.onlyManagersPost : words.notMember, team?.state === "left" && button(words.joinAgain, accept), draft && box("left-draft", text("drafted", fill(words.said, { name: words.draft })), textBody(draft.body), button(words.deleteDraft, eraseDraft)));
 }
 
 /**

@@ -1,15 +1,15 @@
 // Making and changing teams, and seeing who has a post.
 
-import { address, call, teamPath } from "./api.js";
+import { address, call, post, teamPath } from "./api.js";
 import { arrange, box, button, element, fileInput, iconButton } from "./dom.js";
 import { fill } from "./format.js";
 import { asName, findExactly, picker } from "./people.js";
 import { go } from "./route.js";
-import { field, formSheet } from "./sheet.js";
+import { field, formSheet, sheet } from "./sheet.js";
 import { status } from "./status.js";
 import { words } from "./words.js";
 
-/** @import {Member, Team} from "./api.js" */
+/** @import {Doubt, Member, Team} from "./api.js" */
 /** @import {Person} from "./people.js" */
 
 /** @param {Team} [team] with its members, or none for a new one */
@@ -19,23 +19,37 @@ export function editTeam(team) {
   const managers = new Set(team?.managers ?? [status.name]);
   const posters = element("select", { id: "team-posters" }, element("option", {}, words.allMembers), element("option", { selected: !!team?.announcements }, words.onlyManagers));
   const list = box("members");
+  const dropped = element("p", { id: "dropped", role: "status" });
   /** @type {() => void} */
-  const draw = () => arrange(list, [...members.values()].map((member) => ({
-    key: [member.name],
-    make: () => memberEditor(member, managers, () => members.delete(member.name) && draw()),
-  })));
-  const put = async (/** @type {BodyInit} */ body, /** @type {string} */ format) => {
-    if (!name.reportValidity()) throw new Error(name.validationMessage);
+  const draw = () => {
+    arrange(list, [...members.values()].map((member) => ({
+      key: [member.name, fromFiles],
+      make: () => memberEditor(member, managers, () => members.delete(member.name) && draw()),
+    })));
+    const gone = team?.members?.filter((member) => !members.has(member.name)).map((member) => member.name) ?? [];
+    dropped.textContent = gone.length ? fill(words.willRemove, { name: gone.join(", ") }) : "";
+  };
+  const put = async (/** @type {string} */ body) => {
     /** @type {Team[]} */
     const others = team ? [] : await call("v1/teams");
-    const isTaken = others.some((other) => other.name === asName(name.value) && other.managers.includes(status.name) && other.state === "accepted");
+    const typed = asName(name.value);
+    const isTaken = others.some((other) => other.managers.includes(status.name) && (other.id === typed || (other.name === typed && (other.state === "accepted" || other.manager === status.name))));
     if (isTaken) throw new Error(words.teamExists);
-    const [saved] = await call(address(teamPath(team?.id ?? name.value.trim()), { format, version: team?.version }), { method: "PUT", body });
-    const announcements = posters.selectedIndex === 1;
-    if (format === "csv" && saved.announcements !== announcements) await call(teamPath(saved.id), { method: "PATCH", body: JSON.stringify({ announcements }) });
+    const [saved] = await call(address(teamPath(team?.id ?? name.value.trim()), { version: team?.version }), { method: "PUT", body });
     if (!team) go(saved.id);
   };
-  const staffList = fileInput({ id: "staff-list" }, ([file]) => attempt(() => put(file, "csv")));
+  // A staff list only fills in the form. The managers stay.
+  let fromFiles = 0;
+  const fillFrom = async (/** @type {File} */ file) => {
+    if (!name.reportValidity()) throw new Error(name.validationMessage);
+    /** @type {Member[]} */
+    const listed = await call(address(`${teamPath(team?.id ?? name.value.trim())}/preview`, { format: "csv" }), { method: "POST", body: file });
+    for (const present of members.keys()) if (!managers.has(present)) members.delete(present);
+    for (const member of listed) members.set(member.name, member);
+    fromFiles++;
+    draw();
+  };
+  const staffList = fileInput({ id: "staff-list" }, ([file]) => fillFrom(file).catch((error) => attempt(() => Promise.reject(error))));
   const addPerson = (/** @type {Person} */ person) => {
     if (!members.has(person.id)) members.set(person.id, { name: person.id, display_name: person.name });
     draw();
@@ -51,14 +65,31 @@ export function editTeam(team) {
     await put(JSON.stringify({
       members: [...members.values()],
       appoint: [...managers].filter((manager) => members.has(manager)),
-      demote: listed.filter((manager) => members.has(manager) && !managers.has(manager)),
+      demote: team?.managers.filter((manager) => members.has(manager) && !managers.has(manager)),
       remove: listed.filter((manager) => !members.has(manager)), // a list that lacks a manager does not remove her
       announcements: posters.selectedIndex === 1,
-    }), "json");
+    }));
   };
   const { attempt } = formSheet(team ? words.editTeam : words.newTeam, words.save, save,
-    field(words.teamName, name), field(words.whoPosts, posters), add, list, button(words.fromStaffList, () => staffList.click()), staffList);
+    field(words.teamName, name), field(words.whoPosts, posters), add, list, button(words.fromStaffList, () => staffList.click()), staffList, dropped);
   draw();
+}
+
+/**
+ * Tells of a change that waits for the user's word.
+ * @param {Team} team
+ * @param {Doubt} doubt
+ */
+export function doubtNotice(team, doubt) {
+  const line = (/** @type {string} */ phrase, /** @type {string[] | undefined} */ names) => names && element("p", {}, fill(phrase, { name: names.join(", ") }));
+  const review = () => {
+    const settle = (/** @type {string} */ verb) => () => attempt(() => post(address(`${teamPath(team.id)}/${verb}`, { doubt: doubt.id })));
+    const { attempt } = sheet(words.review, line(words.doubtNote, [doubt.from]),
+      line(words.doubtRemove, doubt.remove), line(words.doubtDemote, doubt.demote), line(words.doubtAdd, doubt.add), line(words.doubtAppoint, doubt.appoint),
+      doubt.announcements !== undefined && element("p", {}, `${words.whoPosts}: ${doubt.announcements ? words.onlyManagers : words.allMembers}`),
+      box("buttons", button(words.declineChange, settle("decline")), button(words.takeChange, settle("confirm"), "solid danger")));
+  };
+  return box("notice", words.doubt, button(words.review, review));
 }
 
 /**

@@ -7,7 +7,7 @@ import (
 )
 
 func check(t *testing.T, w World) {
-	result := w.Search(CameBack, NoEffect, Diverged, ThiefGave)
+	result := w.Search(CameBack, NoEffect, Diverged, ThiefGave, ThiefTook)
 	t.Logf("%+v: %d states", w, result.States)
 	if result.Fault != "" {
 		t.Error(result)

@@ -29,6 +29,7 @@ const (
 	NoEffect   search.Fault = "a manager's change did not do what she asked"
 	Diverged   search.Fault = "two members disagree, and neither can tell the other anything"
 	ThiefGave  search.Fault = "a revoked key gave someone a right"
+	ThiefTook  search.Fault = "a revoked key took a right away, and no user was asked"
 	Readded    search.Fault = "someone who was removed is a member again"
 	Leaderless search.Fault = "managers have removed each other"
 )
@@ -143,14 +144,24 @@ func (w *World) do(s *state, a act) (acts, bool) {
 	return with, true
 }
 
-// hear has a device judge what another sends it.
-func (w *World) hear(s state, to, from int, sent acts) state {
+// hear has a device judge what another sends it. If it has a doubt and may ask, its user confirms what is taken away, and true additions.
+func (w *World) hear(s state, to, from int, sent acts, mayAsk bool) state {
 	both := s.has[to] | sent
 	ended := func(c *team.Change) bool {
 		a := s.log[c.Made-1]
 		return a.phone < s.phone[a.by]
 	}
-	switch w.list(s.log, s.has[to]).Judge(w.list(s.log, both), names[to], team.Source{Name: names[from]}, ended) {
+	before, merged := w.list(s.log, s.has[to]), w.list(s.log, both)
+	verdict := before.Judge(merged, names[to], team.Source{Name: names[from]}, ended)
+	isThiefs := func(c *team.Change) bool { return s.log[c.Made-1].stolen && c.Gives() }
+	switch {
+	case verdict != team.Doubt || !mayAsk || !before.Has(names[from]):
+	case !slices.ContainsFunc(merged.Beyond(before), isThiefs):
+		verdict = team.Take
+	case before.Manages(names[to]) && merged.Manages(names[to]):
+		verdict = team.TakeBack
+	}
+	switch verdict {
 	case team.Take:
 		s.has[to] = both
 	case team.TakeBack:
@@ -162,7 +173,8 @@ func (w *World) hear(s state, to, from int, sent acts) state {
 func (w *World) steps(s *state, next func(search.Step, *state, search.Fault)) {
 	for d := range devices {
 		for from := range devices {
-			next(search.Step{Format: "%d hears from %d", A: d, B: from}, new(w.hear(*s, d, from, s.has[from])), "")
+			next(search.Step{Format: "%d hears from %d", A: d, B: from}, new(w.hear(*s, d, from, s.has[from], false)), "")
+			next(search.Step{Format: "%d hears from %d, and asks its user", A: d, B: from}, new(w.hear(*s, d, from, s.has[from], true)), "")
 		}
 		for i := 0; i < int(s.count) && s.restores < w.Restores; i++ {
 			if to := *s; s.has[d].has(i) && !s.log[i].stolen {
@@ -199,8 +211,12 @@ func (w *World) choose(s state, a act, next func(search.Step, *state, search.Fau
 	forged, changed := w.do(&s, a)
 	for d := range devices {
 		for from := 2; from < len(names) && changed; from++ { // the thief also has Chen's and Dara's phones
-			if to := w.hear(s, d, from, forged); to != s && !w.list(s.log, s.has[d]).Manages(names[from]) {
-				next(search.Step{Format: "%d hears the thief through %d", A: d, B: from}, &to, "")
+			if to := w.hear(s, d, from, forged, true); to != s && !w.list(s.log, s.has[d]).Manages(names[from]) {
+				var fault search.Fault
+				if unasked := w.hear(s, d, from, forged, false); w.list(s.log, s.has[d]).Exceeds(w.list(unasked.log, unasked.has[d])) {
+					fault = ThiefTook
+				}
+				next(search.Step{Format: "%d hears the thief through %d", A: d, B: from}, &to, fault)
 			}
 		}
 	}
@@ -257,7 +273,7 @@ func (w *World) test(s *state) (reached search.Fault) {
 func (w *World) diverged(s *state) (found bool) {
 	for a := range devices {
 		for b := range devices {
-			if w.hear(*s, a, b, s.has[b]) != *s {
+			if w.hear(*s, a, b, s.has[b], true) != *s {
 				return false
 			}
 			ours, theirs := w.list(s.log, s.has[a]), w.list(s.log, s.has[b])

@@ -1,0 +1,232 @@
+package endpoint_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func (w *crew) awaitDoubt(d *sim.Device) report.Doubt {
+	w.Await("a doubt at "+d.Name, spread, func() bool { return w.team(d).Doubts != nil })
+	return w.team(d).Doubts[0]
+}
+
+func (w *crew) settleDoubt(d *sim.Device, doubt report.Doubt, take bool) {
+	w.On(d, func() { _, err := d.Endpoint.Teams().Settle(w.id, doubt.ID, take); w.Must(err) })
+}
+
+func (w *crew) expectNoDoubts(at ...*sim.Device) {
+	w.Await("the doubts to end", spread, func() bool {
+		return !slices.ContainsFunc(at, func(d *sim.Device) bool { return w.team(d).Doubts != nil })
+	})
+}
+
+// eachFirst runs a test with either manager's mail reaching b, who is away, behind the other's.
+func eachFirst(t *testing.T, test func(*testing.T, *crew)) {
+	for i, name := range []string{"the founder's mail last", "the founder's mail first"} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrewOfTwoManagers(t)
+			w.b.Kill()
+			w.backlog([]*sim.Device{w.manager, w.a}[i], w.b)
+			test(t, w)
+		})
+	}
+}
+
+func TestARemovalThatWasSavedBeforeItsSignersDismissalCounts(t *testing.T) {
+	eachFirst(t, func(_ *testing.T, w *crew) {
+		w.a.Kill()
+		w.c.Kill()
+		w.save(w.manager, team.Update{Remove: just(w.c)})
+		w.manager.Destroy()
+		away := w.Confine(w.a)
+		w.a.Start()
+		w.Must(w.update(w.a, team.Update{Remove: just(w.manager)}))
+		w.Run(sim.Soon)
+		restartDevice(w.a)
+		away.Heal()
+		w.awaitSaved(w.a)
+		w.b.Start()
+		w.c.Start()
+		w.expectOut(w.c, w.a, w.b)
+		w.awaitList(w.a, w.b)
+		w.expectNoDoubts(w.a, w.b)
+	})
+}
+
+func TestARemovalThatIsSentAfterItsSignersDismissalIsOnlyShown(t *testing.T) {
+	for _, take := range []bool{false, true} {
+		eachFirst(t, func(t *testing.T, w *crew) {
+			backdated := w.signAfter(w.list(w.a).Heads(), w.manager, team.Remove, w.c)
+			w.save(w.a, team.Update{Demote: just(w.manager)})
+			w.Run(sim.Soon)
+			for _, d := range []*sim.Device{w.a, w.b, w.c} {
+				w.queue(w.manager, d, backdated)
+			}
+			w.awaitSaved(w.manager)
+			w.b.Start()
+			w.Never("the member to be out", spread, func() bool { return !w.includes(w.a, w.c) || !w.includes(w.b, w.c) || !w.includes(w.c, w.c) })
+			restartDevice(w.a)
+			doubt := w.awaitDoubt(w.a)
+			if !slices.Equal(doubt.Remove, just(w.c)) || w.awaitDoubt(w.b).ID != doubt.ID {
+				t.Errorf("the doubt is %+v", doubt)
+			}
+			w.Must(w.tryPost(w.b))
+			w.settleDoubt(w.a, doubt, take)
+			w.awaitList(w.a, w.b)
+			w.expectNoDoubts(w.a, w.b, w.c)
+			if w.includes(w.b, w.c) == take || w.includes(w.c, w.c) == take {
+				t.Errorf("after the manager's answer %v, the members are %v", take, w.team(w.b).Members)
+			}
+		})
+	}
+}
+
+func TestARevokedKeyRemovesNobodyThroughAMembersPhone(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.manager.Destroy()
+	w.PublishCards(w.manager.Revoke())
+	w.Run(sim.Soon)
+	thiefs := w.signAfter(w.list(w.a).Heads(), w.manager, team.Remove, w.a, w.b)
+	for _, d := range []*sim.Device{w.a, w.b} {
+		w.offer(w.c, d, thiefs)
+		if !w.includes(d, w.a) || !w.includes(d, w.b) {
+			t.Fatalf("%s has %+v", d, w.team(d))
+		}
+		w.settleDoubt(d, w.awaitDoubt(d), false)
+		w.offer(w.c, d, thiefs)
+		w.expectNoDoubts(d)
+	}
+}
+
+func TestAMemberWhoFindsThatTwoManagersRemovedEachOtherChooses(t *testing.T) {
+	eachFirst(t, func(t *testing.T, w *crew) {
+		revenge := w.signAfter(w.list(w.a).Heads(), w.manager, team.Remove, w.a)
+		w.save(w.a, team.Update{Remove: just(w.manager)})
+		w.queue(w.manager, w.b, revenge)
+		w.awaitSaved(w.manager)
+		w.b.Start()
+		w.Run(spread)
+		doubts := w.team(w.b).Doubts
+		if err := w.tryPost(w.b); !errors.Is(err, report.ErrOldList) || len(doubts) != 2 {
+			t.Fatalf("with the doubts %+v, a post gave %v", doubts, err)
+		}
+		w.settleDoubt(w.b, doubts[slices.IndexFunc(doubts, func(d report.Doubt) bool { return d.From == w.a.Identity.Name })], true)
+		w.awaitList(w.a, w.b)
+		w.Must(w.tryPost(w.b))
+	})
+}
+
+func TestAHandoverFromAPhoneThatHasEndedPutsNobodyOut(t *testing.T) {
+	for _, how := range []string{"away", "restored"} {
+		t.Run(how, func(t *testing.T) {
+			w := startCrew(t)
+			w.ByCommand = true
+			backup := sim.BackUpAndRestart(w.c)
+			if how == "away" {
+				w.c.Kill()
+			}
+			w.save(w.manager, team.Update{Appoint: just(w.b)})
+			w.save(w.manager, team.Update{Remove: just(w.manager)})
+			w.Run(sim.Soon)
+			w.manager.Destroy()
+			w.replace(w.manager)
+			w.Run(sim.Soon)
+			if how == "away" {
+				w.c.Start()
+			} else {
+				w.c.Restore(backup)
+			}
+			w.Never("the member to be out", spread, func() bool { return !w.includes(w.c, w.c) })
+			if err := w.tryPost(w.c); !errors.Is(err, report.ErrOldList) {
+				t.Errorf("a post that would reach the manager who has left gave %v", err)
+			}
+			w.On(w.c, func() { _, err := w.c.Endpoint.Teams().Accept(w.id); w.Must(err) })
+			w.awaitList(w.b, w.c)
+			w.Must(w.tryPost(w.c))
+		})
+	}
+}
+
+// The news comes as from a relay that has left out the revocation.
+func TestALiarWhoHidesARevocationAddsNobody(t *testing.T) {
+	w := startCrew(t)
+	w.Run(minute)
+	w.manager.Destroy()
+	w.PublishCards(w.manager.Revoke())
+	w.Run(sim.Soon)
+	w.send(w.manager, w.a, w.signAfter(w.list(w.a).Heads(), w.manager, team.Add, w.outsider))
+	w.Never("the thief's addition", spread, func() bool { return w.includes(w.a, w.outsider) })
+}
+
+func TestWhomAStolenPhoneAddedInSecretBeforeItResignedIsTakenBack(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	added := w.signAfter(w.list(w.b).Heads(), w.manager, team.Add, w.outsider)
+	w.offer(w.manager, w.b, added, w.signAfter([]*team.Change{added}, w.manager, team.Remove, w.manager))
+	w.manager.Destroy()
+	w.PublishCards(w.manager.Revoke())
+	w.Run(sim.Soon)
+	w.post(w.a, "Hello")
+	w.Run(spread)
+	w.expectOut(w.outsider, w.a, w.b)
+}
+
+// Besides all that happens in the other random tests, former managers and thieves backdate the removal of someone whom no true change removes.
+func TestRandomForgeriesRemoveNobodyFromATeam(t *testing.T) {
+	eachTeamRun(t, func(r *teamRun) {
+		f := &remover{forger: &forger{teamRun: r, accomplice: r.Devices[5]}, shown: make(map[*sim.Device]report.Team), misled: make(map[string]bool)}
+		r.Must(r.update(r.manager, team.Update{Add: append(membersOf(f.accomplice), team.Member{Name: bystander})}))
+		r.awaitList(r.manager, r.a, r.b, r.c, f.accomplice)
+		isWrong := func() bool { return r.cameBack() || f.succeeded() }
+		r.run(f.step, isWrong)
+		r.Skip(time.Hour)
+		r.settle(isWrong)
+	})
+}
+
+const bystander = "bystander"
+
+type remover struct {
+	*forger
+	shown  map[*sim.Device]report.Team // at the last look
+	misled map[string]bool             // the names whose devices have had reason to take a forgery
+}
+
+func (f *remover) step() {
+	d := f.people[f.chance.IntN(len(f.people))]
+	if list := f.list(d); f.includes(d, d) && list.Manages(d.Identity.Name) {
+		c := f.signAfter(list.Heads(), d, team.Remove)
+		c.Edits = []team.Edit{{Verb: team.Remove, Member: team.Member{Name: bystander}}}
+		c.Sign(sim.NetworkName, d.Identity)
+		f.kept = append(f.kept, forgery{Change: c, phone: d, after: list})
+	}
+	f.kept = slices.DeleteFunc(f.kept, f.release)
+}
+
+// succeeded reports whether a device has dropped the bystander, though no manager on its list had signed that with a good key, or taken it.
+func (f *remover) succeeded() bool {
+	lists := func(t report.Team) bool {
+		return slices.ContainsFunc(t.Members, func(m team.Member) bool { return m.Name == bystander })
+	}
+	for _, d := range f.people {
+		was, now := f.shown[d], f.team(d)
+		f.shown[d] = now
+		if now.Version == was.Version || now.Members == nil || lists(now) {
+			continue
+		}
+		managers, list := slices.Concat(was.Managers, now.Managers), f.list(d)
+		taken := slices.DeleteFunc(slices.Clone(f.sent), func(c forgery) bool { return !list.Holds(c.Hash()) })
+		byManager := slices.ContainsFunc(taken, func(c forgery) bool { return !c.stolen && slices.Contains(managers, c.Signer()) })
+		if lists(was) && len(taken) > 0 && !byManager && !slices.ContainsFunc(managers, func(name string) bool { return f.misled[name] }) {
+			f.t.Logf("%s has dropped the bystander on the word of %s", d, taken[0].phone)
+			return true
+		}
+		f.misled[d.Identity.Name] = f.misled[d.Identity.Name] || len(taken) > 0
+	}
+	return false
+}

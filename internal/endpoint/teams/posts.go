@@ -1,0 +1,53 @@
+package teams
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// TakePost follows a post that enters the inbox. It reports whether the list does not let its sender post, and whether
+// the post is therefore shown as a message to this device alone. It is not if it names a newer list, which may let her.
+func (s *Set) TakePost(from string, ref team.Ref) (unlisted, private bool) {
+	h := s.get(ref.ID)
+	if h.state == report.Left {
+		s.noteGuide(h, from)
+	}
+	s.compare(h, from, ref, s.askDelay(h, from))
+	if h.list.Announcements && !h.list.Manages(from) {
+		return h.behind(ref) || !h.list.Has(from), !h.behind(ref)
+	}
+	return !h.list.Has(from), false
+}
+
+func (h *held) letsPost(name string) bool {
+	return h.has(name) && (!h.list.Announcements || h.list.Manages(name))
+}
+
+// A span is the positions of the inbox after one and up to another.
+type span struct{ after, last uint64 }
+
+func (p *span) code(c *wire.Coder) { c.Uint(&p.after); c.Uint(&p.last) }
+
+const mostSuspect = 64
+
+// suspect notes posts that had waited in the mailbox beside a removal. They came ahead of it, but may have been written after it.
+func (h *held) suspect(after, last uint64) {
+	if after < last {
+		h.suspects = slices.DeleteFunc(h.suspects, func(p span) bool { return p.after == after })
+		h.suspects = append(h.suspects[max(len(h.suspects)-mostSuspect+1, 0):], span{after, last})
+	}
+}
+
+// Annotate adds what the teams say of a message's sender, and of the team that it was posted to.
+func (s *Set) Annotate(in *report.Incoming) {
+	in.DisplayName, in.DeskName = s.Person(in.From).DisplayName, s.cards.Nameplate(in.From).Text
+	if id, isPost := team.ParseID(in.Team); isPost {
+		h := s.get(id)
+		isSuspect := slices.ContainsFunc(h.suspects, func(p span) bool { return p.after < in.Pos && in.Pos <= p.last })
+		// A post may come ahead of the list that adds its sender.
+		in.TeamState, in.Unlisted = h.state, (in.Unlisted || isSuspect) && !h.letsPost(in.From)
+	}
+}
