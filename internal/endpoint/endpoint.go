@@ -160,6 +160,9 @@ func New(config Config) (*Endpoint, error) {
 	}
 	e.index.Build(salvaged)
 	e.outbox.Load()
+	if restored {
+		e.outbox.Restored()
+	}
 	if salvaged || restored {
 		e.inbox.History().Rewound(restored)
 	}

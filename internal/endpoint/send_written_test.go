@@ -1,0 +1,68 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// A text is written offline, backed up and cancelled. Its correction is delivered, and the backup then sends the text after all.
+func TestABackupsTextIsLateThoughTheRelaysNeverTimedIt(t *testing.T) {
+	for name, lose := range map[string]func(*sim.Device){
+		"the clock was fast":        func(d *sim.Device) { boot(d, time.Hour) },
+		"it was just restored then": func(d *sim.Device) { d.Restore(sim.BackUpAndRestart(d)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			n.ByCommand = true
+			acquainted(n, from, to)
+			cut := n.Confine(from)
+			lose(from)
+			order := from.Send(to, 100)
+			backup := sim.BackUpAndRestart(from)
+			n.Must(cancel(from, order))
+			from.Skew = 0
+			cut.Heal()
+			n.Run(sim.Soon)
+			sim.AwaitDelivered(n, from.Send(to, 100))
+			n.Skip(2 * time.Hour)
+
+			from.Unwatched, to.Unwatched = true, true
+			from.Restore(backup)
+			n.Run(3 * minute)
+			for _, m := range to.Endpoint.Inbox(0, 9) {
+				if n.Marked(m.Body) == order && !m.Late {
+					t.Error("the text follows its correction with no mark")
+				}
+			}
+		})
+	}
+}
+
+func TestARestoredPhonesFastClockDoesNotPutItsMailBehindTheNextStores(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	hello := from.Send(to, 100)
+	sim.AwaitDelivered(n, hello)
+	backup := sim.BackUpAndRestart(from)
+	to.Kill()
+	for _, r := range from.Home()[1:] {
+		r.Kill()
+	}
+	from.Skew = time.Hour
+	from.Restore(backup)
+	order := from.Send(to, 100)
+	n.AwaitSaved(3*minute, order)
+	from.Kill()
+	for _, r := range from.Home() {
+		r.Start()
+	}
+	from.Skew = 0
+	from.Restore(backup)
+	withdrawal := from.Send(to, 100)
+	n.AwaitSaved(3*minute, withdrawal)
+	to.Start()
+	n.AwaitReceived(minute, order, withdrawal)
+	sim.WantInbox(t, to, hello, order, withdrawal)
+}
