@@ -99,7 +99,7 @@ func TestEveryTeamOfAColumnIsSetAndThenChanged(t *testing.T) {
 	n.Absent("bilal", "chen", "dara", "emeka")
 	const staff = "Name;Region \nBilal;North\nChen;\" NORTH, Cafe\u0301\"\nDara;café.\nEmeka;\n"
 	all := []string{"team", "set", "--all", "--team-column", "region", "--manager", "Bilal", "--from"}
-	amina.run(1, append(all, file(t, []byte(staff+"Farid;n/a\n")))...).has(t, "line 6")
+	amina.run(1, append(all, file(t, []byte(staff+"Farid;north/east\n")))...).has(t, "line 6")
 	crowd := staff
 	for i := range device.MaxMembers {
 		crowd += fmt.Sprintf("p%d;north\n", i)
