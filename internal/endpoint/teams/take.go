@@ -189,7 +189,9 @@ func (s *Set) merge(h *held, n *news, fresh []*team.Change) (work int) {
 	}
 	// A manager stays one here until all that her dismissal follows has come, since it may take her word to believe that.
 	dismissesEarly := func(c *team.Change) bool { return before.Dismisses(c) && !c.Removes(s.self()) && !merged.Precedes(c) }
-	takenByAnother := func(c *team.Change) bool { return c.Takes() && (c.Signer() != n.from || (s.hasEndedKey(c) && !from.Ended)) }
+	takenByAnother := func(c *team.Change) bool {
+		return c.Takes() && (c.Signer() != n.from || (s.hasEndedKey(c) && !from.Ended))
+	}
 	if from.Ended && n.standing == doubted { // her name may since have been made a manager, on another phone
 		from.Former = true
 	}
