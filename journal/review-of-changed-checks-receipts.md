@@ -1,16 +1,18 @@
 # Review of the changed checks on receipts and order
 
-An independent reading of the tests, simulation checks and [changed scripts](changed-scripts.md) that were altered between 1237e8bb and 75093b93.
+An independent reading of the tests, simulation checks and [changed scripts](changed-scripts.md) that were altered between 1237e8bb and b80bc91f.
 It follows [the review of those on mail](review-of-changed-checks-mail.md), which missed no entry that was added to that list since 17cefac5. Older entries were not checked again.
 
 ## Weaker
 
 | Check | What it has lost |
 | --- | --- |
-| `TestADismissalBringsBackNobodyWhomANewPhoneLeftOff` | It had to pass, and is now expected to fail on one of 40 seeds. It would not notice if [that bug](bugs/a-dismissal-undoes-a-new-phones-list.md) came to show on every seed. |
 | `TestNoGapIsSuspectedWhereTheOwnersKnowThatThereIsNone` | By design, its successor requires an `unsure` gap where nothing is lost. It does forbid a second one after a restart. |
 | `TestAnOwnerThatListsWhatItDoesNotBringIsSoonAway` | By design, one owner may hold a letter for 55 s, and not 8. Its successor forbids a wait for the next name. |
 | `TestAListOfNamesThatIsInDoubtIsRefused` | By design, two words under a heading are no longer refused. |
+| The three `TestTheKeysOf...`, and `TestAFolderGivesBackTheRoomOfDeletedMail` | By design, they allow twice the bytes. The first three do not count `secrets.db`. |
+| The random tests of teams (`answerDoubts`) | Lists need agree only once each user has settled every doubt, and always rightly. No bound on doubts was added there. |
+| `crew.set` and `setNamed` (`setAnyway`) | They accept the list and try again on any `ErrOldList`, so tests that use them no longer notice a needless refusal. |
 
 ## As strict, or stricter
 
@@ -26,3 +28,12 @@ It follows [the review of those on mail](review-of-changed-checks-mail.md), whic
 | `TestAWaryPhoneWaitsForTwoOwnersThatAreLinkedThoughTheyAreSlow`, `TestPositionsAreVoidIfMailCameBeforeTheSign` | As strict in their verdicts. The set-up allows for one more reply, or greeting. |
 | `sim/saved.go`, `sim/byname.go`, `sim/repeats.go` | Stricter. They add checks of acks on disk, of false marks, and of late repeats with no mark. |
 | `sim/lives.go` | Stricter. It counts only wrong relays that the phone has met, each once, as the last review asked. |
+| `TestADismissalBringsBackNobodyWhomANewPhoneLeftOff` | Stricter. It was briefly expected to fail, and must now pass 40 seeds. |
+| `forger.succeeded` | About as strict. Its excuse now needs a manager's signature, and lasts once it is earned. |
+| The model of teams | Stricter. It also looks for `ThiefTook`. |
+| `TestATeam`, `TestEveryTeamOfAColumnIsSetAndThenChanged`, `TestAReplacedMemberGetsTheListsOfAllItsTeams`, `page.load` | As strict. A step, a bad name or an exact count differs. |
+| `TestARestoredCallersTableSaysWhomItLacks` | Stricter. It also requires the remark. |
+| The tests that call `LoseKeys` in place of `Empty` | As strict. That is the old fault under a new name. |
+| `emptyDevice`, `noteKeyless` | Stricter. An emptied store may refuse only what it had received. The old fault comes half as often. |
+| `examine`, in `seizure_test.go` | As strict. It searches `secrets.db` too. |
+| `TestAGrantThatRanAheadIsUsedUntilTheNextComes` | It has only moved to another file. |

@@ -7,6 +7,6 @@ Open. Release 3.0.0 has no such mark.
 **How it shows.** A cell is lost and written off, a later roster follows, and `status --check` passes. The first text of a restored or replaced sender is still marked,
 though neither her mailbox nor the recipient's was ever in that cell.
 
-**Cause.** `holdersSince` waits for every awaited relay for as long as the roster lists it, and one takeover stands for all of a relay's mailboxes. Relays never hear of a write-off.
+**Cause.** `holdersSince` waits for every awaited relay for as long as the roster lists it, which is a roster's longest life. And one takeover stands for all of a relay's mailboxes. Relays never hear of a write-off.
 
 **Script.** `cases/bug-core-lost-cell-marks-other-cells-mail`.
