@@ -51,19 +51,37 @@ func (c *swapCommand) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case c.JSON:
-		return cli.JSON(os.Stdout, outcome)
-	case outcome.Online:
-		fmt.Printf("Pouches posted: %d. With replies from two relays: %d.\nTake the stick to the camp, and swap there.\n", outcome.Pouches, outcome.Answered)
-		if outcome.Answered < outcome.Pouches {
-			cli.Remarkf("Some relays have not replied, or no longer keep a member's mailbox. Another swap tries them again. If a mailbox has moved, its mail needs one more trip.")
-		}
+		err = cli.JSON(os.Stdout, outcome)
 	default:
+		c.print(outcome)
+	}
+	if outcome.Unposted > 0 {
+		return fmt.Errorf("pouches without replies from two of their relays: %d. The file has all that did come: swap again before the stick leaves", outcome.Unposted)
+	}
+	return err
+}
+
+func (c *swapCommand) print(outcome localapi.Swap) {
+	switch {
+	case !outcome.Online:
 		fmt.Printf("No relay is in reach. Replies taken for this device: %d. Pouches in the file: %d.\nTake the stick to a device that is online, and swap there.\n", outcome.Replies, outcome.Pouches)
+	case outcome.Unposted > 0:
+		fmt.Printf("Pouches in the file: %d. With replies from two relays: %d.\n", outcome.Pouches, outcome.Answered)
+	default:
+		fmt.Printf("Pouches posted: %d. With replies from two relays: %d.\nTake the stick to the camp, and swap there.\n", outcome.Posted, outcome.Answered)
+		if outcome.Answered < outcome.Posted {
+			cli.Remarkf("Some relays are gone, or cannot speak for a member's mailbox. Another swap tries them again. If a mailbox has moved, its mail needs one more trip.")
+		}
+	}
+	if outcome.NewFile {
+		cli.Remarkf("There were no pouches at %s, so this is a new file. If you expected some, check that the stick is mounted and the name is right, and swap again.", c.File)
+	}
+	if outcome.Left > 0 {
+		cli.Remarkf("Messages that stay behind for a later trip: %d. 'driftwood outbox' lists them.", outcome.Left)
 	}
 	if outcome.Warning != "" {
 		cli.Remarkf("%s", outcome.Warning)
 	}
-	return nil
 }
 
 func (c *runCommand) startCarrying(d *device.Device) error {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tideline.example/driftwood/device"
@@ -80,5 +81,14 @@ func TestASwapWhoseLastWriteFailsPutsNoMailWithACourier(t *testing.T) {
 	dt.Must(inCamp.SwapPouchFile(dt.Context(t), file(t, nil)))
 	if !isCarried() {
 		t.Error("a stick has the message, and nothing says so")
+	}
+}
+
+func TestASwapSaysThatItFoundNoFile(t *testing.T) {
+	t.Parallel()
+	amina, stick := user{t, dt.Start(t, 1).Folder("amina")}, filepath.Join(t.TempDir(), "camp.pouches")
+	contains(t, amina.run(0, "pouches", "swap", stick).remarks, "the stick is mounted")
+	if said := amina.run(0, "pouches", "swap", stick).remarks; strings.Contains(said, "mounted") {
+		t.Errorf("with the file there, it says %q", said)
 	}
 }

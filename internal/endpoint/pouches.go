@@ -4,11 +4,13 @@ import (
 	"errors"
 
 	"tideline.example/driftwood/internal/endpoint/pouches"
+	"tideline.example/driftwood/internal/endpoint/report"
 )
 
 func (e *Endpoint) assemblePouches() {
 	e.pouches = pouches.New(e.env, pouches.Parts{
 		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Index: e.index, Links: e.links, Fresh: e.fresh,
+		Ways:    func() report.Ways { return e.Status().Ways },
 		OldAcks: e.legacy.TakeAcks, Changed: e.reportStatus, Dated: e.rollCalls.CarriedTime,
 	})
 }

@@ -2,14 +2,12 @@ package endpoint_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/deal"
-	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -71,30 +69,6 @@ func TestPouchesTakePhotosInTurnWhileTheirRecipientIsAway(t *testing.T) {
 	sim.AwaitFiles(o.Network, time.Minute, photos...)
 	o.trip()
 	wantAll(t, "delivered", photos, isDelivered)
-}
-
-func TestPouchesLeaveATextThatIsTooLongFreeToCancelAndSayWhatWaits(t *testing.T) {
-	o := newOutpost(t, sim.Config{})
-	long, behind := o.member.Send(o.town, pouch.MaxBlob+1), o.member.Send(o.town, 100)
-	o.town.Send(o.member, pouch.MaxBlob+1)
-	o.Run(10 * time.Second)
-	o.member.CutPower()
-	o.member.Start()
-	o.trip()
-	for _, said := range []string{long.Outgoing().Reason, behind.Outgoing().Reason, o.member.Status().Pouches.Warning} {
-		if !strings.Contains(said, "512 KiB") {
-			t.Errorf("it says %q", said)
-		}
-	}
-	o.On(o.member, func() {
-		o.member.Endpoint.Cancel(long.Outgoing().Pos, func(_ report.Outgoing, err error) { o.Must(err) })
-	})
-	o.Run(10 * time.Second)
-	if reason := behind.Outgoing().Reason; reason != "" {
-		t.Errorf("after the cancel it says %q", reason)
-	}
-	o.trip()
-	wantAll(t, "delivered", []*sim.Message{behind}, isDelivered)
 }
 
 // The lost store was the only witness of this mail, so the phone is better off with it again.

@@ -11,3 +11,6 @@ Now it tries each way once, and then every 15 s. `TestOwnersThatHaveRepliedAreSe
 **The check's fault.** The seed still failed after that, since the check wants 20 s in which no device asks anything. But to stop asking would be wrong: an ack from nearby may be a thief's,
 and the mail can go only once it is counted. The rounds slow down to one in six hours. With a burn of the dead relay added to the run, or a `republish`, the devices come to rest and the seed passes unexcused.
 The check now overlooks just those questions, in just that state of the cell. `TestOnlyACellThatCannotCountAnAckTwiceExcusesQuestions` shows where that ends.
+
+**K73.** With a link the asking ends after 30 days, when the acks are too old to count and two relays show that the key holds. By pouch it never ended, since that step needed the
+relays' live time and a live look-up. It now takes both from the pouch. `TestNearbyMailWhoseAcksAreTooOldToCountIsLetGoByPouch` shows that. The first 30 days are as above, on purpose.

@@ -1,11 +1,13 @@
-# The first swap erases the other members' replies
+# The first swap erased the other members' replies
 
-**Open.** Found by an independent test of the clients and connectors, in 3.0.0.
+Found by an independent test of the clients and connectors, in 3.0.0.
 
-**How it shows.** A stick returns to a camp 8 days after it was posted. The first member to swap gets her mail, and the next gets none, on every
-trip. His only sign is the warning that no reply has come for 36 hours.
+**How it showed.** A stick came back after 8 days. The first member to swap got her mail, and the next got none, on every trip.
 
-**Cause.** `dropOld` in `endpoint/pouches/bags.go` drops each entry that was posted over 7 days ago, with replies that its member has had no chance
-to take. It spares only the entry of the device that swaps.
+**Cause.** Entries were dropped 7 days after their posting, with replies that nobody had had a chance to take.
 
-**Script.** `cases/bug-ways-first-swap-erases-the-others-replies`.
+**Fix.** An entry with replies stays for 60 days, as do the keys to them.
+
+**Cost.** A stick carries an abandoned entry for longer.
+
+**Test.** `TestOneMembersSwapLeavesTheOthersRepliesOnASlowStick`, `cases/bug-ways-first-swap-erases-the-others-replies`.

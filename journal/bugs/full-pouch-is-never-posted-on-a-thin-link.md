@@ -1,11 +1,13 @@
-# A full pouch is never posted on a thin link
+# A full pouch was never posted on a thin link
 
-**Open.** Found by an independent test of the clients and connectors, in 3.0.0.
+Found by an independent test of the clients and connectors, in 3.0.0.
 
-**How it shows.** A pouch has a text and two photos of 300 kB, and the laptop in town has 32 kbit/s. After ten minutes the swap says "Pouches posted:
-1. With replies from two relays: 0", and exits with 0. Not even the text has arrived.
+**How it showed.** At 32 kbit/s the swap gave up after ten minutes, and exited with 0.
 
-**Cause.** `isStalled` in `endpoint/pouches/post.go` counts only a reply as progress, and gives up after ten minutes. The three copies of 1 MiB share
-the link, and need longer. A later swap starts them from the beginning.
+**Cause.** Only a reply counted as progress.
 
-**Script.** `cases/bug-ways-full-pouch-is-never-posted-on-a-thin-link`.
+**Fix.** Each 16 KiB counts too, while the pouch lacks two replies. A swap that ends without them fails.
+
+**Cost.** A swap on a thin link takes as long as its bytes do.
+
+**Test.** `TestAFullPouchIsPostedOnAThinLink`, `TestASwapCountsWhatItCouldNotPostOrPack`, `cases/bug-ways-full-pouch-is-never-posted-on-a-thin-link`.

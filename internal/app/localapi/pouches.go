@@ -28,6 +28,10 @@ type Swap struct {
 	Pouches  int    `json:"pouches"`
 	Answered int    `json:"answered"`
 	Replies  int    `json:"replies"`
+	Posted   int    `json:"posted"`
+	Unposted int    `json:"unposted"`
+	Left     int    `json:"left"`
+	NewFile  bool   `json:"new_file,omitempty"`
 	Warning  string `json:"warning,omitempty"`
 }
 
@@ -80,9 +84,5 @@ func (c *Client) SwapPouches(ctx context.Context, old io.Reader, next io.Writer)
 
 // ConfirmSwap says that the file of the last swap is safe on the stick.
 func (c *Client) ConfirmSwap(ctx context.Context) error {
-	response, err := c.callWith(ctx, http.MethodPost, "/v1/pouches/confirm", nil, http.NoBody)
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
+	return c.Stream(ctx, http.MethodPost, "/v1/pouches/confirm", nil, nil)
 }

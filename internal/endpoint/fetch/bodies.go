@@ -1,10 +1,13 @@
 package fetch
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -70,14 +73,32 @@ func (f *Fetcher) BodyPassed(b wire.Blob, message wire.ID) {
 
 // watchBody erases a body that has stood still for too long. Relays may deliver its letter for ever, so that does not count.
 func (f *Fetcher) watchBody(w *want) {
-	f.env.After(&w.staleLook, min(timers.UnclaimedBody-f.age(w), time.Hour), func() {
-		if f.age(w) < timers.UnclaimedBody {
+	f.env.After(&w.staleLook, min(f.bodyLife()-f.age(w), time.Hour), func() {
+		if f.age(w) < f.bodyLife() {
 			f.watchBody(w)
 			return
 		}
 		f.BodyUsed(w.blob)
 		f.env.Store.Sync(func() {})
 	})
+}
+
+func (f *Fetcher) bodyLife() time.Duration {
+	if f.ComesByPouch != nil && f.ComesByPouch() {
+		return pouch.LongestTrip
+	}
+	return timers.UnclaimedBody
+}
+
+// AwaitedBodies lists the blobs that letters wait for, or did in an earlier run, in an order that a simulation can replay.
+func (f *Fetcher) AwaitedBodies() (blobs []wire.Blob) {
+	for sender := range f.bodies.Keys() {
+		for _, w := range f.bodies.Of(sender) {
+			blobs = append(blobs, w.blob)
+		}
+	}
+	slices.SortFunc(blobs, func(a, b wire.Blob) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	return blobs
 }
 
 // makeRoomForBody has a sender's newest make way, since relays deliver a thief's letters after saved mail.

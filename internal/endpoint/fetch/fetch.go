@@ -41,6 +41,8 @@ type Fetcher struct {
 	lives     *expiry.Schedule
 	downloads *bulk.Downloader
 	hooks     Hooks
+	// ComesByPouch, if it is set, reports whether the next part of a body may be weeks away.
+	ComesByPouch func() bool
 
 	wants               map[wire.Blob]*want
 	senders             map[string]*sender

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -130,39 +129,24 @@ func (x *transmitter) forgetFlights(s *stream, first, last uint64) {
 
 // Note stores where the letter with an id has gone. It keeps the furthest place, and the first time there.
 func (o *Outbox) Note(id wire.ID, where report.Whereabouts) {
-	m := o.byID[id]
-	if m == nil || m.where.Place >= where.Place {
-		return
+	if m := o.byID[id]; m != nil && m.where.Place < where.Place {
+		o.setNote(m, where)
 	}
+}
+
+// TakeBackNotes follows a pouch that takes the place of the last. A courier has only the letters for which stays is true.
+func (o *Outbox) TakeBackNotes(stays func(wire.ID) bool) {
+	for _, s := range o.active {
+		for _, m := range s.between(0, s.sealed) {
+			if m.where.Place == report.WithCourier && !stays(m.ref.ID) {
+				o.setNote(m, report.Whereabouts{})
+			}
+		}
+	}
+}
+
+func (o *Outbox) setNote(m *message, where report.Whereabouts) {
 	m.where = where
 	m.save(o.env.Store)
 	o.announce(m, report.Progressed)
-}
-
-// Questions lists what the outbox has to ask of owners, for a pouch. The owners are those of each question's To.
-func (o *Outbox) Questions() (asks []*wire.Ask) {
-	for _, s := range o.keepers() {
-		o.askAboutKept(s, wire.MaxRefs)
-	}
-	for _, number := range slices.Sorted(maps.Keys(o.inquirer.asked)) {
-		asks = append(asks, o.inquirer.asked[number].question)
-	}
-	return asks
-}
-
-// TakeCarriedReply takes an owner's reply to one of those, which may be of an earlier run.
-func (o *Outbox) TakeCarriedReply(ask *wire.Ask, f *wire.Reply) {
-	s := o.streams[ask.To]
-	if s == nil {
-		return
-	}
-	q := s.inquiry
-	if len(ask.Acks) > 0 && s.keeping != nil {
-		q = o.reopenKept(s, ask)
-	}
-	unasked := func(id wire.ID) bool { return !slices.Contains(ask.IDs, id) }
-	if q != nil && q.step != finished && !slices.ContainsFunc(q.question.IDs, unasked) {
-		o.inquirer.noteReply(q, ask, f)
-		o.inquirer.decide(q)
-	}
 }

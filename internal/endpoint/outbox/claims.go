@@ -251,7 +251,7 @@ func (x *claimer) reason(c *claim) string {
 		return c.reason
 	case x.outbox.parts.Shelf.Away(c.blob):
 		return "files of mail.bulk are missing: put them back, and start the device again"
-	case c.message.where.Place >= report.WithCourier && c.blob.Size > pouch.MaxBlob && !x.links.Connected():
+	case c.message.where.Place >= report.WithCourier && c.blob.Size > pouch.MaxBlob && c != c.message.body() && !x.links.Connected():
 		return report.TooLargeToCarry
 	case x.uploads.Damaged(c.blob):
 		return cmp.Or(c.reason, "this device's copy is damaged, so it waits for relays that have theirs")

@@ -53,12 +53,18 @@ type inquiry struct {
 	conclude func(counted []wire.Answer)
 
 	question *wire.Ask
-	forPouch bool                         // it is longer than a link should be asked
+	forPouch bool                         // it is about kept messages, and longer than a link should be asked
 	messages []*message                   // that it is about
 	replies  map[roster.Key][]wire.Answer // the true acks that each owner counts
 	tries    int
 	deadline time.Duration // for the third owner; zero until two have replied
 	alarm    host.Alarm
+}
+
+// inquired is how far the inquiry for a name's next key has come. It is stored, since each reply may come in another run.
+type inquired struct {
+	next    wire.KeyID
+	through uint64
 }
 
 // ackAmong returns a key's ack of an id, or nil.
@@ -85,9 +91,14 @@ type inquirer struct {
 // settled reports whether the stream's inquiry for the next key has finished. If not, the stream is addressed again once it has.
 func (x *inquirer) settled(s *stream, next wire.KeyID) bool {
 	if s.inquiry == nil || s.inquiry.next != next {
-		x.end(s)
+		if s.inquiry != nil {
+			x.end(s)
+		}
 		s.inquiry = &inquiry{stream: s, next: next}
-		if x.prepare(s.inquiry, 0) {
+		if s.inquired.next != next {
+			s.inquired = inquired{next: next}
+		}
+		if x.prepare(s.inquiry) {
 			x.line = append(x.line, s.inquiry)
 			x.serveSoon()
 		}
@@ -95,26 +106,11 @@ func (x *inquirer) settled(s *stream, next wire.KeyID) bool {
 	return s.inquiry.step == finished
 }
 
-// prepare makes the question about the messages after a position. If there is none to ask, the inquiry has finished.
-func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
-	s := q.stream
-	ask, most := x.newQuestion(s), idsInAQuestion
-	q.forPouch = !x.links.Connected() && x.outbox.parts.InCamp()
-	if q.forPouch {
-		most = wire.MaxRefs // a pouch takes a day for each question
-	}
-	ask.FormerCards = after == 0 && slices.ContainsFunc(s.queue, (*message).isDraft)
-	q.messages = nil
-	for m := s.nextOfAll(after); m != nil && (m.toKey != wire.KeyID{} || !s.queues(m)); m = s.nextOfAll(m.pos) {
-		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > most {
-			break
-		}
-		q.messages, ask.IDs = append(q.messages, m), append(ask.IDs, m.ref.ID)
-		for _, c := range m.claims {
-			ask.IDs = append(ask.IDs, c.id)
-		}
-	}
-	if len(ask.IDs) == 0 {
+// prepare makes the question about the next messages. If there is none to ask, the inquiry has finished.
+func (x *inquirer) prepare(q *inquiry) (more bool) {
+	var ask *wire.Ask
+	ask, q.messages = x.questionAfter(q, q.stream.inquired.through, idsInAQuestion)
+	if len(q.messages) == 0 {
 		q.step = finished
 		return false
 	}
@@ -122,12 +118,35 @@ func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
 	return true
 }
 
+// questionAfter asks about the messages after a position that a former phone may have had, for up to so many ids.
+func (x *inquirer) questionAfter(q *inquiry, after uint64, most int) (ask *wire.Ask, about []*message) {
+	s := q.stream
+	ask = x.newQuestion(s)
+	ask.FormerCards = len(q.cards) == 0 && after == s.inquired.through && slices.ContainsFunc(s.queue, (*message).isDraft)
+	for m := s.nextOfAll(after); m != nil && (m.toKey != wire.KeyID{} || !s.queues(m)); m = s.nextOfAll(m.pos) {
+		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > most {
+			break
+		}
+		about, ask.IDs = append(about, m), append(ask.IDs, m.ids()...)
+	}
+	return ask, about
+}
+
+// ids lists the message's own, and those of its claims.
+func (m *message) ids() []wire.ID {
+	ids := []wire.ID{m.ref.ID}
+	for _, c := range m.claims {
+		ids = append(ids, c.id)
+	}
+	return ids
+}
+
 func (x *inquirer) newQuestion(s *stream) *wire.Ask {
 	return &wire.Ask{Question: 1 + x.env.Chance.Uint64N(1<<63-1), From: x.env.Identity.Name, To: s.to}
 }
 
 func (x *inquirer) pose(q *inquiry, ask *wire.Ask) {
-	q.step, q.question, q.replies, q.tries = inLine, ask, make(map[roster.Key][]wire.Answer), 0
+	q.step, q.question, q.replies, q.tries, q.deadline = inLine, ask, make(map[roster.Key][]wire.Answer), 0, 0
 	x.asked[ask.Question] = q
 }
 
@@ -136,6 +155,10 @@ func (x *inquirer) end(s *stream) {
 	if s.inquiry != nil {
 		x.closeQuestion(s.inquiry)
 		s.inquiry = nil
+	}
+	if s.inquired.through != 0 {
+		s.inquired = inquired{}
+		s.save(x.env.Store)
 	}
 }
 
@@ -168,21 +191,11 @@ func (x *inquirer) serve() {
 		switch {
 		case q.step != inLine:
 		case q.forPouch:
-			x.shorten(q)
+			x.outbox.askAboutKept(q.stream, idsInAQuestion)
 		default:
 			x.ask(q)
 		}
 	}
-}
-
-// shorten starts an inquiry again, with questions whose replies fit a link's allowance.
-func (x *inquirer) shorten(q *inquiry) {
-	if q.conclude != nil {
-		x.outbox.askAboutKept(q.stream, idsInAQuestion)
-		return
-	}
-	x.end(q.stream)
-	x.outbox.FollowCard(q.stream.to)
 }
 
 func (x *inquirer) ask(q *inquiry) {
@@ -297,7 +310,11 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 	for _, m := range q.messages {
 		x.deliverIfTaken(m, byTwo)
 	}
-	if s.inquiry == q && more && x.prepare(q, last.pos) {
+	if s.inquiry == q && more {
+		s.inquired.through = last.pos
+		s.save(x.env.Store)
+	}
+	if s.inquiry == q && more && x.prepare(q) {
 		x.line = slices.Insert(x.line, 0, q)
 		x.serveSoon()
 	} else {

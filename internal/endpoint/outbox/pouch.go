@@ -4,27 +4,32 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-const textTooLong = "a courier carries texts of up to 512 KiB, so a longer one waits for a link, and so does the mail behind it, unless it is cancelled"
+const textInParts = "a long text goes by courier in parts, of up to 1 MB a trip, and the mail behind it waits, unless that text is cancelled"
 
-// SealForPouch is SealToCarry, but it stops at a text that no pouch has room for. Its letter would hold up all
-// later mail at the recipient, and could no longer be cancelled.
-func (o *Outbox) SealForPouch(name string, most int) {
+// SealForPouch is SealToCarry, but it stops at a text that needs more than this pouch, and returns that. Its letter would
+// hold up all later mail at the recipient, and could no longer be cancelled.
+func (o *Outbox) SealForPouch(name string, most int, needsMore func(wire.ID) bool) (body wire.Blob, stopped bool) {
 	s := o.carriable(name)
 	if s == nil {
-		return
+		return body, false
 	}
-	at := slices.IndexFunc(s.queue, func(m *message) bool { return m.body() != nil && m.body().blob.Size > pouch.MaxBlob && !m.saved })
+	// Carry would find a stale key only once the sealing is over, and the next key would be stale by the next trip.
+	if stale := lists.Find(s.queue, o.hasStaleKey); stale != nil {
+		o.replaceKeys(stale, o.freshKey)
+	}
+	at := slices.IndexFunc(s.queue, func(m *message) bool { return needsMore(m.ref.ID) })
 	if at >= 0 {
-		most = min(most, at)
-		o.explain(s, textTooLong)
-	} else if s.lastReason == textTooLong {
+		most, body = min(most, at), s.queue[at].body().blob
+		o.explain(s, textInParts)
+	} else if s.lastReason == textInParts {
 		o.explain(s, "")
 	}
 	o.sealAtOnce(s, most)
+	return body, at >= 0
 }
 
 // UnsavedBody is the blob that holds a letter's text, if its owners may lack that.
@@ -69,4 +74,16 @@ func (o *Outbox) ExplainCarried(f wire.Rejected) {
 	if m := o.transmitter.sentWith(f.Ref); m != nil && !o.WasAtRelays(f.Ref.ID) {
 		o.explain(m.stream, f.Reason.String())
 	}
+}
+
+// CountLeftBehind counts the messages that no relay is known to have, apart from those that are packed.
+func (o *Outbox) CountLeftBehind(packed func(wire.ID) bool) (count int) {
+	for _, s := range o.active {
+		for _, m := range s.queue {
+			if !packed(m.ref.ID) && !o.WasAtRelays(m.ref.ID) && !m.row.Fields.Automatic() {
+				count++
+			}
+		}
+	}
+	return count
 }

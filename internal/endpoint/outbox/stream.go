@@ -60,6 +60,8 @@ type addresseeRow struct {
 	ackedPos     uint64
 	ackedBy      wire.KeyID
 	ackedWritten wire.Date // its time of writing
+
+	inquired inquired // see inquiry.go
 }
 
 func (r *addresseeRow) Code(c *wire.Coder) {
@@ -72,6 +74,10 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 	c.Uint(&r.ackedPos)
 	c.Fixed(r.ackedBy[:])
 	r.ackedWritten.Code(c)
+	if c.More() {
+		c.Fixed(r.inquired.next[:])
+		c.Uint(&r.inquired.through)
+	}
 }
 
 // followsAcked reports whether a message comes straight after the newest that is acknowledged. An older one may still

@@ -86,6 +86,19 @@ func (b *bag) isAnswered(current *roster.Roster) bool {
 	return b.replies.id == b.pouch.id && len(withMail) >= 2
 }
 
+// lacksReplies reports whether two of the pouch's relays still have their seats, and fewer have replied.
+func (b *bag) lacksReplies(current *roster.Roster) bool {
+	seated := func(l listing) (count int) {
+		for _, one := range l.copies {
+			if _, _, found := current.Find(one.relay); found {
+				count++
+			}
+		}
+		return count
+	}
+	return seated(b.pouch) >= 2 && (b.replies.id != b.pouch.id || seated(b.replies) < 2)
+}
+
 func (b *bag) key() []byte { return record.Key(rows.BagTable, b.slot[:]) }
 
 // copyKey takes one of the bag's own two listings.
@@ -232,10 +245,15 @@ func (bs *bags) drop(doomed func(*bag) bool) {
 
 func (bs *bags) dropPassing() { bs.drop(func(b *bag) bool { return b.source == passing }) }
 
-// dropOld also goes by when a pouch was first posted, or one would ride on a stick for ever.
+// dropOld also goes by when a pouch was first posted, or one would ride on a stick for ever. Replies get the time
+// of the longest trip, since their member has had no chance to take them.
 func (bs *bags) dropOld() {
-	oldest := bs.env.Keeper.Now().Add(-timers.PouchLife)
+	now := bs.env.Keeper.Now()
 	bs.drop(func(b *bag) bool {
+		oldest := now.Add(-timers.PouchLife)
+		if len(b.replies.copies) > 0 {
+			oldest = now.Add(-pouch.LongestTrip)
+		}
 		return b.since.Before(oldest) || (!b.postedAt.IsZero() && b.postedAt.Before(oldest))
 	})
 }

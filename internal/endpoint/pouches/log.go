@@ -83,6 +83,7 @@ type log struct {
 	awaitedSince       time.Time // when the first pouch left that has had no replies, or zero
 	trouble            trouble
 	carried            []blobMark // the blobs of the pouches that had replies, the latest last
+	parted             []parted   // see parts.go
 }
 
 func (l *log) Code(c *wire.Coder) {
@@ -91,6 +92,9 @@ func (l *log) Code(c *wire.Coder) {
 	c.Time(&l.awaitedSince)
 	wire.Int(c, &l.trouble, rosterExpired)
 	codeMarks(c, &l.carried)
+	if c.More() {
+		wire.List(c, &l.parted, mostParted, (*parted).Code)
+	}
 }
 
 func loadLog(env *env.Env) *log {
@@ -146,6 +150,16 @@ func (l *log) lastWith(courier roster.Key) *stub {
 	return nil
 }
 
+// isDropped reports whether the courier who took the last pouch has since let go of it, unless he has posted it.
+func (l *log) isDropped() bool {
+	for _, s := range slices.Backward(l.stubs) {
+		if s.courier != (roster.Key{}) {
+			return !isStick(s.courier) && l.env.Keeper.Now().Sub(l.givenAt) > timers.PouchLife
+		}
+	}
+	return false
+}
+
 // awaits reports whether neither a pouch nor any later one has had its replies.
 func (l *log) awaits(s *stub) bool { return slices.Contains(l.stubs, s) && !s.settled }
 
@@ -162,9 +176,6 @@ func (l *log) noteGiven(s *stub, courier roster.Key) {
 }
 
 func (l *log) noteAnswered(s *stub, outcome trouble) {
-	if !l.awaits(s) {
-		return
-	}
 	if outcome != rosterExpired {
 		l.carried = append(slices.DeleteFunc(l.carried, func(m blobMark) bool { return slices.Contains(s.blobs, m) }), s.blobs...)
 		l.carried = l.carried[max(len(l.carried)-mostMarks, 0):]
@@ -198,7 +209,7 @@ func (l *log) settle(through uint64, outcome trouble) {
 
 // forgetOld erases the settled stubs whose pouches no carrier has any more.
 func (l *log) forgetOld() {
-	oldest := l.env.Keeper.Now().Add(-timers.PouchLife)
+	oldest := l.env.Keeper.Now().Add(-pouch.LongestTrip)
 	l.forget(func(s *stub) bool { return s.settled && s.madeAt.Before(oldest) })
 }
 

@@ -18,18 +18,24 @@ import (
 // mostLetters is more letters, or acks, than a pouch holds.
 const mostLetters = 4096
 
+// roomForRepeats is what the part of a long text leaves to the letters that go again for their acks.
+const roomForRepeats = 16 << 10
+
 // errOvertaken ends a packing whose letters may no longer leave, or whose relays may have been burned.
 var errOvertaken = errors.New("the roster changed or expired while the pouch was being made: try again")
 
 // A packing is one pouch of this device's, from its first frame until a carrier has it.
 type packing struct {
 	*Service
-	load      pouch.Load
-	echoed    int       // how many of the frames each reply repeats
-	letters   []wire.ID // that are in it
-	blobs     []blobMark
-	staged    map[wire.Blob]bool
-	forClaims int // room that is set aside
+	load       pouch.Load
+	echoed     int              // how many of the frames each reply repeats
+	letters    []wire.ID        // that are in it
+	added      map[wire.ID]bool // the same
+	blobs      []blobMark
+	staged     map[wire.Blob]bool
+	unfinished []wire.Blob // texts that it has no room for
+	begun      []wire.Blob // those of them of which it has a part
+	forClaims  int         // room that is set aside
 
 	set  pouch.Set
 	stub *stub
@@ -41,14 +47,16 @@ func (p *packing) hasMail() bool { return len(p.load.Frames) > p.echoed }
 // else goes regardless, since only a reply can bring the next roster.
 func (x *Service) gather(mayCarry func() bool, done func(*packing)) {
 	withLetters := func() bool { return mayCarry() && x.Cards.Own().Standing(x.env.Roster()) == card.Active }
+	p := &packing{Service: x, load: pouch.Load{Room: pouch.Room}, added: make(map[wire.ID]bool), staged: make(map[wire.Blob]bool)}
 	if withLetters() {
-		for _, name := range x.Outbox.Recipients() {
-			x.Outbox.SealForPouch(name, mostLetters)
+		for _, name := range p.recipients() {
+			if body, stopped := x.Outbox.SealForPouch(name, mostLetters, x.needsMorePouches); stopped {
+				p.unfinished = append(p.unfinished, body)
+			}
 		}
 	}
 	x.Inbox.Unreported(mostLetters, func(acks []*wire.Acknowledge) {
 		x.env.Store.Sync(func() {
-			p := &packing{Service: x, load: pouch.Load{Room: pouch.Room}, staged: make(map[wire.Blob]bool)}
 			p.load.Within(pouch.MaxEchoed, func() { p.addAcksAndQuestions(acks) })
 			p.echoed = len(p.load.Frames)
 			if withLetters() {
@@ -63,6 +71,10 @@ func (p *packing) addAcksAndQuestions(acks []*wire.Acknowledge) {
 	for _, name := range p.namesToCheck() {
 		p.load.Add(&wire.Lookup{Name: name})
 	}
+	for _, survey := range p.Inbox.Surveys() {
+		p.load.Add(survey)
+	}
+	p.askForParts()
 	asks := slices.Concat(p.log.withKeptQuestions(p.Inbox.Questions()), p.Outbox.Questions())
 	p.load.Within(p.load.Room*2/3, func() {
 		for _, ack := range acks {
@@ -112,8 +124,8 @@ func (p *packing) recipients() []string {
 
 // addMail gives the room first to new letters and blobs, and then to those that relays have had before.
 func (p *packing) addMail() {
-	names, added := p.recipients(), make(map[wire.ID]bool)
-	p.addLetters(names, added, false)
+	names := p.recipients()
+	p.addLetters(names, false)
 	p.load.Room += p.forClaims
 	fresh, repeated := p.claimsInTurn(names)
 	fresh = slices.DeleteFunc(fresh, func(claim *wire.OfferClaim) bool { return p.staged[claim.Claim.Blob] && p.load.Add(claim) })
@@ -122,12 +134,19 @@ func (p *packing) addMail() {
 			p.load.Add(claim)
 		}
 	}
-	p.addLetters(names, added, true)
+	p.load.Within(max(p.load.Room-roomForRepeats, 0), func() {
+		for _, body := range p.unfinished {
+			p.stagePart(body)
+		}
+	})
+	p.addLetters(names, true)
 	for _, claim := range repeated {
 		p.load.Add(claim) // for its ack, even if its blob finds no room
 	}
 	for _, claim := range repeated {
-		p.stage(claim.Claim.Blob)
+		if b := claim.Claim.Blob; (claim.Body || b.Size <= pouch.MaxBlob) && !p.stage(b) {
+			p.stagePart(b)
+		}
 	}
 	// An owner takes a letter only behind the one that it names, and a claim only beside its letter and its blob.
 	date := func(f wire.Frame) wire.Date {
@@ -143,10 +162,10 @@ func (p *packing) addMail() {
 }
 
 // owedBody is a letter's long text, if that must ride with it. A recipient that was restored passes over a letter whose body
-// the relays lack, so no later one may get there first.
-func (p *packing) owedBody(letter wire.ID) (body wire.Blob, owed bool) {
-	body, has := p.Outbox.UnsavedBody(letter)
-	return body, has && body.Size <= pouch.MaxBlob && !slices.Contains(p.log.carried, markOf(body))
+// the relays lack, so no later one may get there first. A trip that the text made with another sealing does not count.
+func (x *Service) owedBody(letter wire.ID) (body wire.Blob, owed bool) {
+	body, has := x.Outbox.UnsavedBody(letter)
+	return body, has && !(x.Outbox.WasAtRelays(letter) && slices.Contains(x.log.carried, markOf(body)))
 }
 
 // addBody also sets room aside for its claim, which opens only once its letter has left.
@@ -159,31 +178,30 @@ func (p *packing) addBody(body wire.Blob) (added bool) {
 	return added
 }
 
-// stage reports whether a blob is in the pouch, after adding it if it fits.
+// stage reports whether all that the relays lack of a blob is in the pouch, after adding that if it fits.
 func (p *packing) stage(b wire.Blob) bool {
-	if !p.staged[b] && b.Size <= min(pouch.MaxBlob, int64(p.load.Room)) && len(p.blobs) < mostMarks && p.load.Add(p.framesOf(b, uint64(len(p.load.Frames)))...) {
+	from := p.log.firstOwed(b)
+	if !p.staged[b] && b.Size-b.Bytes(from) <= int64(p.load.Room) && len(p.blobs) < mostMarks && p.load.Add(p.framesOf(b, from, b.Chunks())...) {
 		p.staged[b], p.blobs = true, append(p.blobs, markOf(b))
 	}
 	return p.staged[b]
 }
 
 // addLetters gives each name an equal share, and then what is left.
-func (p *packing) addLetters(names []string, added map[wire.ID]bool, repeats bool) {
+func (p *packing) addLetters(names []string, repeats bool) {
 	skip := func(ref wire.Ref) bool {
 		_, owed := p.owedBody(ref.ID)
-		return added[ref.ID] || (p.Outbox.WasAtRelays(ref.ID) && !owed) != repeats
+		return p.added[ref.ID] || (p.Outbox.WasAtRelays(ref.ID) && !owed) != repeats
 	}
 	take := func(f *wire.Upload) bool {
-		if before, _ := p.Outbox.UnsavedBody(f.Letter.After.ID); before.Size > pouch.MaxBlob {
-			return false // it was sealed for a neighbour
-		}
 		if body, owed := p.owedBody(f.Letter.ID); owed && !p.addBody(body) {
+			p.unfinished = append(p.unfinished, body)
 			return false
 		}
 		if !p.load.Add(f) {
 			return false
 		}
-		added[f.Letter.ID], p.letters = true, append(p.letters, f.Letter.ID)
+		p.added[f.Letter.ID], p.letters = true, append(p.letters, f.Letter.ID)
 		return true
 	}
 	for _, share := range []int{p.load.Room / max(len(names), 1), pouch.Room} {
@@ -211,16 +229,20 @@ func (p *packing) claimsInTurn(names []string) (fresh, repeated []*wire.OfferCla
 	return fresh, repeated
 }
 
-// framesOf returns none for a blob that damage has cost.
-func (p *packing) framesOf(b wire.Blob, handle uint64) []wire.Frame {
+// framesOf carries a blob's chunks from one up to another. It returns none for a blob that damage has cost.
+func (p *packing) framesOf(b wire.Blob, from, until int) []wire.Frame {
+	handle := uint64(len(p.load.Frames))
+	if b.Size > pouch.MaxBlob {
+		handle = markOf(b).handle()
+	}
 	frames := []wire.Frame{&wire.Stage{Handle: handle, Blob: b}}
-	for page := 0; page*blob.PageChunks < b.Chunks(); page++ {
-		run, ok := p.Shelf.Run(b, page)
-		if !ok {
+	for from < until {
+		run, ok := p.Shelf.Run(b, from/blob.PageChunks)
+		if !ok || run.End() <= from {
 			return nil
 		}
-		for from := run.First; from < run.End(); from += wire.MaxRun {
-			frames = append(frames, run.Frame(handle, from, min(from+wire.MaxRun, run.End())))
+		for end := min(run.End(), until); from < end; from = min(from+wire.MaxRun, end) {
+			frames = append(frames, run.Frame(handle, from, min(from+wire.MaxRun, end)))
 		}
 	}
 	return frames
@@ -235,7 +257,11 @@ func (p *packing) gist() [sha256.Size]byte {
 			subjects = append(subjects, f.Letter.Sig[:])
 		case *wire.Ask:
 			subjects = append(subjects, wire.Marshal(nil, &wire.Ask{To: f.To, IDs: f.IDs}))
-		case *wire.Lookup, *wire.Acknowledge, *wire.OfferClaim:
+		case *wire.Chunks:
+			if f.Handle >= partedHandles {
+				subjects = append(subjects, wire.Marshal(nil, &wire.Chunks{Handle: f.Handle, Have: f.First}))
+			}
+		case *wire.Lookup, *wire.Acknowledge, *wire.OfferClaim, *wire.Senders, *wire.Fetch:
 			subjects = append(subjects, wire.Marshal(nil, f))
 		}
 	}
@@ -281,6 +307,8 @@ func (p *packing) seal(mayCarry func() bool, done func(error)) {
 			return
 		}
 		p.log.add(p.stub)
+		// The carrier drops its last pouch for this one, and its word that it has done so may be lost.
+		p.Outbox.TakeBackNotes(func(id wire.ID) bool { return p.added[id] })
 		p.env.Store.Sync(func() {
 			if p.env.Keeper.Newest() != held || (p.hasMail() && !mayCarry()) {
 				err = errOvertaken

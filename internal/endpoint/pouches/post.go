@@ -61,6 +61,7 @@ type call struct {
 	pipe    *pouch.Pipe // nil until the link has opened
 	posts   []job       // that await their replies
 	heardAt time.Duration
+	moved   int  // bytes, since they last counted as progress
 	wanted  bool // at the last review
 }
 
@@ -237,8 +238,24 @@ func (x *Post) Received(link host.Link, frame wire.Frame) {
 		return
 	}
 	c.heardAt = x.env.Now()
+	x.noteBytes(c, len(f.Data)+f.Confirmed)
 	if packet != nil || (!hadRoom && c.pipe.Backlog() <= postBacklog) {
 		x.Review()
+	}
+}
+
+// noteBytes counts a steady flow as progress, since a full pouch takes a thin link many minutes. It does so only for a pouch
+// that lacks its replies, or one slow relay could keep a swap from ending.
+func (x *Post) noteBytes(c *call, bytes int) {
+	const stride = 16 << 10
+	if c.moved += bytes; c.moved < stride {
+		return
+	}
+	c.moved = 0
+	if slices.ContainsFunc(c.posts, func(p job) bool {
+		return p.errand() != nil && p.errand().refusals == 0 && p.bag.lacksReplies(x.env.Roster())
+	}) {
+		x.movedAt = x.env.Now()
 	}
 }
 

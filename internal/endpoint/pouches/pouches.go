@@ -25,6 +25,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // Parts are the other parts of the endpoint that a Service uses.
@@ -37,6 +38,7 @@ type Parts struct {
 	Index   *index.Index
 	Links   *links.Set
 	Fresh   *fresh.Monitor
+	Ways    func() report.Ways
 	OldAcks func(inbox.Way, *wire.LegacyAcks)
 	Changed func()          // the device's status may have changed
 	Dated   func(time.Time) // two relays' replies show that this time has come
@@ -47,11 +49,12 @@ type Service struct {
 	env *env.Env
 	Parts
 
-	log      *log
-	bags     *bags
-	post     *Post
-	swap     *Swap    // or nil
-	unstored *packing // of the last swap, until its caller says that the stick has it
+	log        *log
+	bags       *bags
+	post       *Post
+	swap       *Swap      // or nil
+	unstored   *packing   // of the last swap, until its caller says that the stick has it
+	unstoredOn roster.Key // that stick
 
 	peers    []*peer
 	ways     []*inbox.Carrier // of the last replies, which keep their letters in the inbox's queues
@@ -76,6 +79,7 @@ func New(env *env.Env, parts Parts) *Service {
 	x.post = &Post{Service: x}
 	parts.Members.Use(x)
 	parts.Inbox.Files().WhyAwaited = x.whyAwaited
+	parts.Inbox.Files().ComesByPouch = func() bool { return len(x.log.stubs) > 0 }
 	return x
 }
 
@@ -125,6 +129,9 @@ func (x *Service) review() {
 	}
 	x.log.forgetOld()
 	x.bags.dropOld()
+	if x.log.isDropped() {
+		x.Outbox.TakeBackNotes(func(wire.ID) bool { return false })
+	}
 	if len(x.bags.all)+len(x.log.stubs) > 0 {
 		x.reviewIn(time.Hour)
 	}
@@ -205,11 +212,14 @@ func (x *Service) Status() report.Pouches {
 	if status.Warning != "" && len(x.Inbox.Owners()) >= 2 {
 		status.Warning = ""
 	}
+	if status.Warning == "" && !status.Courier && x.swap == nil && status.Unposted > 0 {
+		status.Warning = "this device has members' mail that it has not posted, and is no longer a courier: make it one again, or their mail waits for another"
+	}
 	if status.Warning != "" || !x.reliesOnPouches() {
 		return status
 	}
 	if from := x.Inbox.AwaitsBodyOver(pouch.MaxBlob); from != "" {
-		status.Warning = "a courier carries texts of up to 512 KiB, so a longer one from " + from + " waits for a link, and so does that sender's later mail"
+		status.Warning = "a long text from " + from + " comes by courier in parts, of up to 768 KiB a trip, and that sender's later mail waits for it"
 	}
 	return status
 }

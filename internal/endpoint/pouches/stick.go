@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -31,8 +33,16 @@ type Swap struct {
 	done    func(error)
 	own     *pouch.Entry // that the file had for this device, or nil
 	packed  *packing     // the device's new pouch, or nil
+	toPost  []pouch.ID   // that the device had when it found that it is online
 	left    []*bag       // to be written
 	outcome report.Swap
+	probe   probe
+}
+
+// A probe finds out whether open links lead anywhere. An uplink that drops packets leaves them open for a minute.
+type probe struct {
+	sentAt   time.Duration // or zero
+	answered bool          // by two relays
 }
 
 // BeginSwap starts one. End must follow.
@@ -79,9 +89,9 @@ func (s *Swap) Take(e *pouch.Entry) error {
 	return nil
 }
 
-// Exchange takes the file's roster, and calls done once the entries for the new file are ready.
+// Exchange takes the file's roster, or nil if there was no file. It calls done once the entries for the new file are ready.
 func (s *Swap) Exchange(update []byte, done func(error)) {
-	s.done = done
+	s.done, s.outcome.NewFile = done, update == nil
 	s.Review()
 	s.env.Keeper.Offer(update, func(error) { // most often it is no newer
 		if s.own == nil {
@@ -108,16 +118,9 @@ func (s *Swap) review() {
 	waited := s.env.Now() - s.since
 	s.reviewIn(timers.PouchLook)
 	switch {
-	case s.stage == connecting && s.Links.Connected() && s.short && waited < timers.SwapPause:
 	case s.stage == connecting && s.Links.Connected():
-		s.outcome.Online = true
-		for _, b := range s.bags.all {
-			if !b.isBeingPosted() {
-				b.startErrands(0)
-			}
-		}
-		s.enter(posting)
-	case s.stage == connecting && (!s.Links.HomeUntried() || s.Fresh.CutOff() || waited >= 3*timers.SwapPause),
+		s.tryLinks()
+	case s.stage == connecting && !s.mayYetConnect(waited),
 		s.stage == posting && (s.post.unposted == 0 || s.post.isStalled(s.since)):
 		s.enter(delivering)
 	case s.stage == delivering && (waited >= timers.SwapPause || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.collects })):
@@ -126,16 +129,57 @@ func (s *Swap) review() {
 	}
 }
 
+// mayYetConnect reports whether a device with no link has ways left to try.
+func (s *Swap) mayYetConnect(waited time.Duration) bool {
+	if ways := s.Ways(); ways.Bridges > 0 && !ways.Blocked {
+		return waited < timers.SwapBridges
+	}
+	return s.Links.HomeUntried() && !s.Fresh.CutOff() && waited < 3*timers.SwapPause
+}
+
+// tryLinks calls the device online only once a relay has spoken during this swap.
+func (s *Swap) tryLinks() {
+	if s.probe.sentAt == 0 {
+		s.probe.sentAt = s.env.Now()
+		s.Cards.Refresh(s.env.Identity.Name, func(fresh bool) {
+			s.probe.answered = fresh
+			s.Review()
+		})
+	}
+	waited := s.env.Now() - s.probe.sentAt
+	heard := slices.ContainsFunc(s.Links.Ranked(), func(p *links.Path) bool { return p.HeardAt() > s.probe.sentAt })
+	switch {
+	case (s.probe.answered && !s.short) || (heard && waited >= timers.SwapPause):
+		s.outcome.Online, s.outcome.Posted = true, len(s.bags.all)
+		for _, b := range s.bags.all {
+			s.toPost = append(s.toPost, b.pouch.id)
+			if !b.isBeingPosted() {
+				b.startErrands(0)
+			}
+		}
+		s.enter(posting)
+	case waited >= 3*timers.SwapPause:
+		s.enter(delivering)
+	}
+}
+
 // mayCarry needs only the device's own clock, unless that was found behind. A stick has none, so the second is that
 // of the relay, which refuses the letters of an expired roster.
 func (s *Swap) mayCarry() bool { return s.Members.OwnClockAllows() || s.Members.MaySend() }
 
+// packOwn packs mail that is not saved even beside a good link, which may fail in the next second.
 func (s *Swap) packOwn() {
-	if (!s.short && s.outcome.Online) || s.Cards.Revoked() {
+	served := s.outcome.Online && s.probe.answered && !s.short
+	if unsaved, _ := s.Outbox.Waiting(); (served && unsaved == 0) || s.Cards.Revoked() {
 		s.ready(nil)
 		return
 	}
 	s.gather(s.mayCarry, func(p *packing) {
+		if served && !p.hasMail() {
+			s.ready(nil)
+			return
+		}
+		s.outcome.Left = s.Outbox.CountLeftBehind(func(id wire.ID) bool { return p.added[id] })
 		p.seal(s.mayCarry, func(err error) {
 			if err == nil && s.swap == s && s.bags.keep(s.ownSlot(), p.set, passing) == nil {
 				err = report.ErrNoRoom
@@ -163,6 +207,9 @@ func (s *Swap) Next() *pouch.Entry {
 		if b.isAnswered(s.env.Roster()) {
 			s.outcome.Answered++
 		}
+		if slices.Contains(s.toPost, b.pouch.id) && b.lacksReplies(s.env.Roster()) {
+			s.outcome.Unposted++
+		}
 		return &pouch.Entry{
 			Slot: b.slot, Pouch: s.bags.read(b, &b.pouch, b.pouch.copies...), PostedAt: b.postedAt,
 			Replies: s.bags.read(b, &b.replies, b.replies.copies...), RepliedAt: b.repliedAt,
@@ -184,7 +231,7 @@ func (s *Swap) Outcome() report.Swap {
 func (s *Swap) End(written bool) {
 	s.unstored = nil
 	if written {
-		s.unstored = s.packed
+		s.unstored, s.unstoredOn = s.packed, s.stickKey()
 	}
 	s.bags.dropPassing()
 	s.swap = nil
@@ -194,11 +241,23 @@ func (s *Swap) End(written bool) {
 // ConfirmSwap follows the news that the last swap's file is safe on the stick. Only then does the outbox say that mail is on its way.
 func (x *Service) ConfirmSwap() {
 	if x.unstored != nil {
-		x.unstored.noteGiven(stickKey)
+		x.unstored.noteGiven(x.unstoredOn)
 		x.unstored = nil
 		x.Review()
 	}
 }
 
-// stickKey stands for any stick, where a courier's key would be.
-var stickKey = roster.Key{1}
+// stickKey stands for this stick, where a courier's key would be. A stick is known by the last pouch that it was given.
+func (s *Swap) stickKey() (key roster.Key) {
+	if s.own != nil {
+		if last := s.log.find(s.own.Pouch.ID); last != nil && isStick(last.courier) && s.log.lastWith(last.courier) == last {
+			return last.courier
+		}
+	}
+	s.env.Host.Random(key[copy(key[:], stickPrefix[:]):])
+	return key
+}
+
+var stickPrefix = [16]byte{1}
+
+func isStick(carrier roster.Key) bool { return [16]byte(carrier[:]) == stickPrefix }

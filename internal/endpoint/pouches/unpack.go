@@ -152,14 +152,18 @@ func (r reply) eachAnswer(visit func(*wire.Ask, *wire.Reply)) {
 
 func (x *Service) takeForOutbox(s *stub, replies []reply) {
 	var receipts []*wire.Receipts
+	var asks []*wire.Ask
+	answers := make(map[uint64][]*wire.Reply)
 	for _, r := range replies {
 		each(r, func(f *wire.Delivered) { x.Outbox.TakeCarried(&f.Answer, true) })
 		each(r, func(f *wire.Receipts) { receipts = append(receipts, f) })
-		r.eachAnswer(func(ask *wire.Ask, f *wire.Reply) {
-			if ask.From == x.env.Identity.Name {
-				x.Outbox.TakeCarriedReply(ask, f)
-			}
-		})
+		each(r, func(f *wire.Reply) { answers[f.Question] = append(answers[f.Question], f) })
+		asks = echoed[*wire.Ask](r) // each reply has the same
+	}
+	for _, ask := range asks {
+		if ask.From == x.env.Identity.Name {
+			x.Outbox.TakeCarriedReplies(ask, answers[ask.Question], s.madeAt)
+		}
 	}
 	for _, id := range x.Outbox.CoveredByCarried(receipts) {
 		x.Outbox.Note(id, report.Whereabouts{Place: report.AtRelays, Since: x.postedAt(s, replies)})
@@ -211,6 +215,7 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 		way := visits[i].Way
 		each(r, func(f *wire.LegacyAcks) { x.OldAcks(way, f) })
 		each(r, func(f *wire.ClaimNotice) { x.Inbox.Received(way, f) })
+		each(r, func(f *wire.Senders) { x.Inbox.TakeCarriedSenders(way, f) })
 		r.eachAnswer(func(ask *wire.Ask, f *wire.Reply) {
 			if ask.To == x.env.Identity.Name {
 				x.Inbox.TakeCarriedReply(way, ask, f)
@@ -221,9 +226,26 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 		}
 	}
 	if len(replies) >= 2 {
+		x.Inbox.GreetedAt(x.repliedBy(replies))
+	}
+	if len(replies) >= 2 && x.log.awaits(s) {
+		x.takeParts(s, replies)
 		x.log.noteAnswered(s, outcome)
 	}
 	return len(replies)
+}
+
+// repliedBy is a time by which an honest one of two or more relays had replied. No one clock can make it too early, or far too late.
+func (x *Service) repliedBy(replies []reply) time.Time {
+	var times []time.Time
+	for _, r := range replies {
+		times = append(times, r.At)
+	}
+	if len(times) < mostCopies {
+		times = append(times, x.env.Keeper.Latest())
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)/2]
 }
 
 // takeBlobs gives the inbox the blobs that it wants. A letter asks for its own only in its turn, which may come after

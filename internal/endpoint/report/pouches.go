@@ -29,5 +29,9 @@ type Swap struct {
 	Pouches  int    // in the file now
 	Answered int    // those of them that two relays have replied to, with all their members' mail
 	Replies  int    // good ones, that the file held for this device
+	Posted   int    // pouches that the device was online for
+	Unposted int    // those of them that two relays have not replied to; the swap has then failed
+	Left     int    // of this device's messages that no relay has had, and that are not in its pouch
+	NewFile  bool   // there was no file to read, as when the stick is not mounted
 	Warning  string // about this device's own pouch; empty if all is well
 }

@@ -12,7 +12,7 @@ const (
 	SlowestPacking = time.Minute
 	// PouchRenewal is when a pouch is made again though nothing has changed, since a courier drops old ones.
 	PouchRenewal = 24 * time.Hour
-	// PouchLife is how long a courier keeps a pouch.
+	// PouchLife is how long a courier keeps a pouch that has no replies.
 	PouchLife = 7 * 24 * time.Hour
 	// NoReply is when a device warns that its pouches have had none.
 	NoReply = 36 * time.Hour
@@ -30,6 +30,8 @@ const (
 
 	// SwapPause is how long a swap waits for a link, or for the members' next pouches.
 	SwapPause = 5 * time.Second
+	// SwapBridges is how long it waits for a link while the device has bridges left to try.
+	SwapBridges = time.Minute
 	// SwapPatience is how long it waits without progress for relays, or for the inbox.
 	SwapPatience = time.Minute
 )

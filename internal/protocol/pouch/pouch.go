@@ -21,10 +21,12 @@ const (
 	Room = MaxSize - 8<<10
 	// MaxEchoed is how much of the room acks and questions may take.
 	MaxEchoed = Room * 3 / 8
-	// MaxBlob is the size of the largest blob that rides along.
+	// MaxBlob is the size of the largest file that rides along. A longer text goes in parts.
 	MaxBlob = 512 << 10
 	// MaxNames is how many names a pouch asks about.
 	MaxNames = 256
+	// LongestTrip is how long all that a trip leaves half done is kept: replies, their keys, and the parts of a text.
+	LongestTrip = 60 * 24 * time.Hour
 
 	mostFrames = 1 << 14
 )

@@ -20,7 +20,8 @@ type Copy struct {
 	writing   int    // the bytes that a job has taken
 	written   int    // chunks that can be read
 	synced    bool   // all of them are on disk
-	needsSync bool   // a claim waits for that; a staged copy is never synced
+	needsSync bool   // a claim waits for that; a staged copy needs none
+	inParts   bool   // it comes by pouch, where a lost write costs a trip, so each is synced
 	promised  bool   // it has been synced, so a receipt may rest on its file
 	stale     bool   // the file must go before anything more is written
 	busy      bool   // a job is changing the file, or checking it
@@ -130,7 +131,13 @@ func (c *Copy) work() {
 	case len(c.unwritten) > 0:
 		records, offset, have := c.unwritten, offsetOf(b, c.written), c.cursor.Have
 		c.unwritten, c.writing = nil, len(records)
-		c.run(func() error { return files.WriteAt(c.name, records, offset) }, func() { c.advance(have) })
+		sync := c.inParts
+		c.run(func() error {
+			if err := files.WriteAt(c.name, records, offset); err != nil || !sync {
+				return err
+			}
+			return files.Sync(c.name)
+		}, func() { c.advance(have) })
 	case c.checkDue:
 		c.check()
 	case c.needsSync && !c.synced && c.written == b.Chunks() && !c.resync.IsSet():

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/lists"
+	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -31,9 +32,17 @@ type stage struct {
 	copy    *Copy
 	written int       // at the last look
 	grewAt  time.Time // or when it was last asked for
+	carried bool      // it comes by pouch, so its next part may be weeks away
 }
 
-func (st *stage) Code(c *wire.Coder) { c.Fixed(st.sender[:]); st.blob.Code(c); c.Time(&st.grewAt) }
+func (st *stage) Code(c *wire.Coder) {
+	c.Fixed(st.sender[:])
+	st.blob.Code(c)
+	c.Time(&st.grewAt)
+	if c.More() {
+		c.Flags(&st.carried)
+	}
+}
 
 func (st *stage) key() []byte {
 	return wire.Marshal(record.Key(node.StageTable, st.sender[:]), &st.blob)
@@ -80,6 +89,15 @@ func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
 		if key := s.node.Roster().Cells[p.Cell()].Relays[p.Seat()].Key; bytes.HasPrefix(key[:], f.Entry[:]) {
 			c.FetchNow(key)
 		}
+	}
+}
+
+// StageCarried is Stage for a request in a pouch.
+func (s *Store) StageCarried(from *mesh.Contact, f *wire.Stage) {
+	s.Stage(from, f)
+	if st := s.findStage(from.Link().Peer(), f.Blob); st != nil && f.Blob.Size > pouch.MaxBlob {
+		st.carried, st.copy.inParts = true, true
+		s.touch(st)
 	}
 }
 
@@ -139,6 +157,8 @@ func (s *Store) expireStages() {
 			life := timers.StagedPart
 			if st.copy.cursor.Whole() || cramped {
 				life = timers.StagedWhole
+			} else if st.carried {
+				life = pouch.LongestTrip
 			}
 			if st.copy.written > st.written {
 				s.touch(st)

@@ -1,9 +1,9 @@
 package claims
 
 import (
-	"cmp"
 	"slices"
 
+	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -18,28 +18,52 @@ func (c *claim) heardFrom(origin node.Origin) {
 	}
 }
 
-// HeldFor lists the blobs that wait for a device, for the reply to its pouch. Those of each sender's first waiting letter
-// that has any come apart, since one may be its body, and hold up the rest. It sends a notice of each claim
-// whose letter no longer waits, in case the claim's own ack was lost.
+// HeldFor lists the blobs that wait for a device and fit in the reply to its pouch. Those of each sender's first waiting letter
+// that has any come apart, since one may be its body, and hold up the rest. It sends a notice of some claims
+// whose letters no longer wait, in case the claims' own acks were lost. Those are drawn by lot, so that none is always left out.
 func (t *Table) HeldFor(to mailbox.Address, link *mesh.Contact) (first, others []wire.Blob) {
 	const mostClaims = 1024
-	all := t.byName.Of(to.Name)
-	held := slices.DeleteFunc(slices.Clone(all[:min(len(all), mostClaims)]), func(c *claim) bool {
-		return c.to() != to || c.state() != wire.ClaimHeld || c.message == unopened
-	})
-	slices.SortStableFunc(held, func(a, b *claim) int { return cmp.Compare(a.Date, b.Date) })
-	heads := make(map[string]wire.ID)
-	for _, c := range held {
-		if _, found := heads[c.Route.From]; c.message != waiting {
-			t.sendNotice(link, c)
-		} else if !found {
-			heads[c.Route.From] = c.Message
+	var fitting, alone []*claim
+	heads := make(map[string]*claim)
+	for _, c := range t.byName.Of(to.Name) {
+		if c.to() != to || c.state() != wire.ClaimHeld || c.message == unopened {
+			continue
 		}
-		if heads[c.Route.From] == c.Message {
-			first = append(first, c.Blob)
-		} else {
-			others = append(others, c.Blob)
+		if c.message != waiting {
+			alone = append(alone, c)
+		}
+		if c.Blob.Size > pouch.MaxBlob {
+			continue
+		}
+		fitting = append(fitting, c)
+		if head := heads[c.Route.From]; c.message == waiting && (head == nil || c.Date < head.Date) {
+			heads[c.Route.From] = c
 		}
 	}
+	draw := func(claims []*claim) []*claim {
+		if len(claims) > mostClaims {
+			t.Node.Chance.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
+		}
+		return claims[:min(len(claims), mostClaims)]
+	}
+	for _, c := range draw(alone) {
+		t.sendNotice(link, c)
+	}
+	fitting = slices.DeleteFunc(fitting, func(c *claim) bool {
+		head := heads[c.Route.From]
+		isFirst := head != nil && head.Message == c.Message && len(first) < mostClaims
+		if isFirst {
+			first = append(first, c.Blob)
+		}
+		return isFirst
+	})
+	for _, c := range draw(fitting) {
+		others = append(others, c.Blob)
+	}
 	return first, others
+}
+
+// HoldsFor reports whether a blob waits for a device.
+func (t *Table) HoldsFor(to mailbox.Address, b wire.Blob) bool {
+	return slices.ContainsFunc(t.byName.Of(to.Name), func(c *claim) bool { return c.Blob == b && c.to() == to && c.state() == wire.ClaimHeld })
 }

@@ -1,6 +1,7 @@
 package pouches
 
 import (
+	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/blob"
@@ -12,12 +13,18 @@ import (
 
 // A question would cost the device a day. So the reply answers beforehand what it might ask about each letter.
 
-// fill adds what waits for the device: letters first, and then blobs. But letters never crowd out a blob that they may wait for.
+// fill adds what waits for the device: letters, blobs, and parts of long texts. Each kind has room of its own, since
+// letters that cannot be taken yet come again in every reply.
 func (v *visit) fill() {
 	v.state = fetching
 	for _, f := range v.receipts {
 		if _, awaited := v.unanswered[f.Ref.ID]; awaited {
 			v.keep(f)
+		}
+	}
+	for _, handle := range slices.Sorted(maps.Keys(v.staged)) {
+		if f := v.staged[handle]; f != nil {
+			v.load.Add(f)
 		}
 	}
 	to, serves := v.Ingress.CarriedMailbox(v.contact)
@@ -27,9 +34,14 @@ func (v *visit) fill() {
 		word := v.Owner.ReplyToRecipient(to, &wire.Ask{To: to.Name})
 		v.reply.Unsure, v.reply.Takeover, v.notYet = word.Unsure, word.Takeover, word.UnderWay
 		first, others := v.Claims.HeldFor(to, v.contact)
-		booked := v.fetchBlobs(first, min(costOf(pouch.MaxBlob), v.load.Room-pouch.Room/16))
-		v.load.Within(v.load.Room-booked, func() { v.addLetters(to) })
-		v.fetchBlobs(slices.Concat(first, others), v.load.Room-booked)
+		v.parts = slices.DeleteFunc(v.parts, func(f *wire.Fetch) bool { return !v.Claims.HoldsFor(to, *f.Blob) })
+		forParts := min(len(v.parts), 1) * (costOf(blob.PageChunks*wire.ChunkSize) + wire.ChunkSize)
+		forBlobs := min(costOf(pouch.MaxBlob), v.load.Room-forParts-pouch.Room/16)
+		booked := v.fetchBlobs(first, forBlobs)
+		booked += v.fetchBlobs(others, forBlobs-booked)
+		v.load.Within(v.load.Room-booked-forParts, func() { v.addLetters(to) })
+		booked += v.fetchBlobs(slices.Concat(first, others), v.load.Room-booked-forParts)
+		v.fetchParts(v.load.Room - booked)
 	}
 	v.awaitBlobs()
 }
@@ -110,20 +122,40 @@ func costOf(size int64) int { return int(size + size/128 + 128) }
 func (v *visit) fetchBlobs(blobs []wire.Blob, room int) (booked int) {
 	pouch.DrawBlobs(v.Node.Chance, blobs, func(b wire.Blob) wire.Blob { return b })
 	for _, b := range blobs {
-		if b.Size > pouch.MaxBlob || booked+costOf(b.Size) > room || slices.Contains(v.blobs, b) {
+		if booked+costOf(b.Size) > room || len(v.fetches) >= wire.MaxFetches-mostParts || slices.ContainsFunc(v.fetches, func(f *wire.Fetch) bool { return *f.Blob == b }) {
 			continue
 		}
-		fetch := &wire.Fetch{Handle: uint64(len(v.blobs)), Blob: &b, Until: b.Chunks(), Run: wire.MaxRun}
-		v.blobs, v.reading, booked = append(v.blobs, b), v.reading+1, booked+costOf(b.Size)
-		v.load.Add(fetch) // it tells the device which blob the handle stands for
-		v.Claims.Blobs().Fetch(v.contact, fetch)
+		booked += v.fetch(b, 0, b.Chunks())
 	}
 	return booked
 }
 
+// fetchParts fills some room with the next parts of the long texts that the device has asked for.
+func (v *visit) fetchParts(room int) {
+	for _, f := range v.parts {
+		fitting := (room - costOf(0)) / (costOf(wire.ChunkSize) - costOf(0))
+		until := min(f.From+fitting, f.Blob.Chunks())
+		if until < f.Blob.Chunks() {
+			until -= until % blob.PageChunks // the device stores only whole pages
+		}
+		if until > f.From {
+			room -= v.fetch(*f.Blob, f.From, until)
+		}
+	}
+}
+
+// fetch asks for some chunks, and returns how much room they will take.
+func (v *visit) fetch(b wire.Blob, from, until int) (cost int) {
+	f := &wire.Fetch{Handle: uint64(len(v.fetches)), Blob: &b, From: from, Until: until, Run: wire.MaxRun}
+	v.fetches, v.reading = append(v.fetches, f), v.reading+1
+	v.load.Add(f) // it tells the device which blob the handle stands for
+	v.Claims.Blobs().Fetch(v.contact, f)
+	return costOf(b.Bytes(until) - b.Bytes(from))
+}
+
 func (v *visit) takeChunks(f *wire.Chunks) {
 	v.load.Add(f)
-	if f.First+blob.Count(f.Data) == v.blobs[f.Handle].Chunks() {
+	if f.First+blob.Count(f.Data) == v.fetches[f.Handle].Until {
 		v.reading--
 	}
 	v.awaitBlobs()

@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pouch"
@@ -20,7 +21,8 @@ type state uint8
 
 const (
 	opening      state = iota
-	listening          // its frames go to the session, and the answers are gathered
+	playing            // its frames go to the session
+	listening          // the last answers are gathered
 	awaitingTurn       // for room on the courier's link
 	fetching           // the mail is in the reply, and blobs are being read
 	sealing
@@ -29,6 +31,9 @@ const (
 
 // framesATurn keeps a full pouch from holding up the loop.
 const framesATurn = 64
+
+// A pouch may ask for the parts of so many long texts, and for so many lists of senders.
+const mostParts, mostSurveys = 16, 4
 
 // A visit is one pouch at this relay, from its opening to its reply.
 type visit struct {
@@ -45,14 +50,17 @@ type visit struct {
 	reply   pouch.Reply
 	load    pouch.Load
 
-	unanswered map[wire.ID]string // the recipients of the letters and claims that have no ack yet
-	sought     map[string]bool    // the names that have been looked up, with no answer yet
-	asks       bool               // it has questions, for which all three owners get their time
-	receipts   []*wire.Receipts   // which have the room that acks leave
-	blobs      []wire.Blob        // for the reply, by handle
-	reading    int                // how many of those are not whole yet
+	unanswered map[wire.ID]string      // the recipients of the letters and claims that have no ack yet
+	sought     map[string]bool         // the names that have been looked up, with no answer yet
+	asks       bool                    // it has questions, for which all three owners get their time
+	receipts   []*wire.Receipts        // which have the room that acks leave
+	staged     map[uint64]*wire.Staged // by the handle of a long text; the furthest, or nil
+	surveys    []*wire.Senders         // the pages that are still to come
+	parts      []*wire.Fetch           // that the device has asked for
+	fetches    []*wire.Fetch           // for the reply, by handle
+	reading    int                     // how many of those are not whole yet
 
-	deadline, quiet host.Alarm
+	deadline, quiet, nextPages host.Alarm
 }
 
 func (v *visit) memory() int { return v.size + pouch.Room - v.load.Room }
@@ -78,8 +86,9 @@ func (v *visit) listen(p *pouch.Opened) {
 		return
 	}
 	keeper := v.Node.Keeper
-	v.state, v.key = listening, p.ReplyKey
+	v.state, v.key = playing, p.ReplyKey
 	v.unanswered, v.sought = make(map[wire.ID]string), make(map[string]bool)
+	v.staged = make(map[uint64]*wire.Staged)
 	v.expired = !keeper.Time().Before(p.Expires)
 	v.reply.Expired = v.expired && len(p.Mail) > 0
 	if p.Rank < keeper.Bundle().Rank() {
@@ -98,13 +107,12 @@ func (v *visit) listen(p *pouch.Opened) {
 	record.Read(wire.Marshal(nil, &pouch.Reply{Echoed: p.Echoed}), &copied)
 	v.reply.Echoed, v.load.Room = copied.Echoed, v.load.Room-(pouch.MaxEchoed-echo.Room)
 	v.Ingress.HelloCarried(v.contact, &p.Hello)
-	v.Node.After(&v.deadline, timers.Visit, v.awaitTurn)
 	v.play(slices.Concat(p.Echoed, p.Mail))
 }
 
-// play gives the session the pouch's frames, a few at a time.
+// play gives the session the pouch's frames, a few at a time. No deadline cuts that short, since the reply says that its acks were taken.
 func (v *visit) play(frames []wire.Frame) {
-	if v.state != listening {
+	if v.state != playing {
 		return
 	}
 	some := min(len(frames), framesATurn)
@@ -113,9 +121,35 @@ func (v *visit) play(frames []wire.Frame) {
 			v.playFrame(s, f)
 		}
 	}
-	v.awaitQuiet()
 	if some < len(frames) {
 		v.Node.Host.After(timers.Breather, func() { v.play(frames[some:]) })
+		return
+	}
+	v.state = listening
+	v.Node.After(&v.deadline, timers.Visit, v.awaitTurn)
+	v.askForPages()
+	v.awaitQuiet()
+}
+
+// askForPages goes through the lists of senders for the device, to which each page would cost a trip. Pages are rationed, so it keeps asking.
+func (v *visit) askForPages() {
+	if s := v.contact.Session(); s != nil && v.state == listening && len(v.surveys) > 0 {
+		v.Node.After(&v.nextPages, timers.SendersPage/4, v.askForPages)
+		for _, f := range slices.Clone(v.surveys) {
+			s.Receive(f)
+		}
+	}
+}
+
+func (v *visit) takePage(f *wire.Senders) {
+	asked := lists.Find(v.surveys, func(q *wire.Senders) bool { return q.Stranded == f.Stranded && q.After == f.After })
+	if asked == nil {
+		return
+	}
+	v.keep(f)
+	v.surveys = lists.Without(v.surveys, asked)
+	if len(f.Items) > 0 {
+		v.surveys = append(v.surveys, &wire.Senders{Stranded: f.Stranded, Lost: f.Lost, After: f.Items[len(f.Items)-1].From})
 	}
 }
 
@@ -130,6 +164,14 @@ func (v *visit) playFrame(s mesh.Session, frame wire.Frame) {
 	case *wire.Ask:
 		v.asks = true
 		s.Receive(f)
+	case *wire.Senders:
+		if len(v.surveys) < mostSurveys {
+			v.surveys = append(v.surveys, f)
+		}
+	case *wire.Fetch:
+		if f.Blob != nil && len(v.parts) < mostParts {
+			v.parts = append(v.parts, f)
+		}
 	}
 	if v.expired {
 		return
@@ -142,9 +184,12 @@ func (v *visit) playFrame(s mesh.Session, frame wire.Frame) {
 		v.unanswered[letter.ClaimID(v.contact.Link().Peer(), f.Claim.Message, f.Claim.Blob)] = f.Claim.Route.To
 		s.Receive(f)
 	case *wire.Stage:
-		if f.Blob.Size <= pouch.MaxBlob {
+		if f.Blob.Size > pouch.MaxBlob && len(v.staged) < mostParts {
+			v.staged[f.Handle] = nil
+		}
+		if f.Blob.Size <= label.MaxBody {
 			f.Entry = [8]byte(v.Node.Key[:]) // each relay has the chunks in its own copy of the pouch
-			v.Claims.Blobs().Stage(v.contact, f)
+			v.Claims.Blobs().StageCarried(v.contact, f)
 		}
 	case *wire.Chunks:
 		v.Claims.Blobs().TakeChunks(v.contact, f)
@@ -170,6 +215,12 @@ func (v *visit) hear(frame wire.Frame) {
 		}
 	case *wire.Chunks:
 		v.takeChunks(f)
+	case *wire.Staged:
+		if last, long := v.staged[f.Handle]; long && f.Refused == wire.None && (last == nil || last.Have < f.Have) {
+			v.staged[f.Handle] = f
+		}
+	case *wire.Senders:
+		v.takePage(f)
 	case *wire.Cards:
 		if len(f.Cards) > 0 {
 			delete(v.sought, string(card.NameIn(f.Cards[0])))

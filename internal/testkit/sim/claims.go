@@ -183,6 +183,9 @@ func twoAmong(owners, relays []*Relay) bool {
 // auditClaims checks, from now on, that no saved blob is lost, and that the verdicts allow for blobs.
 func (n *Network) auditClaims() {
 	n.After(auditEvery, n.auditClaims)
+	if n.asleep {
+		return
+	}
 	var owed []*claim
 	for _, m := range n.Messages {
 		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || c.mayBeLost() })...)
