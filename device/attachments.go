@@ -14,6 +14,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/platform/savefile"
@@ -264,9 +265,10 @@ func (a Attachments) Decline(ctx context.Context, pos uint64, index int) error {
 }
 
 // SetFetchLimit puts off the attachments that are larger than so many bytes, for a link that is metered. With
-// zero, none is put off. They wait at the relays and hold up nothing else. Options.FetchLimit starts it.
-func (a Attachments) SetFetchLimit(bytes int64) {
+// zero, none is put off. They wait at the relays and hold up nothing else. The limit outlasts a restart.
+func (a Attachments) SetFetchLimit(bytes int64) error {
 	a.d.host.Do(func() { a.d.core.Attachments().SetLimit(max(bytes, 0)) })
+	return a.d.remember(func(s *endpoint.Settings) { s.FetchLimit = max(bytes, 0) })
 }
 
 // Fetch asks for an attachment in the inbox whatever the limit, and does not wait for it.

@@ -62,8 +62,10 @@ func (c Camp) Join(ctx context.Context, pasted string) error {
 	return c.set(ctx, code)
 }
 
-// Leave forgets the code, and closes the links to members. Undelivered mail stays in the outbox.
-func (c Camp) Leave(ctx context.Context) error { return c.set(ctx, camp.Code{}) }
+// Leave forgets the code, closes the links to members, and ends lending and carrying. Undelivered mail stays in the outbox.
+func (c Camp) Leave(ctx context.Context) error {
+	return errors.Join(c.set(ctx, camp.Code{}), c.d.lend(0))
+}
 
 func (c Camp) set(ctx context.Context, code camp.Code) error {
 	err := c.d.awaitDisk(ctx, func(done func(error)) { c.d.core.SetCamp(code, done) })

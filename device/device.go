@@ -50,8 +50,11 @@ type Options struct {
 	// newer roster at once, and shows no mail as saved before that. Close it only when Status.Searching is false.
 	Brief bool
 
-	// FetchLimit is where Attachments.SetFetchLimit starts.
+	// FetchLimit, Lend and Courier, if they are set, hold for this run only. They take the place of what
+	// Attachments.SetFetchLimit, Device.Lend and Camp.SetCourier have stored.
 	FetchLimit int64
+	Lend       int64
+	Courier    bool
 
 	// Neighbours are the addresses of other devices to swap rosters with.
 	Neighbours []string
@@ -161,6 +164,11 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	})
 	if err == nil && !o.Offline {
 		err = d.neighbours.meet(o, s.Gossip, s.GossipDatagrams)
+	}
+	if err == nil && !o.Offline {
+		if err = d.resume(o); err != nil {
+			d.neighbours.close()
+		}
 	}
 	if errors.Is(d.failure(), ErrWiped) {
 		return nil, errors.Join(ErrWiped, d.Close())

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"tideline.example/driftwood/internal/app/lend"
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/roster"
 )
 
@@ -25,6 +26,9 @@ const MinLending = 100_000
 // ErrBadLending refuses a cap that would carry nothing, as when its unit was left out.
 var ErrBadLending = errors.New("lend at least 100kB a day, as in 200MB, or 0 to stop")
 
+// lendingPort is fixed, so that a firewall's rule can name it.
+const lendingPort = 7446
+
 // lender is the gate of a device that lends.
 type lender struct {
 	mu     sync.Mutex
@@ -33,8 +37,15 @@ type lender struct {
 }
 
 // Lend lets the members of the device's camp reach the relays through it, for up to so many bytes a day in equal
-// shares. Zero stops that. It lasts until Close, but what was used today still counts after the next Open.
+// shares. Zero stops that. It goes on after a restart, and what was used today still counts then.
 func (d *Device) Lend(bytesADay int64) error {
+	if err := d.lend(bytesADay); err != nil {
+		return err
+	}
+	return d.remember(func(s *endpoint.Settings) { s.LendingCap = bytesADay })
+}
+
+func (d *Device) lend(bytesADay int64) error {
 	if bytesADay != 0 && bytesADay < MinLending {
 		return ErrBadLending
 	}
@@ -72,7 +83,10 @@ func (d *Device) startLendingLocked(bytesADay int64) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: d.neighbours.listensAt()})
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: d.neighbours.listensAt(), Port: lendingPort})
+	if err != nil { // another device on this machine may have it
+		listener, err = net.ListenTCP("tcp", &net.TCPAddr{IP: d.neighbours.listensAt()})
+	}
 	if err != nil {
 		return fmt.Errorf("cannot listen for borrowers: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"tideline.example/driftwood/internal/app/stick"
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/pouches"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/pouch"
@@ -25,8 +26,15 @@ var (
 	ErrSwapping = report.ErrSwapping
 )
 
-// SetCourier says whether the device carries its members' pouches, until it is closed. It posts them whenever it is online.
+// SetCourier says whether the device carries its members' pouches, also after a restart. It posts them whenever it is online.
 func (c Camp) SetCourier(on bool) error {
+	if err := c.carry(on); err != nil {
+		return err
+	}
+	return c.d.remember(func(s *endpoint.Settings) { s.Courier = on })
+}
+
+func (c Camp) carry(on bool) error {
 	if !c.d.turn(func() { c.d.core.SetCourier(on) }) {
 		return c.d.stopped()
 	}

@@ -1,7 +1,7 @@
 package mobile
 
 // Lend lets the members of the device's camp reach the relays through it, for up to so many bytes a day. Zero stops that.
-// Ask the phone's owner first, since she pays. It lasts until the device is closed, and works only while the app runs.
+// Ask the phone's owner first, since she pays. It goes on after a restart, and works only while the app runs.
 func (d *Device) Lend(bytesADay int64) error { return d.device.Lend(bytesADay) }
 
 // Lending is the daily Cap, which is zero unless the device lends, and the bytes that were Used today.

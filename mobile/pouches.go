@@ -21,7 +21,7 @@ func (d *Device) SwapPouches(path string) (*Swap, error) {
 	return &Swap{s.Online, int64(s.Pouches), int64(s.Answered), int64(s.Replies), s.Warning}, nil
 }
 
-// SetCourier says whether the device carries the pouches of its camp, until it is closed.
+// SetCourier says whether the device carries the pouches of its camp, also after a restart.
 func (d *Device) SetCourier(on bool) error { return d.device.Camp().SetCourier(on) }
 
 // Pouches says what a device carries for others, and what has become of its own pouch.

@@ -1,21 +1,12 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/dustin/go-humanize"
 
 	"tideline.example/driftwood/device"
 )
-
-func startLending(d *device.Device, bytesADay int64, log *slog.Logger) error {
-	if _, err := d.Camp().Code(); bytesADay > 0 && errors.Is(err, device.ErrNoCamp) {
-		log.Warn("nobody can borrow this device's uplink until it is in a camp: see driftwood camp")
-	}
-	return d.Lend(bytesADay)
-}
 
 func printLending(l device.Lending) {
 	if l.Cap == 0 {

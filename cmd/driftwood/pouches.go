@@ -84,16 +84,6 @@ func (c *swapCommand) print(outcome localapi.Swap) {
 	}
 }
 
-func (c *runCommand) startCarrying(d *device.Device) error {
-	if !c.Courier {
-		return nil
-	}
-	if _, err := d.Camp().Code(); errors.Is(err, device.ErrNoCamp) {
-		cli.Remarkf("This device is in no camp yet, so nobody hands it a pouch until 'driftwood camp join'.")
-	}
-	return d.Camp().SetCourier(true)
-}
-
 // printPouches adds lines to the status of a device that carries pouches, or has sent one.
 func printPouches(p localapi.Pouches) {
 	if p.Courier || p.Carrying > 0 {

@@ -48,20 +48,16 @@ func (c *runCommand) serve(ctx context.Context) error {
 	var hold *share.Hold
 	err := c.unlocking(func(o device.Options) (err error) {
 		o.Neighbours, o.GossipListen, o.Discover, o.Log = c.Neighbour, c.GossipListen, c.Discover, log
+		o.Courier, o.Lend = c.Courier, int64(c.Lend)
 		hold, err = share.Attach(ctx, share.Daemon, o)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := c.startCarrying(hold.Device); err != nil {
-		return errors.Join(err, hold.Close())
-	}
+	c.warnIfInNoCamp(hold.Device, log)
 	c.secret = device.Secret{}
 	debug.FreeOSMemory() // unlocking takes many times what running does
-	if err := startLending(hold.Device, int64(c.Lend), log); err != nil {
-		return errors.Join(err, hold.Close())
-	}
 	go func() { <-hold.Done(); stop() }()
 	socket, _ := filepath.Abs(hold.Socket)
 	log.Info("running", "api", socket)
@@ -73,6 +69,18 @@ func (c *runCommand) serve(ctx context.Context) error {
 		<-ctx.Done()
 	}
 	return errors.Join(err, hold.Close())
+}
+
+func (c *runCommand) warnIfInNoCamp(d *device.Device, log *slog.Logger) {
+	if _, err := d.Camp().Code(); !errors.Is(err, device.ErrNoCamp) {
+		return
+	}
+	if c.Courier {
+		cli.Remarkf("This device is in no camp yet, so nobody hands it a pouch until 'driftwood camp join'.")
+	}
+	if c.Lend > 0 {
+		log.Warn("nobody can borrow this device's uplink until it is in a camp: see driftwood camp")
+	}
 }
 
 func (c *runCommand) serveChat(ctx context.Context, d *device.Device) error {

@@ -10,7 +10,7 @@ import (
 
 // assembleCamp builds the parts that speak to the members of a camp.
 func (e *Endpoint) assembleCamp() {
-	e.members = members.New(e.env, e.cards, members.Hooks{Adopt: e.neighbours.Release, Changed: e.reportStatus})
+	e.members = members.New(e.env, e.cards, e.links, members.Hooks{Adopt: e.neighbours.Release, Changed: e.reportStatus})
 	e.loans = lending.New(e.members, e.ways.SetLenders)
 	e.nearby = nearbymail.New(e.env, nearbymail.Parts{
 		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Links: e.links, Changed: e.reportStatus,
@@ -27,6 +27,10 @@ func (e *Endpoint) SetCamp(code camp.Code, done func(error)) {
 		return
 	}
 	e.members.SetCode(code)
+	if code.IsZero() {
+		e.pouches.SetCourier(false)
+		e.ChangeSettings(func(s *Settings) { s.Courier, s.LendingCap = false, 0 }, func(error) {}) // that takes no room
+	}
 	e.nearby.FollowCamp()
 	e.pouches.Review()
 	e.env.Store.Sync(func() {
@@ -49,5 +53,6 @@ func (e *Endpoint) Roles() camp.Roles { return e.members.Roles() }
 func (e *Endpoint) campStatus() report.Camp {
 	status := e.members.Status()
 	status.AwaitsOwners, status.AwaitsClocks = e.inbox.AwaitsOwners(), e.nearby.AwaitsClocks()
+	status.Lenders = e.loans.Lenders()
 	return status
 }

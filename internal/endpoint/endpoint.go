@@ -167,7 +167,7 @@ func New(config Config) (*Endpoint, error) {
 		e.inbox.History().Rewound(restored)
 	}
 	e.expiry.Start()
-	e.inbox.Files().SetLimit(config.FetchLimit)
+	e.inbox.Files().SetLimit(cmp.Or(config.FetchLimit, e.Settings().FetchLimit))
 	e.inbox.ReadKept()
 	if !e.offline {
 		e.inbox.Start()

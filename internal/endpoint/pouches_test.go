@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +22,7 @@ type outpost struct {
 }
 
 func newOutpost(t *testing.T, config sim.Config) *outpost {
-	config.Cells = 3
+	config.Cells = cmp.Or(config.Cells, 3)
 	n, member, town := sim.Script(t, config)
 	o := &outpost{Network: n, member: member, town: town, second: sim.Bystander(n, member, town)}
 	o.courier = sim.Bystander(n, member, town, o.second)

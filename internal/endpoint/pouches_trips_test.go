@@ -85,11 +85,8 @@ func TestABacklogFromACampReachesANewPhoneInThreeTrips(t *testing.T) {
 
 func TestLongTextsFromACampReachANewPhoneInOrder(t *testing.T) {
 	v := newValley(t, sim.Config{})
-	v.town.Kill()
-	mail := append(sim.SendSome(v.member, v.town, 3, 400_000), v.member.Send(v.town, 100))
-	v.trips(v.member, 2, 0)
 	next := v.replace(v.town)
-	sim.ReplaceHome(v.Network, next)
+	mail := append(sim.SendSome(v.member, next, 3, 400_000), v.member.Send(next, 100))
 	for range 6 {
 		v.trips(v.member, 1, 0)
 		v.Run(11 * minute)
@@ -171,10 +168,17 @@ func TestProtectedMailLeavesByAStickThatTravelsEveryFifteenDays(t *testing.T) {
 }
 
 func TestNearbyMailWhoseAcksAreTooOldToCountIsLetGoByPouch(t *testing.T) {
-	v := newValley(t, sim.Config{})
+	v := newValley(t, sim.Config{Cells: 1})
 	sim.AwaitDelivered(v.Network, v.member.Send(v.second, 100))
-	v.travel(20)
-	v.travel(20)
+	v.Run(5 * second)
+	v.member.CutPower()
+	v.travel(40)
+	v.member.Start()
+	owners := v.second.Home() // of which only one will count acks
+	owners[0].Destroy()
+	owners[1].LoseDisk()
+	owners[1].Start()
+	v.Run(minute)
 	if rowsIn(v.member, rows.NearbyTable) != 1 {
 		t.Fatal("the message was let go on no relay's word")
 	}
@@ -214,8 +218,12 @@ func TestASwapUnderABlockWaitsForItsBridges(t *testing.T) {
 	m := v.member.Send(v.town, 100)
 	v.trips(v.member, 0, 0)
 	v.poster.Kill()
-	v.Censor(v.poster, true)
+	for _, r := range v.Seated() { // so that its first calls are refused at once
+		r.Kill()
+		v.After(4*second, r.Start)
+	}
 	v.poster.Start()
+	v.After(3*second, func() { v.Censor(v.poster, true) })
 	if outcome := v.poster.Swap(v.stick); !m.Received {
 		t.Errorf("the swap gave %+v", outcome)
 	}
@@ -238,7 +246,7 @@ func TestAFullPouchIsPostedOnAThinLink(t *testing.T) {
 	v, ended := newValley(t, sim.Config{}), false
 	m := v.member.SendFiles([]int{300_000, 300_000}, v.town)[0]
 	v.trips(v.member, 0, 0)
-	sim.Thin(v.poster)
+	sim.Radio(v.poster, 16, 300*time.Millisecond)
 	v.poster.BeginSwap(v.stick, func(outcome report.Swap, err error) {
 		if ended = true; err != nil || outcome.Answered != 1 || !m.Received {
 			t.Errorf("the swap gave %+v, %v", outcome, err)
@@ -336,15 +344,23 @@ func TestARelayThatStallsStillTakesAllOfAPouchsAcks(t *testing.T) {
 	mail := sim.SendSome(v.town, v.member, 1000, 100)
 	v.AwaitSaved(minute, mail...)
 	v.trips(v.member, 1, 0)
-	v.poster.BeginSwap(v.stick, func(report.Swap, error) {})
-	for end := v.Elapsed() + minute; !slices.ContainsFunc(v.member.Home(), func(r *sim.Relay) bool { return r.Status().Queued < 1000 }) && v.Elapsed() < end; {
+	r := v.member.Home()[0]
+	v.Sever(r, sim.Parties(v.member.Home()[1:])...)
+	v.town.BeginSwap(v.stick, func(report.Swap, error) {})
+	for end := v.Elapsed() + minute; r.Status().Queued == 1000 && v.Elapsed() < end; {
 		v.Run(time.Millisecond)
 	}
 	v.Skip(11 * second)
 	v.Run(2 * minute)
-	for _, r := range v.member.Home() {
-		if left := r.Status().Queued; left > 0 {
-			t.Errorf("%s lacks %d acks", r, left)
-		}
+	if left := r.Status().Queued; left > 0 {
+		t.Errorf("%s lacks %d acks", r, left)
+	}
+}
+
+func TestAFormerCourierWarnsOfMailThatItHasNotPosted(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	o.On(o.courier, func() { o.courier.Endpoint.SetCourier(false) })
+	if warning := o.courier.Status().Pouches.Warning; !strings.Contains(warning, "not posted") {
+		t.Errorf("it says %q", warning)
 	}
 }

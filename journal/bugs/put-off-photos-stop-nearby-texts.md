@@ -1,11 +1,13 @@
-# Photos that are put off stop nearby texts
+# Photos that were put off stopped nearby texts
 
-**Open.** Found by an independent test of the clients and connectors, in 3.0.0.
+Found by an independent test of the clients and connectors, in 3.0.0.
 
-**How it shows.** A member's `--fetch-limit` has put off 1,024 files from a neighbour. That neighbour's next long text does not arrive, nor does the
-mail behind it. The outbox gives no reason.
+**How it showed.** Behind 1,024 files that a fetch limit had put off, a neighbour's long text never came.
 
-**Cause.** `offerFiles` and `noteOffer` in `endpoint/nearbymail` allow 1,024 open claims on a link, the oldest first. Files that are put off keep
-their places, so the text's body is never offered.
+**Cause.** A link had 1,024 places for claims, the oldest first, and files that were put off kept theirs.
 
-**Script.** `cases/bug-ways-put-off-photos-stop-nearby-texts`.
+**Fix.** The last 128 places are for texts. A recipient keeps up to 8,192 offers, and gives their places back.
+
+**Cost.** One small frame for each offer past the 512th. Past 8,000 or so waiting files from one neighbour, further files wait, though no text does.
+
+**Test.** `TestFilesThatArePutOffKeepOutNoLaterNearbyMail`, `cases/bug-ways-put-off-photos-stop-nearby-texts`.

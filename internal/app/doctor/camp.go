@@ -20,6 +20,9 @@ func (e Evidence) camp() *Finding {
 			"Set the date and the time on this device and on those near it. If the roster has expired, a courier can bring the next."}
 	case e.Status.Expired || e.Status.Revoked:
 		return nil
+	case camp.Lenders > 0:
+		return &Finding{"camp_lender", "A member offers its uplink, and this device reaches no relay through it.",
+			"See with 'driftwood status' there that the lender is online and has not reached its cap. Let TCP port 7446 through the lender's firewall."}
 	}
 	return &Finding{"camp_only", "This device hears other members of its camp, so mail to them needs no internet.",
 		"Mail to anyone else waits for a lender, a courier or a stick. If nearby mail waits too, let TCP port 7445 through both firewalls, and with a proxy put the local network into NO_PROXY."}

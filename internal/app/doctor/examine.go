@@ -29,6 +29,7 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	if err != nil || readStatus() != nil {
 		return e, err
 	}
+	nearby := e.Status.Camp // the members' links are about to close, and the mail that waits on them is then forgotten for a moment
 	if !e.indirect() || len(e.Status.Connected) == 0 {
 		p.NetworkChanged() // ends any back-off
 	}
@@ -63,6 +64,9 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	for end := time.Now().Add(3 * time.Second); readStatus() == nil && e.isAloneInCamp() && time.Now().Before(end); {
 		time.Sleep(50 * time.Millisecond)
 	}
+	e.Status.Camp.AwaitsOwners = e.Status.Camp.AwaitsOwners || nearby.AwaitsOwners
+	e.Status.Camp.AwaitsClocks = e.Status.Camp.AwaitsClocks || nearby.AwaitsClocks
+	e.Status.Camp.Lenders = max(e.Status.Camp.Lenders, nearby.Lenders)
 	e.Now = time.Now()
 	return e, err
 }

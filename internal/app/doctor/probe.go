@@ -8,9 +8,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline.example/driftwood/internal/platform/egress"
@@ -182,7 +184,14 @@ func (p *Probe) relay(ctx context.Context, out *egress.Dialer, relay roster.Rela
 func (p *Probe) mirror(ctx context.Context, out *egress.Dialer, url string, held *roster.Bundle) []byte {
 	server := mirror.New(out, url)
 	defer server.HangUp()
-	answer, err := server.Get(ctx, "")
+	var connected atomic.Bool
+	answer, err := server.Get(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) { connected.CompareAndSwap(false, err == nil) },
+		GotConn:     func(httptrace.GotConnInfo) { connected.Store(true) },
+	}), "")
+	if ctx.Err() != nil && err != nil && !connected.Load() { // such an error does not say how far the request had come
+		err = &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
 	served, _ := roster.Parse(answer.Body)
 	switch {
 	case served != nil && served.Fingerprint() == held.Fingerprint():

@@ -12,6 +12,7 @@ type Camp struct {
 	Joined       bool `json:"joined"`
 	Members      int  `json:"members"`
 	Linked       int  `json:"linked"`
+	Lenders      int  `json:"lenders,omitempty"`
 	AwaitsOwners bool `json:"awaits_relays,omitempty"`
 	AwaitsClocks bool `json:"awaits_clocks,omitempty"`
 }

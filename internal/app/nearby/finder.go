@@ -83,7 +83,7 @@ func (f *finder) owe(now time.Time) {
 // survey renames the device if that is due, and reports whether it is on other networks than before.
 func (f *finder) survey(now time.Time) (moved bool) {
 	networks := f.networks()
-	moved = !slices.EqualFunc(networks, f.on, func(n network, p presence) bool { return n.prefix == p.prefix })
+	moved = !slices.EqualFunc(networks, f.on, func(n network, p presence) bool { return n.prefix == p.prefix && n.face.Index == p.face.Index })
 	if moved || now.Sub(f.named) >= NameLife-round {
 		f.on, f.named = nil, now
 		for _, n := range networks {

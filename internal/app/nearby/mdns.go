@@ -88,7 +88,9 @@ func (m MDNS) Run(ctx context.Context) error {
 	arrivals := make(chan arrival)
 	reader.Go(func() { receive(ctx, conn, arrivals) })
 
-	s := &socket{MDNS: m, conn: ipv4.NewPacketConn(conn), saidUnsent: rate.Sometimes{Interval: time.Hour}}
+	s := &socket{MDNS: m, conn: ipv4.NewPacketConn(conn), saidUnsent: rate.Sometimes{Interval: time.Hour}, saidDeaf: rate.Sometimes{Interval: time.Hour}}
+	s.groups = memberships{join: s.joinGroup, held: make(map[int]func())}
+	defer s.groups.follow(nil)
 	s.conn.SetMulticastTTL(255) // some peers ignore any other
 	f := &finder{port: uint16(m.Port), self: m.Self, networks: s.join, send: s.send, report: m.Report, extras: rate.NewLimiter(1, maxNeighbours)}
 	for due := time.NewTimer(0); ; {
@@ -111,16 +113,17 @@ func (m MDNS) Run(ctx context.Context) error {
 // A socket sends to the group, and says when it cannot.
 type socket struct {
 	MDNS
-	conn       *ipv4.PacketConn
-	failing    bool
-	saidUnsent rate.Sometimes
+	conn                 *ipv4.PacketConn
+	failing              bool
+	groups               memberships
+	saidUnsent, saidDeaf rate.Sometimes
 }
 
 // join listens to the group on each of the machine's networks.
 func (s *socket) join() []network {
 	networks := s.networks()
-	for _, n := range networks {
-		s.conn.JoinGroup(&n.face, net.UDPAddrFromAddrPort(s.listen)) // fails once it has
+	if deafOn, err := s.groups.follow(networks); err != nil {
+		s.saidDeaf.Do(func() { s.Log.Warn("cannot listen for neighbours", "network", deafOn, "error", err) })
 	}
 	if len(networks) == 0 && !s.failing {
 		s.Log.Warn("cannot look for neighbours at present: the machine is on no IPv4 network that carries multicast")
@@ -139,6 +142,7 @@ func (s *socket) send(on network, packet []byte) {
 		_, err = s.conn.WriteTo(packet, &ipv4.ControlMessage{Src: on.prefix.Addr().AsSlice(), IfIndex: on.face.Index}, net.UDPAddrFromAddrPort(s.group))
 	}
 	if err != nil {
+		s.groups.leave(on.face.Index) // the interface may have been reset, so the next look joins afresh
 		s.saidUnsent.Do(func() { s.Log.Warn("cannot look for neighbours", "network", on.face.Name, "error", err) })
 	}
 }

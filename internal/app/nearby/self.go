@@ -30,7 +30,7 @@ func (s Self) NewInstance(address string) string {
 	var advert camp.Advert
 	rand.Read(advert[:])
 	if !s.Camp.IsZero() {
-		advert = s.Camp.Advertise(camp.Nonce(advert[:]), s.Name, s.Roles, address)
+		advert = s.Camp.Advertise(s.Camp.MarkedNonce(camp.Nonce(advert[:]), s.Name), s.Name, s.Roles, address)
 	}
 	return nameDigits.EncodeToString(append(advert[:], s.rosterTag(advert)...))
 }

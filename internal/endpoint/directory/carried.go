@@ -37,6 +37,36 @@ func (d *Directory) Meet(c *card.Card) bool {
 	return c.Verify(d.env.Roster()) == nil
 }
 
+// Recheck asks two relays whether a member's card still holds, and confirms it if so. Like Meet, it learns nothing of a
+// name that is not known, unless the card has lost that name.
+func (d *Directory) Recheck(c *card.Card, done func(answered bool)) {
+	asked, known := d.env.Keeper.Agreed()
+	if !known {
+		asked = d.env.Keeper.Latest()
+	}
+	first := d.refreshes[c.Name] == nil
+	d.Refresh(c.Name, func(fresh bool) {
+		if fresh {
+			d.Confirm(c.Name, asked)
+		}
+		done(fresh)
+	})
+	if first {
+		d.refreshes[c.Name].member = c
+	}
+}
+
+// onlyVouchFor reports whether some records answer a Recheck about a stranger, and leave its card as good as it was.
+func (d *Directory) onlyVouchFor(records []*card.Card) bool {
+	name := records[0].Name
+	r := d.refreshes[name]
+	if r == nil || r.member == nil || d.Known(name) || d.searches[name] != nil {
+		return false
+	}
+	view := holder.Judge(records, d.env.Roster())
+	return view.Holds(r.member.KeyID())
+}
+
 // Confirm notes that the name's view has all that two relays knew at some time. For a pouch, that is when it was made.
 func (d *Directory) Confirm(name string, at time.Time) {
 	if c := d.Usable(name); c != nil && at.After(d.Confirmed(c)) {
@@ -44,9 +74,13 @@ func (d *Directory) Confirm(name string, at time.Time) {
 	}
 }
 
-// Confirmed is the latest such time, or the start of 1970 if the card has had none.
+// Confirmed is the latest such time, or the start of 1970 if the card has had none. One that is still to come was
+// taken from a clock that has since been put back, and counts as none.
 func (d *Directory) Confirmed(c *card.Card) time.Time {
 	var last rows.Confirmation
 	record.Get(d.env.Store, record.Key(rows.ConfirmedTable, c.Name), &last)
-	return last.Of(c.KeyID()).Time()
+	if at := last.Of(c.KeyID()).Time(); at.Before(d.env.Keeper.Latest().Add(time.Minute)) {
+		return at
+	}
+	return wire.Date(0).Time()
 }

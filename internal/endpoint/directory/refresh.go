@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -20,6 +21,7 @@ const mostRefreshTries = 12
 type refresh struct {
 	answered []roster.Key
 	waiters  []func(fresh bool)
+	member   *card.Card // if only a Recheck waits
 	tries    int
 	alarm    host.Alarm
 }
@@ -32,7 +34,7 @@ func (d *Directory) Refresh(name string, done func(fresh bool)) {
 		d.refreshes[name] = r
 		d.env.After(&r.alarm, 0, func() { d.askAgain(name, r) })
 	}
-	r.waiters = append(r.waiters, done)
+	r.waiters, r.member = append(r.waiters, done), nil
 }
 
 func (d *Directory) askAgain(name string, r *refresh) {

@@ -117,7 +117,9 @@ func (d *Directory) takeRecords(p *links.Path, records ...*card.Card) {
 // denial, as the name may have a new device since.
 func (d *Directory) found(p *links.Path, records ...*card.Card) {
 	name := records[0].Name
-	d.learn(records...)
+	if !d.onlyVouchFor(records) {
+		d.learn(records...)
+	}
 	d.refreshed(p, name)
 	if d.Usable(name) != nil {
 		d.endSearchIfFound(name) // it may be no news, but a card that a roster has made good again

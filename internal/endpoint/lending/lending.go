@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"tideline.example/driftwood/internal/endpoint/members"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/camp"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/lists"
@@ -34,7 +35,8 @@ type Loans struct {
 
 	gate      Gate // nil unless the device lends
 	borrowers []*members.Member
-	taken     []taken // the oldest first
+	askers    []*members.Member // whose cards the relays are being asked about
+	taken     []taken           // the oldest first
 }
 
 type taken struct {
@@ -63,6 +65,9 @@ func (l *Loans) SetGate(g Gate) {
 	}
 }
 
+// Lenders counts the members that have given this device a loan.
+func (l *Loans) Lenders() int { return len(l.taken) }
+
 // HangUp has the borrowers dial again, and so by the way that the device takes now.
 func (l *Loans) HangUp() {
 	if l.gate != nil {
@@ -75,6 +80,21 @@ func (l *Loans) Ready(m *members.Member) {
 	if l.wantsLoanOf(m) {
 		m.Send(&wire.Loan{Asks: true})
 	}
+	if slices.Contains(l.askers, m) {
+		l.lendTo(m)
+	}
+}
+
+func (l *Loans) lendTo(m *members.Member) {
+	l.askers = lists.Without(l.askers, m)
+	switch {
+	case l.gate == nil:
+	case m.Vetted(timers.CardRecheck):
+		l.borrowers = append(lists.Without(l.borrowers, m), m)
+		m.Send(l.gate.Grant(m.Card))
+	default:
+		l.askers = append(l.askers, m)
+	}
 }
 
 func (l *Loans) wantsLoanOf(m *members.Member) bool {
@@ -85,10 +105,9 @@ func (l *Loans) wantsLoanOf(m *members.Member) bool {
 func (l *Loans) Received(m *members.Member, frame wire.Frame) {
 	switch f, isLoan := frame.(*wire.Loan); {
 	case !isLoan:
-	case f.Asks && l.gate != nil:
-		l.borrowers = append(lists.Without(l.borrowers, m), m)
-		m.Send(l.gate.Grant(m.Card))
-	case !f.Asks && f.Pin != "" && l.wantsLoanOf(m):
+	case f.Asks:
+		l.lendTo(m)
+	case f.Pin != "" && l.wantsLoanOf(m):
 		// The host is the one that was dialled, so a member cannot send the device to any other.
 		host, _, _ := net.SplitHostPort(m.Address)
 		at := url.URL{Scheme: "https", Host: net.JoinHostPort(host, strconv.FormatUint(f.Port, 10)), Path: f.Path, Fragment: f.Pin}
@@ -99,7 +118,7 @@ func (l *Loans) Received(m *members.Member, frame wire.Frame) {
 // Left implements members.Part.
 func (l *Loans) Left(m *members.Member) {
 	l.setTaken(slices.DeleteFunc(l.taken, func(t taken) bool { return t.from == m }))
-	l.borrowers = lists.Without(l.borrowers, m)
+	l.borrowers, l.askers = lists.Without(l.borrowers, m), lists.Without(l.askers, m)
 	if l.gate != nil && !slices.ContainsFunc(l.borrowers, func(other *members.Member) bool { return other.Card.KeyID() == m.Card.KeyID() }) {
 		l.gate.Revoke(m.Card)
 	}

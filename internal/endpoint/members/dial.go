@@ -33,6 +33,7 @@ type Target struct {
 // A spot is an address at which some member advertises.
 type spot struct {
 	camp.Member
+	mark   camp.Mark
 	number uint64  // rises with each new advert
 	link   *Member // that was dialled to it, or nil
 	name   string  // of the card that has been shown there since the advert came, if any
@@ -71,7 +72,7 @@ func (s *Set) SetAdverts(heard []camp.Member) {
 		delete(gone, member.Address)
 		if p.Member != member {
 			s.adverts++
-			*p = spot{Member: member, number: s.adverts, link: p.link}
+			*p = spot{Member: member, mark: s.code.MarkOf(member.Advert), number: s.adverts, link: p.link}
 			p.checkLink()
 		}
 		s.spots = append(s.spots, p)

@@ -203,6 +203,9 @@ func (m *Member) admit() {
 
 // keepAlive runs while no answer is awaited.
 func (m *Member) keepAlive() {
+	if m.set.roles != 0 { // a lender and a courier serve every member that has a link
+		m.Vetted(timers.MemberRecheck)
+	}
 	switch s := m.set; {
 	case s.seeks(m):
 		m.askTheTime()

@@ -13,8 +13,10 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/camp"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -41,10 +43,11 @@ const mostLinks = 512
 
 // A Set is a device's camp. With no code it does nothing at all.
 type Set struct {
-	env   *env.Env
-	cards *directory.Directory
-	hooks Hooks
-	parts []Part
+	env    *env.Env
+	cards  *directory.Directory
+	relays *links.Set
+	hooks  Hooks
+	parts  []Part
 
 	code  camp.Code
 	roles camp.Roles
@@ -53,14 +56,15 @@ type Set struct {
 	byLink map[host.Link]*Member
 	dialler
 	witnesses []reading
+	vettings  *recent.Map[string, *vetting]
 }
 
 var codeKey = []byte{rows.CampTable}
 
 // New reads the camp's code, if the device is in one.
-func New(env *env.Env, cards *directory.Directory, hooks Hooks) *Set {
-	s := &Set{env: env, cards: cards, hooks: hooks, byLink: make(map[host.Link]*Member)}
-	s.sought = make(map[Target]*search)
+func New(env *env.Env, cards *directory.Directory, relays *links.Set, hooks Hooks) *Set {
+	s := &Set{env: env, cards: cards, relays: relays, hooks: hooks, byLink: make(map[host.Link]*Member)}
+	s.sought, s.vettings = make(map[Target]*search), recent.New[string, *vetting](2*mostLinks)
 	copy(s.code[:], env.Store.Get(codeKey))
 	return s
 }
@@ -137,7 +141,11 @@ func (s *Set) Status() report.Camp {
 	for _, m := range s.All() {
 		names[m.Card.Name] = true
 	}
-	return report.Camp{Joined: !s.code.IsZero(), Members: len(s.spots), Linked: len(names)}
+	heard := make(map[camp.Mark]bool) // a device may have several addresses
+	for _, p := range s.spots {
+		heard[p.mark] = true
+	}
+	return report.Camp{Joined: !s.code.IsZero(), Members: len(heard), Linked: len(names)}
 }
 
 // FollowCard shuts out a member whose key has lost its name, or all of them if this device's has.

@@ -19,6 +19,7 @@ import (
 const (
 	runChunks  = 16
 	runsAtOnce = 16
+	mostOffers = 8 * claimsAtOnce
 	// mostUnsynced keeps a fast network from outrunning the disk.
 	mostUnsynced = 8 << 20
 	// A member may have so many pages read for it: the largest file at once, and then 5 MB a second.
@@ -45,10 +46,15 @@ type fetching struct {
 	page   blob.Run  // and its page, which takes a while to read and hash
 }
 
+// noteOffer gives the sender its place back once many offers wait, or files that are put off would keep out all later ones.
 func (s *session) noteOffer(n *wire.ClaimNotice) {
 	o := offer{letter.ClaimID(n.Sender, n.Message, n.Blob), n.Blob}
-	if len(s.offers) < claimsAtOnce && !slices.Contains(s.offers, o) {
-		s.offers = append(s.offers, o)
+	if len(s.offers) >= mostOffers || slices.Contains(s.offers, o) {
+		return
+	}
+	s.offers = append(s.offers, o)
+	if len(s.offers) > claimsAtOnce/2 && len(s.offers) <= mostOffers-claimsAtOnce {
+		s.member.Send(&wire.Postpone{From: s.name, Refs: []wire.Ref{{ID: o.claim}}})
 	}
 }
 
@@ -103,7 +109,7 @@ func (s *session) takeChunks(f *wire.Chunks) {
 		return o.blob == s.blob
 	})
 	s.env.Host.After(timers.MemberAnswer, func() {
-		s.offers = append(s.offers, failed[:min(len(failed), claimsAtOnce-len(s.offers))]...)
+		s.offers = append(s.offers, failed[:min(len(failed), mostOffers-len(s.offers))]...)
 		s.fetchSoon(0)
 	})
 }

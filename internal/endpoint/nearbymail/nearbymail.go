@@ -92,6 +92,9 @@ func (x *Exchange) Ready(m *members.Member) {
 		x.rations.Put(s.name, s.ration)
 		x.sessions[m] = s
 	}
+	if len(s.line) > 0 {
+		s.take()
+	}
 	s.sendSoon()
 }
 

@@ -52,11 +52,14 @@ func (s *session) receive(frame wire.Frame) {
 }
 
 func (s *session) take() {
-	s.checkCard()
+	if !s.checked {
+		s.checked = true
+		s.Cards.Check(s.member.Card)
+	}
 	if holder := s.Cards.Usable(s.name); holder == nil || holder.Standing(s.env.Roster()) != card.Active {
 		s.member.Close() // relays would refuse its mail too
 	}
-	for len(s.line) > 0 && !s.member.Closed() {
+	for len(s.line) > 0 && !s.member.Closed() && s.member.Vetted(timers.CardRecheck) {
 		if !s.ration.frames.Take(s.env.Now(), frameEvery, frameBurst) {
 			s.nextTake.NoLater(s.env.Host, s.env.Now()+8*frameEvery, s.take)
 			break
@@ -69,23 +72,6 @@ func (s *session) take() {
 		s.Inbox.Received(s.way, frame)
 	}
 	s.fetchSoon(0)
-}
-
-// checkCard learns the card of a member that writes. A device that has relays asks them whether its key has ended.
-func (s *session) checkCard() {
-	if s.checked {
-		return
-	}
-	s.checked = true
-	s.Cards.Check(s.member.Card)
-	asked := s.env.Keeper.Latest()
-	if s.Links.Connected() && asked.Sub(s.Cards.Confirmed(s.member.Card)) > timers.CardRecheck {
-		s.Cards.Refresh(s.name, func(fresh bool) {
-			if fresh {
-				s.Cards.Confirm(s.name, asked)
-			}
-		})
-	}
 }
 
 // reply passes on what the inbox says of the member's mail.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -12,13 +13,14 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A sender has at most so many letters and claims unanswered on a link.
-const lettersAtOnce, claimsAtOnce = 64, 1024
+// A sender has at most so many letters and claims unanswered on a link. The last claims are kept for texts, which later mail waits for.
+const lettersAtOnce, claimsAtOnce, claimsForTexts = 64, 1024, 2 * 64
 
 // sending is what this device has given the member, and has no answer to yet.
 type sending struct {
 	given    []wire.Ref
 	claims   map[wire.ID]wire.Blob
+	parked   map[wire.ID]bool // those of the claims that the member keeps apart, so that they take no place
 	nextSend host.Alarm
 }
 
@@ -39,11 +41,22 @@ func (s *session) send() {
 		s.Changed()
 		return
 	}
+	if !s.member.Vetted(s.recheckAfter()) {
+		return
+	}
 	s.Outbox.SealToCarry(s.name, 2*lettersAtOnce)
 	if len(s.given) < lettersAtOnce {
 		s.Outbox.Carry(s.name, func(ref wire.Ref) bool { return slices.Contains(s.given, ref) }, s.give)
 	}
 	s.offerFiles()
+}
+
+// recheckAfter is long while the member has been given every letter, since a file that it has put off keeps the link open for days.
+func (s *session) recheckAfter() time.Duration {
+	if s.Outbox.LettersFor(s.name) > len(s.given) && len(s.given) < lettersAtOnce {
+		return timers.CardRecheck
+	}
+	return timers.MemberRecheck
 }
 
 // give shows the ack of the letter before, if that is no longer among the given. A store that has gone back finds that out by it.
@@ -64,11 +77,15 @@ func (s *session) offerFiles() {
 	for _, open := range s.Outbox.Claims(s.name) {
 		c := &open.Claim
 		id := letter.ClaimID(own, c.Message, c.Blob)
-		if _, offered := s.claims[id]; offered || len(s.claims) == claimsAtOnce {
+		places := claimsAtOnce + len(s.parked) - len(s.claims)
+		if !open.Body {
+			places -= claimsForTexts
+		}
+		if _, offered := s.claims[id]; offered || places <= 0 {
 			continue
 		}
 		if s.claims == nil {
-			s.claims = make(map[wire.ID]wire.Blob)
+			s.claims, s.parked = make(map[wire.ID]wire.Blob), make(map[wire.ID]bool)
 		}
 		s.claims[id] = c.Blob
 		s.member.Send(&wire.ClaimNotice{From: c.Route.From, Sender: own, Message: c.Message, Blob: c.Blob})
@@ -83,6 +100,7 @@ func answeredBy(a *wire.Answer) func(wire.Ref) bool {
 func (s *session) takeAnswer(a *wire.Answer) {
 	s.given = slices.DeleteFunc(s.given, answeredBy(a))
 	delete(s.claims, a.Ref.ID)
+	delete(s.parked, a.Ref.ID)
 	if a.To != s.name || !s.Outbox.TakeCarried(a, false) {
 		s.member.Close()
 		return
@@ -99,6 +117,10 @@ func (s *session) takeWant(f *wire.Want) {
 
 func (s *session) takePostpone(f *wire.Postpone) {
 	for _, ref := range f.Refs {
+		if _, isClaim := s.claims[ref.ID]; isClaim {
+			s.parked[ref.ID] = true
+			s.nextSend.NoLater(s.env.Host, s.env.Now()+time.Second, s.send)
+		}
 		if slices.Contains(s.given, ref) {
 			s.Outbox.Note(ref.ID, report.Whereabouts{Place: report.WithNeighbour, Since: s.env.Host.Clock().Wall})
 		}

@@ -26,6 +26,14 @@ func (o *Outbox) HasMailFor(name string) bool {
 	return o.streams[name] != nil && !o.streams[name].empty()
 }
 
+// LettersFor counts the messages whose letters a name has yet to answer.
+func (o *Outbox) LettersFor(name string) int {
+	if s := o.streams[name]; s != nil {
+		return len(s.queue)
+	}
+	return 0
+}
+
 // carriable returns a name's stream if its mail may leave, or nil.
 func (o *Outbox) carriable(name string) *stream {
 	s := o.streams[name]

@@ -9,6 +9,7 @@ type Camp struct {
 	Joined  bool
 	Members int // others whose adverts it hears
 	Linked  int // members that it has a link to now
+	Lenders int // those of them that have offered it their uplinks
 
 	// AwaitsOwners says that mail has come which this device cannot tell from a repeat, since it is new or was restored.
 	// That mail waits until two of its home relays have answered, over a link or in a pouch.

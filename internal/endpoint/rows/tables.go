@@ -82,6 +82,7 @@ const (
 	NearbyTable     = 0xe1 // recipient and position of a message that is delivered, and whose acks the owners may lack
 	UnreportedTable = 0xe2 // sender and ref of what was answered without the owners
 	ConfirmedTable  = 0xe3 // name whose card two relays have confirmed
+	SettingsTable   = 0xe7 // one row: whether it carries and lends, and what it fetches unasked
 )
 
 // The tables of package unsent. A row of each is named by the id of a conversation and a message's key.

@@ -2,6 +2,7 @@ package camp
 
 import (
 	"crypto/hmac"
+	"crypto/subtle"
 	"slices"
 )
 
@@ -60,4 +61,21 @@ func (c Code) nameTag(nonce Nonce, name string) []byte {
 
 func (c Code) rolesTag(named []byte, roles Roles, address string) []byte {
 	return c.mac("roles", named, []byte{byte(roles)}, []byte(address))[:tagSize]
+}
+
+// A Mark is the same in all of one member's adverts. Only the code shows it, so an outsider cannot tell which belong together.
+type Mark [6]byte
+
+// MarkedNonce hides a name's mark in the end of a random nonce.
+func (c Code) MarkedNonce(random Nonce, name string) Nonce {
+	drawn := len(random) - len(Mark{})
+	subtle.XORBytes(random[drawn:], c.mac("mark", []byte(name))[:len(Mark{})], c.mac("mask", random[:drawn]))
+	return random
+}
+
+// MarkOf is random for an advert of release 3.0.0.
+func (c Code) MarkOf(a Advert) (mark Mark) {
+	drawn := len(Nonce{}) - len(mark)
+	subtle.XORBytes(mark[:], a[drawn:len(Nonce{})], c.mac("mask", a[:drawn]))
+	return mark
 }
