@@ -167,7 +167,7 @@ func TestProtectedMailLeavesByAStickThatTravelsEveryFifteenDays(t *testing.T) {
 	wantAll(t, "received", []*sim.Message{first, later}, isReceived)
 }
 
-func TestNearbyMailWhoseAcksAreTooOldToCountIsLetGoByPouch(t *testing.T) {
+func TestNearbyMailIsKeptOnlyUntilASecondOwnerCanCountItsAck(t *testing.T) {
 	v := newValley(t, sim.Config{Cells: 1})
 	sim.AwaitDelivered(v.Network, v.member.Send(v.second, 100))
 	v.Run(5 * second)
@@ -179,12 +179,15 @@ func TestNearbyMailWhoseAcksAreTooOldToCountIsLetGoByPouch(t *testing.T) {
 	owners[1].LoseDisk()
 	owners[1].Start()
 	v.Run(minute)
+	v.trips(v.member, 1, 0)
 	if rowsIn(v.member, rows.NearbyTable) != 1 {
-		t.Fatal("the message was let go on no relay's word")
+		t.Fatal("the message was let go on one relay's word")
 	}
+	v.Republish()
+	v.Run(minute)
 	v.trips(v.member, 1, 0)
 	if rowsIn(v.member, rows.NearbyTable) != 0 {
-		t.Error("two relays have shown that its recipient's key holds, and it is still kept")
+		t.Error("two relays count its ack, and it is still kept")
 	}
 }
 

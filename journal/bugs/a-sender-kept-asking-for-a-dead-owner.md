@@ -12,5 +12,6 @@ Now it tries each way once, and then every 15 s. `TestOwnersThatHaveRepliedAreSe
 and the mail can go only once it is counted. The rounds slow down to one in six hours. With a burn of the dead relay added to the run, or a `republish`, the devices come to rest and the seed passes unexcused.
 The check now overlooks just those questions, in just that state of the cell. `TestOnlyACellThatCannotCountAnAckTwiceExcusesQuestions` shows where that ends.
 
-**K73.** With a link the asking ends after 30 days, when the acks are too old to count and two relays show that the key holds. By pouch it never ended, since that step needed the
-relays' live time and a live look-up. It now takes both from the pouch. `TestNearbyMailWhoseAcksAreTooOldToCountIsLetGoByPouch` shows that. The first 30 days are as above, on purpose.
+**K73 stays so, on purpose.** It needs a network of one cell: with three, the lost store finds its witnesses, and one trip of a pouch frees the mail. An attempt to let old mail go
+once a pouch has confirmed the recipient's card changed nothing, since in that state only one relay can speak for the card too. To stop on one relay's word would lose mail that a thief had acknowledged.
+`TestNearbyMailIsKeptOnlyUntilASecondOwnerCanCountItsAck` shows that the first trip after a `republish` ends it.

@@ -29,8 +29,6 @@ type keeping struct {
 	since   time.Duration
 	inquiry *inquiry // or nil
 	alarm   host.Alarm
-
-	carriedAt time.Time // when the pouch was made whose replies are being taken, or zero
 }
 
 func keptKey(to string, pos uint64) []byte {
@@ -137,8 +135,7 @@ func (o *Outbox) reopenKept(s *stream, ask *wire.Ask) *inquiry {
 // a message goes once two relays have shown that the key has not ended.
 func (o *Outbox) release(s *stream, ask *wire.Ask, counted []wire.Answer) {
 	k, unseen, more := s.keeping, len(ask.IDs), false
-	now := slices.MaxFunc([]time.Time{o.env.Keeper.Told(), k.carriedAt}, time.Time.Compare)
-	oldest := wire.DayOf(now.Add(-timers.Wary))
+	oldest := wire.DayOf(o.env.Keeper.Told().Add(-timers.Wary))
 	var safe, old []uint64
 	o.eachKept(s, k.after, func(m *message) bool {
 		more = unseen <= 0
@@ -155,9 +152,7 @@ func (o *Outbox) release(s *stream, ask *wire.Ask, counted []wire.Answer) {
 		return true
 	})
 	o.dropKept(s, safe)
-	if o.confirmedByPouch(s) {
-		o.dropKept(s, old)
-	} else if len(counted) < len(ask.IDs) {
+	if len(counted) < len(ask.IDs) {
 		o.parts.Cards.Refresh(s.to, func(fresh bool) {
 			if fresh && s.keeping == k {
 				o.dropKept(s, old)
@@ -171,12 +166,6 @@ func (o *Outbox) release(s *stream, ask *wire.Ask, counted []wire.Answer) {
 	}
 	k.inquiry = nil
 	o.env.After(&k.alarm, wait, func() { o.askAboutKept(s, idsInAQuestion) })
-}
-
-// confirmedByPouch reports whether the pouch that asked about a name's kept messages has also shown that its key holds.
-func (o *Outbox) confirmedByPouch(s *stream) bool {
-	holder, at := o.parts.Cards.Usable(s.to), s.keeping.carriedAt
-	return holder != nil && holder.KeyID() == s.keeping.key && !at.IsZero() && wire.DateOf(o.parts.Cards.Confirmed(holder)) >= wire.DateOf(at)
 }
 
 func (o *Outbox) dropKept(s *stream, positions []uint64) {

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -34,17 +33,13 @@ func (o *Outbox) Questions() (asks []*wire.Ask) {
 
 func (s *stream) isInquiring() bool { return s.inquiry != nil && s.inquiry.step != finished }
 
-// TakeCarriedReplies takes all the owners' replies to one of those, from a pouch that was made at some time.
-// The questions about one name must come in their order.
-func (o *Outbox) TakeCarriedReplies(ask *wire.Ask, replies []*wire.Reply, askedAt time.Time) {
+// TakeCarriedReplies takes all the owners' replies to one of those. The questions about one name must come in their order.
+func (o *Outbox) TakeCarriedReplies(ask *wire.Ask, replies []*wire.Reply) {
 	s, x := o.streams[ask.To], o.inquirer
 	switch {
 	case s == nil:
 	case len(ask.Acks) > 0 && s.keeping != nil:
-		k := s.keeping
-		k.carriedAt = askedAt
 		x.decideCarried(o.reopenKept(s, ask), replies)
-		k.carriedAt = time.Time{}
 	case s.isInquiring() && x.adopt(s.inquiry, ask):
 		if q := s.inquiry; !x.decideCarried(q, replies) {
 			x.closeQuestion(q)

@@ -162,7 +162,7 @@ func (x *Service) takeForOutbox(s *stub, replies []reply) {
 	}
 	for _, ask := range asks {
 		if ask.From == x.env.Identity.Name {
-			x.Outbox.TakeCarriedReplies(ask, answers[ask.Question], s.madeAt)
+			x.Outbox.TakeCarriedReplies(ask, answers[ask.Question])
 		}
 	}
 	for _, id := range x.Outbox.CoveredByCarried(receipts) {
