@@ -32,6 +32,7 @@ A test on pipes hung now and then. The gate now takes the connection first.
 
 The first two were reasoned about, and the third is tested on seven made-up patterns (`TestWhenABridgeLooksBlocked`). None has met real traffic.
 The counts are the gate's metrics, and not the monitor's, which has no key for the ledger.
+The desk now [compares the bridges of all gates](bugs/bridges-were-judged-gate-by-gate.md), and warns if all fall quiet.
 
 ## Shutting a path, and the gate's key
 

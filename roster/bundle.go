@@ -36,6 +36,15 @@ func (e *ForkError) Error() string {
 	return fmt.Sprintf("two different rosters are signed as version %d: the network's operators must sign a higher one", e.Number)
 }
 
+// EndsAt reports whether the step from held to next answers the fork. A higher version heals two rosters under one.
+// Only a ceremony answers two key records.
+func (e *ForkError) EndsAt(held, next *Bundle) bool {
+	if e.Record {
+		return next.Head().Generation > max(e.Number, held.Head().Generation)
+	}
+	return next.Rank() > e.Number
+}
+
 // A Bundle is a verified roster with its chain of key records. It never changes, so it is safe
 // for concurrent use.
 type Bundle struct {

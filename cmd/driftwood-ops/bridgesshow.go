@@ -33,6 +33,7 @@ type bridgeLine struct {
 	Use    bridges.Use     `json:"use"`
 	State  bridges.Verdict `json:"state"`
 	bridges.Count
+	Counted   bool   `json:"counted"`
 	Dealt     int    `json:"dealt"`
 	Delivered int    `json:"delivered"`
 	Ended     int    `json:"ended_phones"`
@@ -63,14 +64,11 @@ func (c *bridgesShowCommand) Run(ctx context.Context) error {
 	if c.Bridge != "" {
 		return c.showOne(ctx, d, ended)
 	}
-	found := c.prober(d.bundle).Check(ctx, d.ledger.Pool(bridges.New, bridges.Reserve, bridges.Team, bridges.Personal), true)
-	for _, b := range d.ledger.Pool(bridges.Retired) {
-		found = append(found, bridges.Health{Bridge: b, Verdict: bridges.Unknown}) // it may be seized, and is not called
-	}
+	found := c.prober(d.bundle).Check(ctx, allBridges(d.ledger), true)
 	knowers := knowersOf(d.ledger, ended)
 	out := newTable(c.JSON, "BRIDGE", "ID", "GATE", "USE", "STATE", "LINKS", "USUAL", "DEALT", "DELIVERED", "ENDED PHONES")
 	for _, h := range found {
-		line := bridgeLine{Bridge: h.Host, ID: h.ID(), Gate: h.Gate.Address, Use: h.Use, State: h.Verdict, Count: h.Count, Problem: h.Problem}
+		line := bridgeLine{Bridge: h.Host, ID: h.ID(), Gate: h.Gate.Address, Use: h.Use, State: h.Verdict, Count: h.Count, Counted: h.Counted, Problem: h.Problem}
 		for _, k := range knowers[h.Host] {
 			if k.Ended {
 				line.Ended++
@@ -81,10 +79,10 @@ func (c *bridgesShowCommand) Run(ctx context.Context) error {
 				}
 			}
 		}
-		out.row(line, h.Host, line.ID, line.Gate, h.Use, h.Verdict, h.Links, h.Usual, line.Dealt, line.Delivered, line.Ended)
+		out.row(line, h.Host, line.ID, line.Gate, h.Use, h.Verdict, h.Figure(h.Links), h.Figure(h.Usual), line.Dealt, line.Delivered, line.Ended)
 	}
 	err = out.flush()
-	remarkHealth(found)
+	remarkHealth(slices.Concat(bridges.Deserted(found), bridges.Warnings(found)))
 	if waiting := d.ledger.Names(func(last *bridges.Dealt) bool { return last.State != bridges.Delivered && !ended[last.Key] }); len(waiting) > 0 {
 		cli.Remarkf("Not known to have their latest deal: %s.", desk.Some(waiting))
 	}
@@ -109,16 +107,26 @@ func (c *bridgesShowCommand) showOne(ctx context.Context, d *dealer, ended map[s
 	err = out.flush()
 	if b.Use == bridges.Retired {
 		cli.Remarkf("%s is retired.", b.Host)
-		return err
 	}
-	found := c.prober(d.bundle).Check(ctx, []*bridges.Bridge{b}, true)
-	cli.Remarkf("%s: %s, with %s at the gate %s.", b.Host, found[0].Verdict, count(found[0].Links, "link"), b.Gate.Address)
-	remarkHealth(found)
+	prober, pool := c.prober(d.bundle), allBridges(d.ledger)
+	h := prober.Count(ctx, pool)[slices.Index(pool, b)] // a block shows only beside the others
+	prober.Call(ctx, &h)
+	links := "an unknown number of links"
+	if h.Counted {
+		links = count(h.Links, "link")
+	}
+	cli.Remarkf("%s: %s, with %s at the gate %s.", b.Host, h.Verdict, links, b.Gate.Address)
+	remarkHealth(bridges.Warnings([]bridges.Health{h}))
 	return err
 }
 
-func remarkHealth(found []bridges.Health) {
-	for _, warning := range bridges.Warnings(found) {
+// allBridges lists the retired ones last.
+func allBridges(l *bridges.Ledger) []*bridges.Bridge {
+	return slices.Concat(l.Pool(bridges.New, bridges.Reserve, bridges.Team, bridges.Personal), l.Pool(bridges.Retired))
+}
+
+func remarkHealth(warnings []string) {
+	for _, warning := range warnings {
 		cli.Remarkf("Warning: %s.", text.Safe(warning))
 	}
 }

@@ -80,13 +80,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		}
 	}
 	if dealt != nil {
-		page.Bridges = func(ctx context.Context, b *roster.Bundle) ([]bridges.Health, error) {
-			ledger, err := dealt.Read()
-			if err != nil {
-				return nil, err
-			}
-			return c.prober(b).Check(ctx, ledger.Pool(bridges.Team, bridges.Personal), false), nil
-		}
+		page.Dealt, page.Prober = dealt.Read, c.prober
 	}
 	go page.Watch(ctx, b)
 	fmt.Fprintln(cli.Stdout, site.URL())

@@ -35,6 +35,7 @@ type deviceLine struct {
 	Witnesses int       `json:"witnesses"`
 	Copied    bool      `json:"copied,omitzero"`
 	Unadopted bool      `json:"unadopted,omitzero"`
+	Earlier   bool      `json:"seen_by_former_relays,omitzero"`
 }
 
 func (c *devicesCommand) Run(ctx context.Context) error {
@@ -57,6 +58,8 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 			version, seen = "-", "unheard from"
 		} else if d.Connected {
 			seen = "connected, heard " + seen
+		} else if d.Earlier {
+			version, seen = "at least "+version, seen+" by its former relays, and perhaps since"
 		}
 		if d.Witnesses == 1 {
 			version += ", says one relay"
@@ -65,7 +68,7 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 			seen += "; " + d.StandingInWords()
 		}
 		_, copied := slices.BinarySearch(census.Copied, d.Name)
-		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses, copied, d.Standing == wire.Unadopted}, d.Name, d.Cell, version, seen)
+		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses, copied, d.Standing == wire.Unadopted, d.Earlier}, d.Name, d.Cell, version, seen)
 	}
 	err = out.flush()
 	remarkAdoption(census)

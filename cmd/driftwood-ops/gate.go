@@ -73,6 +73,7 @@ func (c *gateCommand) Run(ctx context.Context) error {
 	tally := &bridges.Tally{File: folder.UsageFile(), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links, Shut: shut.Has}
 	out := egress.New(egress.Config{Wired: true})
 	g := gate.New(gate.Config{Secret: secret, Roster: newest, Dial: out.DialContext, Lookup: out.Lookup(), Mirror: mirror, MaxLinks: c.Links, Owner: shut.Serve(tally), Shut: shut.Has})
+	tally.Open = g.OpenLinks
 
 	parts, ctx := errgroup.WithContext(cli.UntilStopped(ctx))
 	if c.Metrics != "" {

@@ -13,6 +13,13 @@ groups:
             or on (instance) driftwood_up
           )
 
+      # The relays that are down and not known to have lost their seats. The monitor, if it runs, lists the seated ones.
+      - record: driftwood:seated_down
+        expr: >-
+          driftwood:named{relay!=""} and on (instance) up{job="driftwood-relay"} == 0
+          unless on (instance) last_over_time(driftwood_removed[7d]) == 1
+          unless (driftwood:named and on () driftwood_outside_relay_reachable unless on (relay) driftwood_outside_relay_reachable)
+
       # One alert for all relays, on the earliest: a seized relay could report any later date.
       - alert: DriftwoodRosterExpiresSoon
         expr: min(driftwood_roster_expiry_timestamp_seconds unless driftwood_removed == 1) - time() < 3 * 24 * 3600
@@ -116,11 +123,11 @@ groups:
           action: Stop one and restart the other. If one is not yours, follow "Burn" in runbooks.md.
 
       - alert: DriftwoodRelayCutOff
-        expr: (driftwood_unreachable_relays > 0 unless driftwood_removed == 1 unless on (instance) driftwood_relay_info{relay=""}) * on (instance) group_left (relay, cell) driftwood:named unless on () (up{job="driftwood-relay"} == 0)
+        expr: (driftwood_unreachable_relays > scalar(count(driftwood:seated_down) or vector(0)) unless driftwood_removed == 1 unless on (instance) driftwood_relay_info{relay=""}) * on (instance) group_left (relay, cell) driftwood:named
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} cannot dial {{ $value }} relays, though all are running.'
+          summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} cannot dial {{ $value }} relays, which is more than are down.'
           action: Look for a shut port or a cut between providers. driftwood-ops status names the relays.
 
       - alert: DriftwoodRelayUnreachable
@@ -173,8 +180,13 @@ groups:
 
   - name: driftwood-gates
     rules:
+      # A gate compares only its own bridges, and may have just one. The second part compares those of all gates.
       - alert: DriftwoodBridgeProbablyBlocked
-        expr: driftwood_gate_bridge_probably_blocked == 1
+        expr: >-
+          driftwood_gate_bridge_probably_blocked == 1
+          or driftwood_gate_usual_links >= 10 and 10 * driftwood_gate_links < driftwood_gate_usual_links
+          and scalar(sum(driftwood_gate_links)) - driftwood_gate_links
+          >= clamp_min((scalar(sum(driftwood_gate_usual_links)) - driftwood_gate_usual_links) / 2, 10)
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -182,7 +194,7 @@ groups:
           action: 'driftwood-ops bridges {{ $labels.bridge }} names it, and tells a block from a failure. Then follow "A bridge is blocked" in bridges.md.'
 
       - alert: DriftwoodGateFull
-        expr: sum without (bridge) (driftwood_gate_links) > 0.8 * driftwood_gate_max_links
+        expr: (driftwood_gate_open_links or sum without (bridge) (driftwood_gate_links)) > 0.8 * driftwood_gate_max_links
         for: 5m
         labels: { severity: warning }
         annotations:

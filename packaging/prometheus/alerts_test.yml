@@ -138,3 +138,37 @@ tests:
         eval_time: 135m
         exp_samples:
           - { labels: '{}', value: 1 }
+
+  - name: silent links fill a gate, and its only bridge is blocked
+    interval: 1m
+    input_series:
+      - { series: 'driftwood_gate_max_links{instance="full"}', values: 100+0x20 }
+      - { series: 'driftwood_gate_open_links{instance="full"}', values: 100+0x20 }
+      - { series: 'driftwood_gate_links{instance="full", bridge="alone"}', values: 2+0x20 }
+      - { series: 'driftwood_gate_usual_links{instance="full", bridge="alone"}', values: 60+0x20 }
+      - { series: 'driftwood_gate_links{instance="other", bridge="busy"}', values: 70+0x20 }
+      - { series: 'driftwood_gate_usual_links{instance="other", bridge="busy"}', values: 70+0x20 }
+    promql_expr_test:
+      - expr: sum by (alertname, instance, bridge) (ALERTS{alertstate="firing", alertname=~"Driftwood(Gate|Bridge).*"})
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="DriftwoodBridgeProbablyBlocked", instance="full", bridge="alone"}', value: 1 }
+          - { labels: '{alertname="DriftwoodGateFull", instance="full"}', value: 1 }
+
+  - name: a relay that is down explains one failed dial, and a burned one none
+    interval: 1m
+    input_series:
+      - { series: 'up{job="driftwood-relay", instance="burned"}', values: 1 0+0x19 }
+      - { series: 'driftwood_relay_info{instance="burned", relay="c01-a", cell="c01"}', values: 1 stale }
+      - { series: 'up{job="driftwood-relay", instance="dead"}', values: 1 0+0x19 }
+      - { series: 'driftwood_relay_info{instance="dead", relay="c01-b", cell="c01"}', values: 1 stale }
+      - { series: 'driftwood_outside_relay_reachable{relay="c01-b", cell="c01"}', values: 0+0x20 }
+      - { series: 'driftwood_relay_info{instance="well", relay="c02-a", cell="c02"}', values: 1+0x20 }
+      - { series: 'driftwood_unreachable_relays{instance="well"}', values: 1+0x20 }
+      - { series: 'driftwood_relay_info{instance="cut", relay="c02-b", cell="c02"}', values: 1+0x20 }
+      - { series: 'driftwood_unreachable_relays{instance="cut"}', values: 2+0x20 }
+    promql_expr_test:
+      - expr: sum by (relay) (ALERTS{alertstate="firing", alertname="DriftwoodRelayCutOff"})
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{relay="c02-b"}', value: 1 }

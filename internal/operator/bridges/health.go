@@ -49,7 +49,9 @@ func (g Gate) URL() string { return "https://" + g.Address + "/" + g.Secret.Stri
 func (g Gate) pathFor(host string) string { return g.Secret.Path(g.Secret.EntranceOf(host)) }
 
 // ID is the bridge's name in its gate's metrics.
-func (b *Bridge) ID() string { return string(b.Gate.Secret.EntranceOf(b.Host)) }
+func (b *Bridge) ID() string { return string(b.entrance()) }
+
+func (b *Bridge) entrance() gate.Entrance { return b.Gate.Secret.EntranceOf(b.Host) }
 
 // A Report is what a gate tells its owner.
 type Report struct {
@@ -127,61 +129,143 @@ const (
 type Health struct {
 	*Bridge
 	Count
+	Counted bool // its gate has answered, so Count is a measurement
 	Verdict Verdict
 	Problem string // with it or its gate, if any
 }
 
 const probesAtOnce = 32
 
-// Check asks each gate once. A watcher of the desk's network learns every bridge that the desk calls, so unless
-// tryAll is set it calls only those whose links have collapsed, to tell a block from a failure.
+// Check counts the bridges' links, and calls some. A watcher of the desk's network learns every bridge that the desk calls, so
+// unless tryAll is set it calls only those whose links have collapsed, to tell a block from a failure.
 func (p Prober) Check(ctx context.Context, pool []*Bridge, tryAll bool) []Health {
-	reports := make(map[Gate]func() (Report, error))
-	for _, b := range pool {
-		reports[b.Gate] = sync.OnceValues(func() (Report, error) { return p.Ask(ctx, b.Gate) })
-	}
-	found := make([]Health, len(pool))
+	found := p.Count(ctx, pool)
+	inParallel(found, func(h *Health) {
+		if tryAll || h.Verdict == Blocked {
+			p.Call(ctx, h)
+		}
+	})
+	return found
+}
+
+func inParallel(found []Health, probe func(*Health)) {
 	var probes errgroup.Group
 	probes.SetLimit(probesAtOnce)
-	for i, b := range pool {
+	for i := range found {
 		probes.Go(func() error {
-			found[i] = p.check(ctx, b, reports[b.Gate], tryAll)
+			probe(&found[i])
 			return nil
 		})
 	}
 	probes.Wait()
+}
+
+// Count asks each gate once, and calls no bridge. A gate whose bridges are all retired may be seized, and is not asked.
+func (p Prober) Count(ctx context.Context, pool []*Bridge) []Health {
+	found, reports := make([]Health, len(pool)), make(map[Gate]func() (Report, error))
+	for i, b := range pool {
+		found[i] = Health{Bridge: b, Verdict: Unknown}
+		if b.Use != Retired {
+			reports[b.Gate] = sync.OnceValues(func() (Report, error) { return p.Ask(ctx, b.Gate) })
+		}
+	}
+	inParallel(found, func(h *Health) {
+		if ask := reports[h.Gate]; ask != nil {
+			p.count(h, ask)
+		}
+	})
+	counts := make(map[gate.Entrance]Count)
+	for _, h := range found {
+		if h.Use != Retired { // its links are meant to go
+			counts[h.entrance()] = h.Count
+		}
+	}
+	markCollapsed(counts)
+	for i := range found {
+		h := &found[i]
+		if h.Collapsed = counts[h.entrance()].Collapsed; h.Collapsed {
+			h.Verdict = Blocked
+		} else if h.Links > 0 {
+			h.Verdict = InUse
+		}
+	}
 	return found
 }
 
-func (p Prober) check(ctx context.Context, b *Bridge, ask func() (Report, error), try bool) Health {
+func (p Prober) count(h *Health, ask func() (Report, error)) {
 	report, err := ask()
-	h := Health{Bridge: b, Count: report.Bridges[gate.Entrance(b.ID())], Verdict: Unknown}
+	h.Count, h.Counted = report.Bridges[h.entrance()], err == nil
 	switch {
 	case err != nil:
 		h.Problem = err.Error()
 	case report.Version < p.Roster.Roster.Version:
-		h.Problem = fmt.Sprintf("the gate at %s lacks roster %d: if that is published, start the gate with it", b.Gate.Address, p.Roster.Roster.Version)
+		h.Problem = fmt.Sprintf("the gate at %s lacks roster %d: if that is published, start the gate with it", h.Gate.Address, p.Roster.Roster.Version)
 	}
-	switch {
-	case h.Collapsed:
-		h.Verdict = Blocked
-	case h.Links > 0:
-		h.Verdict = InUse
-	}
-	if try || h.Verdict == Blocked {
-		if err := p.try(ctx, b); err != nil {
-			h.Verdict, h.Problem = Down, cmp.Or(h.Problem, fmt.Sprintf("the bridge %s: %v", b.Host, err))
-		}
-	}
-	return h
 }
 
-// Warnings says what needs an operator, each thing once.
+// Call finds out whether a bridge is down. A retired one may be seized, and is not called.
+func (p Prober) Call(ctx context.Context, h *Health) {
+	if h.Use == Retired {
+		return
+	}
+	if err := p.try(ctx, h.Bridge); err != nil {
+		h.Verdict, h.Problem = Down, cmp.Or(h.Problem, fmt.Sprintf("the bridge %s: %v", h.Host, err))
+	}
+}
+
+// Figure writes one of the bridge's counts, which is no zero if its gate has not answered.
+func (h Health) Figure(links int) string {
+	if !h.Counted {
+		return "unknown"
+	}
+	return fmt.Sprint(links)
+}
+
+// Outages are the hosts of the bridges that were seen down, and whose links have not come back. Devices stay with
+// the bridge that they moved to, so the want of links at one of these is no sign of a block.
+type Outages map[string]bool
+
+// Explain notes the outages that a check shows, and takes back the verdicts that they explain.
+func (o Outages) Explain(found []Health) {
+	for i, h := range found {
+		switch {
+		case h.Verdict == Down:
+			o[h.Host] = true
+		case h.Links > 0 && !h.fallen():
+			delete(o, h.Host)
+		case h.Verdict == Blocked && o[h.Host]:
+			found[i].Verdict = Unknown
+		}
+	}
+}
+
+// Total adds up the counts of the bridges that are not retired.
+func Total(found []Health) (all Count) {
+	for _, h := range found {
+		if h.Use != Retired {
+			all.Links, all.Usual = all.Links+h.Links, all.Usual+h.Usual
+		}
+	}
+	return all
+}
+
+// Deserted warns if the bridges have lost their links all together. None then stands out as blocked, though all may be.
+func Deserted(found []Health) []string {
+	all := Total(found)
+	if !all.fallen() {
+		return nil
+	}
+	return []string{fmt.Sprintf("the bridges together have %d of their usual %d links: they may all be blocked or down, "+
+		"unless their people are asleep or reach the relays directly again", all.Links, all.Usual)}
+}
+
+// Warnings says which bridges and gates need an operator, each thing once.
 func Warnings(found []Health) (warnings []string) {
 	told := make(map[string]bool)
 	for _, h := range found {
 		if h.Verdict == Blocked {
-			warnings = append(warnings, fmt.Sprintf("the bridge %s is probably blocked: it answers here, but has %d of its usual %d links", h.Host, h.Links, h.Usual))
+			warnings = append(warnings, fmt.Sprintf("the bridge %s is probably blocked: it answers here, but has %d of its usual %d links. "+
+				"It looks the same if it was down for a while, or if its team is asleep", h.Host, h.Links, h.Usual))
 		}
 		if h.Problem != "" && !told[h.Problem] {
 			told[h.Problem], warnings = true, append(warnings, h.Problem)

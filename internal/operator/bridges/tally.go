@@ -32,6 +32,7 @@ type Tally struct {
 	Network  string
 	Roster   func() *roster.Bundle // may return nil
 	MaxLinks int
+	Open     func() int               // the links that count towards MaxLinks; only Metrics needs it
 	Shut     func(gate.Entrance) bool // such a bridge is not missed
 
 	counts atomic.Pointer[map[gate.Entrance]Count]
@@ -103,6 +104,7 @@ func (t *Tally) Collect(out chan<- prometheus.Metric) {
 	r := t.report()
 	gauge("roster_version", "The roster whose addresses the gate connects to.", float64(r.Version), nil)
 	gauge("max_links", "How many links the gate carries at most.", float64(t.MaxLinks), nil)
+	gauge("open_links", "Links that count towards that, whether in use or silent.", float64(t.Open()), nil)
 	for e, count := range r.Bridges {
 		bridge := prometheus.Labels{"bridge": string(e)}
 		gauge("links", "Links in use through the bridge.", float64(count.Links), bridge)

@@ -19,11 +19,15 @@ const (
 type Count struct {
 	Links int `json:"links"`
 	Usual int `json:"usual_links"`
-	// Collapsed says that it has under a tenth of its usual links, while the gate's other bridges have half of theirs.
+	// Collapsed says that it has under a tenth of its usual links, while the other bridges have half of theirs.
 	// If all are quiet, it may as well be night, or the block on the relays may have ended.
 	Collapsed bool `json:"collapsed"`
 }
 
+// fallen reports whether under a tenth of the usual links are left.
+func (c Count) fallen() bool { return c.Usual >= leastToJudge && 10*c.Links < c.Usual }
+
+// markCollapsed compares bridges with each other. A gate compares its own, and the desk those of all gates.
 func markCollapsed(counts map[gate.Entrance]Count) {
 	var all Count
 	for _, c := range counts {
@@ -31,7 +35,7 @@ func markCollapsed(counts map[gate.Entrance]Count) {
 	}
 	for e, c := range counts {
 		othersBusy := all.Links-c.Links >= max(leastToJudge, (all.Usual-c.Usual)/2)
-		c.Collapsed = c.Usual >= leastToJudge && 10*c.Links < c.Usual && othersBusy
+		c.Collapsed = c.Collapsed || c.fallen() && othersBusy
 		counts[e] = c
 	}
 }

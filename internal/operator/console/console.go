@@ -16,6 +16,7 @@ import (
 
 	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/roster"
 )
 
@@ -27,6 +28,8 @@ const (
 	lookoutPause = 10 * time.Second
 	// onwardPause is the same for the search for a roster that the watched relays do not show.
 	onwardPause = 3 * time.Second
+	// publishTime is about how long a roster takes to reach both the relays and the mirrors.
+	publishTime = 2 * time.Second
 	// Without a reader for this long, no more of these are made.
 	readerPatience = 30 * time.Second
 	// mailPatience is how long a search waits to hear what mail its people have.
@@ -46,41 +49,50 @@ type Console struct {
 	Published func() *roster.Bundle
 	// Invitations, if set, returns the state of each invitation that is not used, by name. It is asked with each census.
 	Invitations func(*roster.Bundle) map[string]string
-	// Bridges, if set, is asked now and then how the bridges that were dealt are doing.
-	Bridges func(context.Context, *roster.Bundle) ([]bridges.Health, error)
+	// Dealt, if set, returns the desk's ledger of bridges, and Prober what asks how they are doing.
+	Dealt  func() (*bridges.Ledger, error)
+	Prober func(*roster.Bundle) bridges.Prober
 	// Flags are those that the commands which the page suggests need, such as --roster FILE.
 	Flags string
 
-	client ops.Client
-	mux    http.ServeMux
+	client  ops.Client
+	mux     http.ServeMux
+	outages bridges.Outages // only checkBridges uses it
 
 	mu       sync.Mutex
 	known    findings
 	lastRead time.Time
-	search   *search // the last
+	resumed  time.Time // when a reader last came back after the chores had stopped
+	search   *search   // the last
 }
 
 // findings are never changed once they are here, only replaced.
 type findings struct {
-	survey   *ops.Survey
-	census   *ops.Census
-	invited  map[string]string
-	warnings []string
+	survey *ops.Survey
 
-	bridges    []bridges.Health
-	bridgesErr error
+	census    *ops.Census
+	countedOn *ops.Survey // the one with which that census began
+	invited   map[string]string
+
+	warnings []string
+	lookedOn *ops.Survey // the one that they are about
+
+	bridges bridgeFindings
 }
 
 // New returns a console. It shows devices if the client has an enroller's key. It has no guard of
 // its own: serve it through localweb.
 func New(client ops.Client) *Console {
-	c := &Console{client: client, lastRead: time.Now()}
+	c := &Console{client: client, lastRead: wallClock(), outages: make(bridges.Outages)}
 	c.mux.HandleFunc("GET /{$}", c.servePage)
 	for _, name := range []string{"style.css", "live.js"} {
 		c.mux.HandleFunc("GET /"+name, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, name) })
 	}
 	return c
 }
+
+// wallClock runs on while a laptop sleeps.
+func wallClock() time.Time { return time.Now().Round(0) }
 
 func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.mux.ServeHTTP(w, r) }
 
@@ -92,9 +104,9 @@ func (c *Console) Watch(ctx context.Context, b *roster.Bundle) {
 		chores.Go(func() { c.repeat(ctx, censusPause, censusIsOutdated, c.countDevices) })
 	}
 	if c.Lookout != nil {
-		chores.Go(func() { c.repeat(ctx, lookoutPause, nil, c.lookOut) })
+		chores.Go(func() { c.repeat(ctx, lookoutPause, warningsAreOutdated, c.lookOut) })
 	}
-	if c.Bridges != nil {
+	if c.Dealt != nil {
 		chores.Go(func() { c.repeat(ctx, lookoutPause, nil, c.checkBridges) })
 	}
 	var onward atomic.Pointer[roster.Bundle]
@@ -152,7 +164,7 @@ func (c *Console) repeat(ctx context.Context, least time.Duration, isOutdated fu
 			continue
 		}
 		if isOutdated != nil && isOutdated(known) {
-			pause = min(pause, least)
+			pause = min(pause, censusPause)
 		}
 		if time.Since(ended) >= pause {
 			start := time.Now()
@@ -163,8 +175,13 @@ func (c *Console) repeat(ctx context.Context, least time.Duration, isOutdated fu
 	}
 }
 
-// censusIsOutdated reports whether a cell that could not name its devices now can.
+// censusIsOutdated reports whether a cell that could not name its devices now can, or whether
+// relays have fallen or returned since the census began. It may have waited for those, as the next will not.
 func censusIsOutdated(known findings) bool {
+	alike := func(a, b ops.RelayState) bool { return isDown(a) == isDown(b) }
+	if known.countedOn != nil && !slices.EqualFunc(known.countedOn.Relays, known.survey.Relays, alike) {
+		return true
+	}
 	for i, cell := range known.survey.Cells {
 		able := 0
 		for _, relay := range known.survey.Seats(i) {
@@ -184,31 +201,48 @@ func (c *Console) countDevices(ctx context.Context, known findings) {
 		return
 	}
 	b := known.survey.Bundle
-	census, _ := c.client.SomeDevices(ctx, b, ops.Choice{Behind: b.Roster.Version, Few: fewOf(listedBehind, b)}) // it names the cells that did not answer
+	census, _ := c.client.WithoutDown(known.survey).SomeDevices(ctx, b, ops.Choice{Behind: b.Roster.Version, Few: fewOf(listedBehind, b)}) // it names the cells that did not answer
 	census.FillFrom(known.census)
 	var invited map[string]string
 	if c.Invitations != nil {
 		invited = c.Invitations(known.survey.Bundle)
 	}
-	c.update(func(f *findings) { f.census, f.invited = census, invited })
+	c.update(func(f *findings) { f.census, f.countedOn, f.invited = census, known.survey, invited })
 }
 
+func warningsAreOutdated(known findings) bool {
+	return known.lookedOn != nil && known.lookedOn.Bundle.Sum() != known.survey.Bundle.Sum()
+}
+
+// lookOut looks twice before it shows a new warning, since relays and mirrors differ while a roster is being published.
 func (c *Console) lookOut(ctx context.Context, known findings) {
-	warnings := c.Lookout(ctx, known.survey)
-	c.update(func(f *findings) { f.warnings = warnings })
+	s := known.survey
+	warnings := c.Lookout(ctx, s)
+	isNew := func(warning string) bool { return !slices.Contains(known.warnings, warning) }
+	if slices.ContainsFunc(warnings, isNew) && live.Sleep(ctx, publishTime) {
+		c.update(func(f *findings) { s = f.survey })
+		warnings = c.Lookout(ctx, s)
+	}
+	c.update(func(f *findings) { f.warnings, f.lookedOn = warnings, s })
 }
 
-func (c *Console) checkBridges(ctx context.Context, known findings) {
-	found, err := c.Bridges(ctx, known.survey.Bundle)
-	c.update(func(f *findings) { f.bridges, f.bridgesErr = found, err })
+// read returns what a reader may be shown. A census from before the chores stopped says nothing of who is connected now.
+func (c *Console) read() findings {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known, now := c.known, wallClock()
+	if now.Sub(c.lastRead) >= readerPatience {
+		c.resumed = now
+	}
+	c.lastRead = now
+	if known.census != nil && known.census.Taken.Before(c.resumed) && !now.Before(c.resumed) {
+		known.census = nil
+	}
+	return known
 }
 
 func (c *Console) servePage(w http.ResponseWriter, r *http.Request) {
-	c.mu.Lock()
-	known := c.known
-	c.lastRead = time.Now()
-	c.mu.Unlock()
-
+	known := c.read()
 	retired := c.retired(known.survey)
 	if retired {
 		known.census = nil
@@ -240,7 +274,7 @@ func (c *Console) addMail(ctx context.Context, v *view) {
 	for _, person := range v.Found {
 		names = append(names, person.Name)
 	}
-	mailboxes, _ := c.client.Mailboxes(ctx, v.Survey.Bundle, names)
+	mailboxes, _ := c.client.WithoutDown(v.Survey).Mailboxes(ctx, v.Survey.Bundle, names)
 	for i, name := range names {
 		v.Found[i].Mail = mailboxes[name]
 	}

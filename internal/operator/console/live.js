@@ -9,6 +9,7 @@ const silence = /** @type {HTMLElement} */ (document.getElementById("silence"));
 const find = /** @type {HTMLInputElement | null} */ (document.getElementById("find"));
 
 let heardAt = Date.now();
+let linkIsOld = false;
 let searching = new AbortController();
 
 /**
@@ -43,6 +44,7 @@ function morph(node, wanted) {
  */
 async function render(query, signal) {
   const response = await fetch(`./?${new URLSearchParams(query ? { find: query } : {})}`, { signal });
+  linkIsOld = response.status === 403;
   if (!response.ok) throw new Error(response.statusText);
   return new DOMParser().parseFromString(await response.text(), "text/html");
 }
@@ -81,11 +83,14 @@ async function search() {
 
 function showSilence() {
   const quietMs = Date.now() - heardAt;
-  const stale = quietMs > staleMs;
+  const stale = linkIsOld || quietMs > staleMs;
   silence.hidden = !stale;
   document.body.classList.toggle("stale", stale);
   if (stale) {
-    silence.textContent = `The console has not answered for ${Math.round(quietMs / 1000)} s. All below is out of date.`;
+    const cause = linkIsOld
+      ? "This link is old. Open the one that the console printed when it last started."
+      : `The console has not answered for ${Math.round(quietMs / 1000)} s.`;
+    silence.textContent = `${cause} All below is out of date.`;
     document.title = "(stale) Driftwood console";
   }
 }

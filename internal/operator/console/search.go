@@ -34,9 +34,9 @@ func (c *Console) searchable(ctx context.Context, v *view) *ops.Census {
 		return v.Census
 	}
 	if roster.CheckName(wanted) != nil {
-		return &ops.Census{Bundle: v.Survey.Bundle}
+		return &ops.Census{Bundle: v.Survey.Bundle, Taken: v.Now}
 	}
-	s := c.searchFor(wanted, v.Survey.Bundle)
+	s := c.searchFor(wanted, v.Survey)
 	select {
 	case <-s.done:
 		return s.found
@@ -46,7 +46,7 @@ func (c *Console) searchable(ctx context.Context, v *view) *ops.Census {
 }
 
 // searchFor keeps one search at a time, so that typing a name does not set off one for each letter.
-func (c *Console) searchFor(wanted string, b *roster.Bundle) *search {
+func (c *Console) searchFor(wanted string, survey *ops.Survey) *search {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.search != nil && c.search.wanted == wanted && time.Since(c.search.began) < searchLife {
@@ -61,8 +61,8 @@ func (c *Console) searchFor(wanted string, b *roster.Bundle) *search {
 	go func() {
 		defer close(s.done)
 		defer cancel()
-		choice := ops.Choice{Words: words[:min(len(words), wire.MaxWords)], Name: wanted, Few: fewOf(listedFound, b)}
-		s.found, _ = c.client.SomeDevices(ctx, b, choice) // it names the cells that did not answer
+		choice := ops.Choice{Words: words[:min(len(words), wire.MaxWords)], Name: wanted, Few: fewOf(listedFound, survey.Bundle)}
+		s.found, _ = c.client.WithoutDown(survey).SomeDevices(ctx, survey.Bundle, choice) // it names the cells that did not answer
 	}()
 	c.search = s
 	return s

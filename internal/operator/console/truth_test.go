@@ -13,6 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/ops/opstest"
 	"tideline.example/driftwood/internal/platform/localweb"
@@ -34,6 +35,9 @@ type room struct {
 	invited   map[string]string
 	published atomic.Pointer[roster.Bundle]
 	hang      atomic.Bool // the console's new connections get no answer
+	hung      sync.Map    // the addresses of which that holds anyway
+	ledger    *bridges.Ledger
+	adjust    func(*Console) // before it starts
 }
 
 func newRoom(t *testing.T) *room {
@@ -71,7 +75,7 @@ func (r *room) open(b *roster.Bundle) {
 	r.must(err)
 	client := r.client
 	client.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if r.hang.Load() {
+		if _, hung := r.hung.Load(address); hung || r.hang.Load() {
 			<-ctx.Done()
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
@@ -79,6 +83,12 @@ func (r *room) open(b *roster.Bundle) {
 	console := New(client)
 	console.Published = r.published.Load
 	console.Invitations = func(*roster.Bundle) map[string]string { return r.invited }
+	if r.ledger != nil {
+		console.Dealt, console.Prober = func() (*bridges.Ledger, error) { return r.ledger, nil }, r.prober
+	}
+	if r.adjust != nil {
+		r.adjust(console)
+	}
 	var running sync.WaitGroup
 	r.t.Cleanup(running.Wait)
 	running.Go(func() { console.Watch(r.t.Context(), b) })
@@ -298,5 +308,5 @@ func TestAnOfflinePersonIsStillKnownAfterANewCellTakesHerMailbox(t *testing.T) {
 	r.open(r.Bundle)
 	r.shows("#adopted", `\d of 2`)
 	r.is(typing("amina"))
-	r.shows("#found", "amina "+cell+` offline; last seen \d+ (s|min) ago 1 `)
+	r.shows("#found", "amina "+cell+` unknown; its former relays last saw it \d+ (s|min) ago at least 1 `)
 }

@@ -40,7 +40,9 @@ type view struct {
 	Cells    []cellView       // the worst first
 	Bridges  []bridges.Health // likewise
 
-	Seats, Up, Current, SafeCells int
+	GatesAsked time.Time
+
+	Seats, Up, Unreached, Current, SafeCells int
 
 	Census   *ops.Census
 	Counted  uint64 // the roster under which the census was taken
@@ -68,7 +70,10 @@ type cellView struct {
 	down   int
 }
 
-type invitation struct{ Name, State string }
+type invitation struct {
+	Name, State string
+	NeverJoined bool // her relays say that the name has had no device
+}
 
 type person struct {
 	ops.Device
@@ -97,17 +102,6 @@ func newView(known findings, now time.Time) *view {
 	return v
 }
 
-func (v *view) addBridges(known findings) {
-	worstFirst := []bridges.Verdict{bridges.Blocked, bridges.Down, bridges.InUse, bridges.Unknown}
-	v.Bridges = slices.SortedStableFunc(slices.Values(known.bridges), func(a, b bridges.Health) int {
-		return cmp.Compare(slices.Index(worstFirst, a.Verdict), slices.Index(worstFirst, b.Verdict))
-	})
-	v.Warnings = append(v.Warnings, bridges.Warnings(v.Bridges)...)
-	if known.bridgesErr != nil {
-		v.Warnings = append(v.Warnings, "Nothing is known of the bridges: "+known.bridgesErr.Error())
-	}
-}
-
 func isDown(relay ops.RelayState) bool { return relay.Err != nil }
 
 // Gone names the removed relays that are waited for and do not answer, as --write-off takes them.
@@ -130,6 +124,8 @@ func (v *view) addCells() {
 				v.Up++
 			} else if isDown(relay) {
 				cell.down++
+			} else {
+				v.Unreached++
 			}
 			if relay.Current {
 				v.Current++
@@ -170,7 +166,7 @@ func (v *view) addCensus(census *ops.Census) {
 		g := &v.Groups[0]
 		if !census.Knows(d.Cell) {
 			g = &v.Groups[2]
-		} else if d.Version == 0 || d.Version >= v.Counted {
+		} else if d.Version == 0 || d.Earlier || d.Version >= v.Counted {
 			g = &v.Groups[1]
 		}
 		if g.Count++; g.Count <= listedBehind {
@@ -194,7 +190,7 @@ func (v *view) find(in *ops.Census, invited map[string]string) {
 	wanted := staff.DeviceName(v.Query)
 	words := strings.Split(wanted, "-")
 	matches := func(name string) bool {
-		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(name, word) })
+		return wanted != "" && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(name, word) })
 	}
 	var found []person
 	for _, d := range in.Everyone() {
@@ -210,12 +206,19 @@ func (v *view) find(in *ops.Census, invited map[string]string) {
 		v.FoundCount = max(v.FoundCount, in.Counts.Chosen)
 	}
 	for _, name := range slices.Sorted(maps.Keys(invited)) {
-		hasDevice := func(p person) bool { return p.Name == name && p.Standing == wire.Enrolled }
-		if len(v.Invited) < listedFound && matches(name) && !slices.ContainsFunc(found, hasDevice) {
-			v.Invited = append(v.Invited, invitation{name, invited[name]})
+		if len(v.Invited) == listedFound || !matches(name) {
+			continue
+		}
+		at := slices.IndexFunc(found, func(p person) bool { return p.Name == name })
+		if at < 0 || found[at].Standing != wire.Enrolled {
+			isWhole := in.Knows(v.Roster.Cells[v.Roster.Home(name)].Name) && v.FoundCount == len(found)
+			v.Invited = append(v.Invited, invitation{name, invited[name], at < 0 && isWhole})
 		}
 	}
 }
+
+// SearchIsOld reports whether what was found is too old to pass under the time at the top of the page.
+func (v *view) SearchIsOld() bool { return v.Ago(v.Searched.Taken) > staleAfter }
 
 // Waiting says how much mail waits for someone.
 func (v *view) Waiting(p person) string {
@@ -243,15 +246,20 @@ func (v *view) Count(n int) string {
 	return fmt.Sprint("at least ", n)
 }
 
+// Heading counts a group. In a large network only a few names are fetched, so the unknown ones have no number.
+func (v *view) Heading(g group) string {
+	if g.ID == "unknown" && v.Census.Counts != nil {
+		return "Some of the unknown"
+	}
+	return v.Count(g.Count) + " " + g.Title
+}
+
 // Ago is the time since t.
 func (v *view) Ago(t time.Time) time.Duration { return max(v.Now.Sub(t), 0) }
 
 // Presence says whether a device is online, or when it last was.
 func (v *view) Presence(d ops.Device) string {
-	seen := "never, by its present relays"
-	if !d.Seen.IsZero() {
-		seen = ops.Span(v.Ago(d.Seen)) + " ago"
-	}
+	seen := ops.Span(v.Ago(d.Seen)) + " ago"
 	switch {
 	case d.Standing != wire.Enrolled && v.Census.Knows(d.Cell):
 		return d.StandingInWords()
@@ -259,6 +267,10 @@ func (v *view) Presence(d ops.Device) string {
 		return "unknown; was " + d.StandingInWords()
 	case slices.Contains(v.Census.Copied, d.Name):
 		return "on two machines"
+	case d.Earlier:
+		return "unknown; its former relays last saw it " + seen
+	case !v.Census.Knows(d.Cell) && d.Seen.IsZero():
+		return "unknown"
 	case !v.Census.Knows(d.Cell):
 		return "unknown; last seen " + seen
 	case d.Connected:

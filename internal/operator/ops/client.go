@@ -42,6 +42,17 @@ type Client struct {
 
 	MostListed    int      // zero means DefaultMostListed
 	FormerMirrors []string // that earlier rosters name; Publish hands the next one to them too
+
+	down map[roster.Key]error // the relays that are not dialled, and why
+}
+
+// WithoutDown returns a client that does not dial the relays that a survey found down, so that they hold up no other's answer.
+func (c Client) WithoutDown(s *Survey) Client {
+	c.down = make(map[roster.Key]error)
+	for _, relay := range s.Relays {
+		c.down[relay.Key] = relay.Err
+	}
+	return c
 }
 
 func (c Client) patience() time.Duration { return cmp.Or(c.Patience, DefaultPatience) }

@@ -23,6 +23,7 @@ type Device struct {
 	Witnesses  int       // how many relays saw it with that roster
 	Confirmed  uint64    // the newest that two relays, and so an honest one, saw it reach
 	Seen       time.Time // zero if it is unheard from
+	Earlier    bool      // only its former relays saw it, and others that are gone may have seen it since
 	Connected  bool
 	Standing   wire.Standing
 }
@@ -253,7 +254,7 @@ func (c *Census) addEarlier(cell int, said []listing, newest uint64) {
 		}
 		d := &c.Devices[at]
 		slices.SortFunc(items, func(a, b listing) int { return b.Seen.Compare(a.Seen) })
-		d.Seen = items[quorum-1].Seen
+		d.Seen, d.Earlier = items[quorum-1].Seen, true
 		slices.SortFunc(items, func(a, b listing) int { return cmp.Compare(b.Version, a.Version) })
 		d.Version, d.Confirmed, d.Witnesses = items[quorum-1].Version, items[quorum-1].Version, quorum
 	}

@@ -40,6 +40,9 @@ func (c Client) visit(ctx context.Context, rosters *tracker, relay roster.Relay,
 	if c.Memory.shuns(relay.Key) {
 		return errWrittenOff
 	}
+	if err := c.down[relay.Key]; err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &session{ctx: ctx, rosters: rosters, patience: c.patience(), key: relay.Key, memory: c.Memory}

@@ -15,7 +15,7 @@ type tracker struct {
 	changed   chan struct{} // closed when bundle is replaced
 	accepted  []byte        // what brought bundle: hundreds of relays will send the same
 	compact   []byte        // made when it is first needed
-	fork      error
+	fork      *roster.ForkError
 	older     *roster.Bundle // the last that parseOlder read
 	olderData []byte
 }
@@ -45,10 +45,13 @@ func (t *tracker) whole() []byte {
 	return t.compact
 }
 
-// alarm is the evidence of two rosters under one version, if there is any.
+// alarm is the evidence of two rosters under one version, until a newer roster answers it.
 func (t *tracker) alarm() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.fork == nil {
+		return nil
+	}
 	return t.fork
 }
 
@@ -60,13 +63,16 @@ func (t *tracker) offer(data []byte) error {
 		return nil
 	}
 	next, err := t.bundle.Advance(data)
-	if _, forked := errors.AsType[*roster.ForkError](err); forked {
-		t.fork = err
+	if fork, forked := errors.AsType[*roster.ForkError](err); forked {
+		t.fork = fork
 	}
 	if errors.Is(err, roster.ErrHeld) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if t.fork != nil && t.fork.EndsAt(t.bundle, next) {
+		t.fork = nil
 	}
 	close(t.changed)
 	t.bundle, t.changed, t.accepted, t.compact = next, make(chan struct{}), bytes.Clone(data), nil

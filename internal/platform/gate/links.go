@@ -117,6 +117,13 @@ func (g *Gate) HangUp() {
 	}
 }
 
+// OpenLinks counts all links that take room, whether in use or silent.
+func (g *Gate) OpenLinks() int {
+	g.links.mu.Lock()
+	defer g.links.mu.Unlock()
+	return g.links.count
+}
+
 // Links counts, for each entrance that has any, the links in use. A block leaves links open, but silent.
 func (g *Gate) Links() map[Entrance]int {
 	g.links.mu.Lock()

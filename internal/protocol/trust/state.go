@@ -28,8 +28,7 @@ func (s state) advanced(next *roster.Bundle, now host.Reading) state {
 	if next.Roster != s.bundle.Roster {
 		s.clock.adopt(s.bundle.Roster, next.Roster, now)
 	}
-	// A higher version heals two rosters under one. Only a ceremony answers two key records.
-	if a := s.alarm; a != nil && (a.Record && next.Head().Generation > max(a.Number, s.bundle.Head().Generation) || !a.Record && next.Rank() > a.Number) {
+	if s.alarm != nil && s.alarm.EndsAt(s.bundle, next) {
 		s.alarm = nil
 	}
 	s.bundle, s.search = next, s.search.voided()
