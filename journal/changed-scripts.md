@@ -153,3 +153,12 @@ its clock shows the next day. For the same reason the simulation does not requir
 
 `mail.db` now has [two copies of every skipped key](bugs/one-lost-file-lost-waiting-mail.md), so four tests of its size allow twice the bytes for those keys: the three `TestTheKeysOf...` of `endpoint/grants`, and
 `TestAFolderGivesBackTheRoomOfDeletedMail`. None of them has a fault in it.
+
+## Tests of the desk and its console
+
+| Test | Change |
+| --- | --- |
+| `seized.txtar` | `status` must name the loss, and not a `publish --wait` that [ends after 2 s](bugs/tests-that-failed-by-chance.md). |
+| `TestASeizedFolderGivesAwayNothingDeletedOrExpired` | Its limit against a hang starts again with each send. |
+| `TestAnOfflinePersonIsStillKnownAfterANewCellTakesHerMailbox` | It requires the same sighting, [worded as the former relays'](bugs/console-showed-guesses-as-facts.md). |
+| `TestThePagePutsBlockedBridgesFirst` | It was fed verdicts. `TestTheOnlyBridgeOfAGateIsSeenToBeBlockedEvenOnAPhone` requires the same order of real gates. |

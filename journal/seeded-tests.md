@@ -74,10 +74,4 @@ at the later ones. The small disk's test in `device` passed 40 seeds too. The mo
 | `TestEachModeShowsAndAnHonestRelayShowsNone`, its one seed | The test's: it saw tampering in only two of a receipt's fields. | It also checks the ref. |
 | `TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`, 6 of 28 | The README's [known issue](bugs/a-link-that-slows-as-it-is-blocked.md). | None. |
 
-## Open
-
-**`TestMailCrossesSoonAfterALinkReturns`, 3 of 12** (seeds 501, 502 and 508 at aff16609, after a break of 10 s). In the one that we traced, the lead's connection resumed
-only downwards, which kept it the lead. Another path opened at once, but the text sat out 5 s of its backoff.
-
-**`TestAnOverloadedCellRationsChunksAndSaysWhenToReturn`, 1 of 26** (seed 608, just before 584fc081). A relay passed 11.0 MB for a limit of 9.4. It rationed for 3 s, and then sent 399 frames
-with no wait. So it seems to have ceased for a moment to count as overloaded. We did not find out why.
+The tests that these runs left open are in [Tests that failed by chance](bugs/tests-that-failed-by-chance.md).

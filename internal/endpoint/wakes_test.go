@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -312,6 +313,38 @@ func TestWakesOnAThinLinkShowSavedBesideTheSilent(t *testing.T) {
 			})
 		}
 	}
+}
+
+// expectShortWakesToSave has a phone on a thin link wake for 28 s at a time, which is about what a phone's system allows.
+func expectShortWakesToSave(t *testing.T, kbit int, silent string) {
+	t.Run(fmt.Sprint(silent, kbit), func(t *testing.T) {
+		play(t, sim.Config{Cells: 3}, func(s *stage) {
+			d := s.from
+			s.to.Kill()
+			s.put(link{second, kbit}, d)
+			s.Confine(map[string]sim.Party{"a relay": s.foreign(d)[4], "a mirror": s.Mirror}[silent])
+			for wake := range 7 {
+				d.Kill()
+				s.Run(2 * minute)
+				d.Start()
+				m := d.Send(s.to, 100)
+				if s.Run(28 * second); wake >= 3 && !m.Saved {
+					t.Errorf("wake %d showed nothing as saved", wake)
+				}
+			}
+		})
+	})
+}
+
+func TestShortWakesOnAThinLinkShowSavedBesideASilentRelay(t *testing.T) {
+	expectShortWakesToSave(t, 8, "a relay")
+}
+
+func TestKnownShortWakesShowSavedBesideTheSilent(t *testing.T) {
+	known.Bug(t, "Wakes of half a minute may never show mail as saved", `wake \d showed nothing as saved`)
+	expectShortWakesToSave(t, 4, "a relay")
+	expectShortWakesToSave(t, 4, "a mirror")
+	expectShortWakesToSave(t, 8, "a mirror")
 }
 
 // SyncUntil looks again only at an event.

@@ -20,7 +20,8 @@ type slowCore struct {
 	net    *sim.Network
 	queues map[host.Link][]func()
 	turns  []host.Link
-	served int // in this turn
+	served int           // in this turn
+	spared []*sim.Device // whose frames cost nothing
 }
 
 const frameCost = time.Millisecond
@@ -30,6 +31,10 @@ func (c *slowCore) Received(l host.Link, f wire.Frame) { c.add(l, func() { c.Mac
 func (c *slowCore) Closed(l host.Link, err error) { c.add(l, func() { c.Machine.Closed(l, err) }) }
 
 func (c *slowCore) add(l host.Link, work func()) {
+	if slices.ContainsFunc(c.spared, func(d *sim.Device) bool { return d.Node.Key == l.Peer() }) {
+		work()
+		return
+	}
 	if len(c.turns) == 0 {
 		c.host.After(frameCost, c.next)
 	}
@@ -57,10 +62,10 @@ func (c *slowCore) next() {
 }
 
 // slowDown restarts the relays, one by one, on slow cores.
-func slowDown(n *sim.Network, relays []*sim.Relay) {
+func slowDown(n *sim.Network, relays []*sim.Relay, spared ...*sim.Device) {
 	for _, r := range relays {
 		r.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-			return &slowCore{Machine: start(h), host: h, net: n, queues: make(map[host.Link][]func())}
+			return &slowCore{Machine: start(h), host: h, net: n, spared: spared, queues: make(map[host.Link][]func())}
 		}
 		r.Kill()
 		r.Start()

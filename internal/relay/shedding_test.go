@@ -6,14 +6,22 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
+// A bottleneck is what keeps a cell from getting through a flood.
+type bottleneck struct {
+	slowCores bool
+	latency   time.Duration // of the disks
+	backlog   int           // bytes by which they claim to be behind
+}
+
 // overload keeps letters waiting at every relay of one cell, until the function that it returns is called.
-func overload(n *sim.Network, senders []*sim.Device, to *sim.Device) (end func()) {
+func overload(n *sim.Network, cause bottleneck, senders []*sim.Device, to *sim.Device) (end func()) {
 	for _, r := range n.Relays {
-		r.Disk.Latency, r.Disk.Backlog = 300*time.Millisecond, 9<<20
+		r.Disk.Latency, r.Disk.Backlog = cause.latency, cause.backlog
 	}
 	flooding := true
 	var flood func()
@@ -35,61 +43,109 @@ func overload(n *sim.Network, senders []*sim.Device, to *sim.Device) (end func()
 	}
 }
 
-func TestAnOverloadedCellRationsChunksAndSaysWhenToReturn(t *testing.T) {
-	const size, seconds, debt, ration = 14 << 20, 4, 5, 1 << 20
-	sim.EachEnd(t, func(t *testing.T, end string) {
-		n, from, to := sim.Script(t, sim.Config{Cells: 1, Devices: 27}) // enough that no relay is ever left without a queue
-		var others []*sim.Device
-		for _, d := range n.Devices {
-			if d != from && d != to {
-				others = append(others, d)
+const (
+	filmSize   = 14 << 20
+	watched    = 4                   // seconds
+	mostPassed = (watched + 5) << 20 // the ration of that time, and five seconds of debt
+	crowd      = 27
+)
+
+// A screening is what became of a film in the first seconds of an overload.
+type screening struct {
+	moved, waits int
+	byRelay      map[*world.Node]int
+	finish       func() (moved int) // ends the overload, and waits for the film
+}
+
+// screen has one end move a film through an overloaded cell.
+func screen(t *testing.T, cause bottleneck, end string, devices int) screening {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1, Devices: devices})
+	if cause.slowCores {
+		slowDown(n, n.Relays, from, to) // so only the ration can hold their chunks back
+	}
+	var others []*sim.Device
+	for _, d := range n.Devices {
+		if d != from && d != to {
+			others = append(others, d)
+		}
+	}
+	to.Kill()
+	var film *sim.Message
+	if end == "recipient" {
+		film = from.SendFile(to, filmSize)
+		n.AwaitSaved(5*minute, film)
+	}
+	calm := overload(n, cause, others[1:], others[0])
+	device := map[string]*sim.Device{"sender": from, "recipient": to}[end]
+	moved := sim.ChunkBytes(n, device)
+	byRelay := make(map[*world.Node]int)
+	waits := sim.Tally(n, func(a, b *world.Node, f wire.Frame) int {
+		var wait time.Duration
+		switch f := f.(type) {
+		case *wire.Staged:
+			wait = f.Wait
+		case *wire.Chunks:
+			switch device.Node {
+			case a:
+				byRelay[b] += len(f.Data)
+			case b:
+				byRelay[a] += len(f.Data)
 			}
+			wait = f.Wait
 		}
-		to.Kill()
-		var film *sim.Message
-		if end == "recipient" {
-			film = from.SendFile(to, size)
-			n.AwaitSaved(5*minute, film)
-		}
-		calm := overload(n, others[1:], others[0])
-		device := map[string]*sim.Device{"sender": from, "recipient": to}[end]
-		moved := sim.ChunkBytes(n, device)
-		byRelay := make(map[*world.Node]int)
-		waits := sim.Tally(n, func(a, b *world.Node, f wire.Frame) int {
-			var wait time.Duration
-			switch f := f.(type) {
-			case *wire.Staged:
-				wait = f.Wait
-			case *wire.Chunks:
-				switch device.Node {
-				case a:
-					byRelay[b] += len(f.Data)
-				case b:
-					byRelay[a] += len(f.Data)
-				}
-				wait = f.Wait
-			}
-			return int(min(wait, 1))
-		})
-		if end == "sender" {
-			film = from.SendFile(to, size)
-		}
-		to.Start()
-		n.Run(seconds * second)
-		if *moved == 0 || *waits == 0 {
-			t.Errorf("%d bytes passed, and %d answers named a wait", *moved, *waits)
-		}
-		for r, bytes := range byRelay {
-			if bytes > (seconds+debt)*ration {
-				t.Errorf("%s passed %d bytes in %d s", r, bytes, seconds)
-			}
-		}
+		return int(min(wait, 1))
+	})
+	if end == "sender" {
+		film = from.SendFile(to, filmSize)
+	}
+	to.Start()
+	n.Run(watched * second)
+	return screening{*moved, *waits, byRelay, func() int {
 		calm()
 		sim.AwaitFiles(n, minute, film)
-		if *moved > size*11/10 {
-			t.Errorf("%d bytes crossed the link", *moved)
+		return *moved
+	}}
+}
+
+func (s screening) expectRationed(t *testing.T) {
+	if s.moved == 0 || s.waits == 0 {
+		t.Errorf("%d bytes passed, and %d answers named a wait", s.moved, s.waits)
+	}
+	for r, bytes := range s.byRelay {
+		if bytes > mostPassed {
+			t.Errorf("%s passed %d bytes in %d s", r, bytes, watched)
+		}
+	}
+}
+
+func TestAnOverloadedCellRationsChunksAndSaysWhenToReturn(t *testing.T) {
+	sim.EachEnd(t, func(t *testing.T, end string) {
+		s := screen(t, bottleneck{latency: 300 * time.Millisecond, backlog: 9 << 20}, end, crowd)
+		s.expectRationed(t)
+		if moved := s.finish(); moved > filmSize*11/10 {
+			t.Errorf("%d bytes crossed the link", moved)
 		}
 	})
+}
+
+// With slow cores, nothing tells a relay of the overload but the requests that wait there. Which relays have any is
+// a matter of chance, so each of these tests tries several crowds.
+var busyCores = bottleneck{slowCores: true, latency: time.Millisecond}
+
+func TestRequestsThatWaitAreEnoughForARelayToRationChunks(t *testing.T) {
+	for more := range 8 {
+		if screen(t, busyCores, "sender", crowd+more).waits > 0 {
+			return
+		}
+	}
+	t.Error("no answer named a wait")
+}
+
+func TestKnownEveryRelayOfATrulyOverloadedCellRationsChunks(t *testing.T) {
+	known.Bug(t, "A large file can slow an overloaded cell further", `passed \d+ bytes in 4 s`)
+	for more := 0; more < 8 && !t.Failed(); more++ {
+		screen(t, busyCores, "recipient", crowd+more).expectRationed(t)
+	}
 }
 
 func TestOneRelayThatSaysItIsOverloadedHoldsUpNoPhoto(t *testing.T) {

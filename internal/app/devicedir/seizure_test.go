@@ -2,6 +2,7 @@ package devicedir_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -54,7 +55,11 @@ func fileOf(message int) string {
 
 func TestASeizedFolderGivesAwayNothingDeletedOrExpired(t *testing.T) {
 	t.Parallel()
-	n, ctx, secret := dt.Start(t, 1), dt.Context(t), devicedir.Secret{Passphrase: "seven quiet herons"}
+	// The sends take minutes on a busy machine, so the patience starts again with each.
+	ctx, giveUp := context.WithCancel(t.Context())
+	hang := time.AfterFunc(dt.Patience, giveUp)
+	defer hang.Stop()
+	n, secret := dt.Start(t, 1), devicedir.Secret{Passphrase: "seven quiet herons"}
 	folders := []devicedir.Folder{{Dir: n.Folder("amina"), Secret: secret}, {Dir: n.Folder("bilal"), Secret: secret}}
 	var devices []*device.Device
 	for _, f := range folders {
@@ -77,6 +82,7 @@ func TestASeizedFolderGivesAwayNothingDeletedOrExpired(t *testing.T) {
 		}
 		sent := dt.Must(amina.SendWith(ctx, "bilal", []byte(bodies[i]), terms))
 		file.Close()
+		hang.Reset(dt.Patience)
 		if i%3 == 0 {
 			deleted = append(deleted, sent.Pos)
 		}

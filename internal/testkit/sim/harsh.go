@@ -293,7 +293,8 @@ func (s *storm) die() {
 
 func (s *storm) loseCell() {
 	cell := s.Cell(s.busyRelay().Cell)
-	s.lostCells, s.cardsLost = append(s.lostCells, cell[0].Cell), true
+	s.excuseCell(cell[0].Cell)
+	s.cardsLost = true
 	if s.OneIn(2) && len(s.Relays) < mostRelays {
 		for _, r := range cell {
 			r.Destroy()

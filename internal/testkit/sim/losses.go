@@ -8,20 +8,31 @@ import (
 
 // losses are a storm's faults beyond the fault model. Each excuses only the mail that it can have reached.
 type losses struct {
-	lostCells []string
-	robbedTo  uint64            // the highest version that a thief has signed
-	swapped   map[*Message]bool // it was on two new volumes that were taken away, and on no other honest disk
+	inLostCell map[*Message]bool // it had left for a cell when that was lost; nil if none was
+	robbedTo   uint64            // the highest version that a thief has signed
+	swapped    map[*Message]bool // it was on two new volumes that were taken away, and on no other honest disk
 }
 
 func (n *Network) hadDisaster() bool {
-	return n.lostCells != nil || n.robbedTo != 0 || n.swapped != nil
+	return n.inLostCell != nil || n.robbedTo != 0 || n.swapped != nil
 }
 
 // mayBeLost reports whether relays may lose the message although it is saved.
 func (n *Network) mayBeLost(m *Message) bool {
-	return n.Lossy || n.swapped[m] || m.sentUnder <= n.robbedTo || n.lostCells != nil && slices.ContainsFunc(n.Bundles, func(b *roster.Bundle) bool {
-		return slices.Contains(n.lostCells, b.Roster.Cells[b.Roster.Home(m.To)].Name)
-	})
+	return n.Lossy || n.swapped[m] || m.sentUnder <= n.robbedTo || n.inLostCell[m]
+}
+
+// excuseCell comes as a cell loses its disks. Mail that leaves later is saved on the new ones, and has no excuse.
+func (n *Network) excuseCell(name string) {
+	if n.inLostCell == nil {
+		n.inLostCell = make(map[*Message]bool)
+	}
+	for _, m := range n.Messages {
+		wasHome := func(b *roster.Bundle) bool { return b.Roster.Cells[b.Roster.Home(m.To)].Name == name }
+		if len(m.Letters) > 0 && slices.ContainsFunc(n.Bundles, wasHome) {
+			n.inLostCell[m] = true
+		}
+	}
 }
 
 // excuseSwap comes before the new volumes of some cellmates are all taken away. Saved means two disks, so only what
