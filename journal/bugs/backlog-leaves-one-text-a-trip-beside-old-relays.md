@@ -1,6 +1,6 @@
 # Beside relays of 3.0.0, a camp's backlog leaves one text a trip
 
-Open. A phone of 3.0.0 does not have it.
+Fixed. A phone of 3.0.0 does not have it.
 
 **Who found it.** An independent test of [receipts for each letter](receipts-for-later-letters-saved-an-earlier-one.md).
 
@@ -8,5 +8,9 @@ Open. A phone of 3.0.0 does not have it.
 
 **Cause.** A relay of 3.0.0 puts only the last receipt for each name in its reply, and `CoveredByCarried` now notes only that letter as being at the relays.
 `addLetters` takes all the others for new, so they fill the next pouch too.
+
+**Fix.** The letters before one that is at the relays are packed last, as repeats. They are still not shown as being there.
+
+**Test.** `TestLettersBeforeOneThatAPouchHasPostedDoNotFillTheNext`.
 
 **Script.** `cases/bug-ways-backlog-leaves-one-text-a-trip-beside-old-relays`.

@@ -13,10 +13,10 @@ has every receipt, where it had the last for each name.
 
 **Three mistakes.** The rule that nothing is sealed behind a second sealing guarded one case of this, and was taken out. Each refusal in a backlog then sent all the rest again, so it is back.
 And after a burn, a letter was confirmed again by its two remaining receipts, and nothing then counted them. Last, a message whose letter was acknowledged kept its receipts
-when it was sealed for a new phone, and so was not sent. A seed of `TestHarsh` found that, and `TestReceiptsForOneSealingDoNotCountForTheNext` shows it.
+when it was sealed for a new phone, and so was not sent. Six of 6,000 fresh seeds failed by that, and `TestReceiptsForOneSealingDoNotCountForTheNext` shows it.
 
-**Cost.** Each letter whose receipts were lost costs about 250 bytes more, and they come a round trip later. A letter behind one that the owners reject stays `queued`.
-Beside relays of 3.0.0, a pouch shows only its last letter to each name as being at the relays, and the others are carried again.
+**Cost.** Each letter whose receipts were lost costs about 250 bytes more, and they come a round trip later. So does each that a pouch has posted, once its sender has a link.
+A message can be `saved` before an earlier one is. Beside relays of 3.0.0, a pouch shows only its last letter to each name as being at the relays.
 
 **What is left.** A sender that still runs 3.0.0 goes on drawing the wrong conclusion. No relay can know of a letter that never reached it.
 

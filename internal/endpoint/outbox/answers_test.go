@@ -18,7 +18,7 @@ func TestSavedTakesTwoOwnersReceiptsForEachLetter(t *testing.T) {
 	letters := r.write("one", "two", "three")
 	r.vouchFor(letters[2], 0, 0)
 	r.vouchFor(letters[1], 0, 2)
-	r.wantStates(queued, queued, queued)
+	r.wantStates(queued, saved, queued)
 	offer := await[*wire.Offer](r, 0)
 	r.Expect(offer.Unsaved && slices.Equal(offer.Refs, []wire.Ref{refOf(letters[0])}), "the offer is of %v", offer.Refs)
 	r.vouchFor(letters[0], 0, 2)
@@ -56,12 +56,24 @@ func TestReceiptsBehindAnAckSaveNoEarlierLetter(t *testing.T) {
 	letters := r.write("one", "two", "three")
 	r.answer(r.bilal, wire.Acked, letters[1])
 	r.vouchFor(letters[2], 0, 1, 2)
-	r.wantStates(queued, delivered, queued)
+	r.wantStates(queued, delivered, saved)
 	carried := &wire.Receipts{Ref: refOf(letters[2]), Vouches: []wire.Vouch{r.receipt(refOf(letters[2]), 0), r.receipt(refOf(letters[2]), 1)}}
 	covered := r.CoveredByCarried([]*wire.Receipts{carried})
 	r.Expect(slices.Equal(covered, []wire.ID{letters[2].Letter.ID}), "a pouch's receipts for one letter cover %d", len(covered))
-	r.answer(r.bilal, wire.Acked, letters[0])
-	r.wantStates(delivered, delivered, saved)
+	r.crash()
+	r.wantStates(queued, delivered, saved)
+	r.Expect(await[*wire.Offer](r, second).Unsaved, "the next run takes the first for saved")
+}
+
+func TestLettersBeforeOneThatAPouchHasPostedDoNotFillTheNext(t *testing.T) {
+	r := start(t)
+	letters := r.write("one", "two", "three")
+	r.Note(letters[1].Letter.ID, report.Whereabouts{Place: report.AtRelays})
+	for range 2 {
+		r.Expect(r.WasAtRelays(letters[0].Letter.ID) && !r.WasAtRelays(letters[2].Letter.ID), "the third is not packed first")
+		r.Expect(r.List(0, 1)[0].Where.Place != report.AtRelays, "the first is shown as at the relays")
+		r.crash()
+	}
 }
 
 func TestAFalseAckIsDisputedAndDeliversNothing(t *testing.T) {

@@ -155,6 +155,9 @@ func (o *Outbox) TakeBackNotes(stays func(wire.ID) bool) {
 
 func (o *Outbox) setNote(m *message, where report.Whereabouts) {
 	m.where = where
+	if where.Place == report.AtRelays {
+		m.stream.posted = max(m.stream.posted, m.pos)
+	}
 	m.save(o.env.Store)
 	o.announce(m, report.Progressed)
 }

@@ -3,7 +3,6 @@ package outbox
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -40,10 +39,11 @@ func (o *Outbox) UnsavedBody(id wire.ID) (body wire.Blob, has bool) {
 	return wire.Blob{}, false
 }
 
-// WasAtRelays reports whether replies to a pouch, or receipts on a link, have shown a letter to be with its owners.
+// WasAtRelays reports whether replies to a pouch, or receipts on a link, have shown a letter or a later one to be with its
+// owners. That only decides what is packed first. A relay of 3.0.0 replies with its receipt for the last letter alone.
 func (o *Outbox) WasAtRelays(id wire.ID) bool {
 	m := o.byID[id]
-	return m != nil && (m.stage == vouchedFor || m.where.Place == report.AtRelays)
+	return m != nil && (m.stage == vouchedFor || m.pos <= m.stream.posted)
 }
 
 // CoveredByCarried lists the letters that have two among some receipts. They have no

@@ -18,9 +18,7 @@ func (o *Outbox) markSaved(s *stream, upTo uint64) {
 	o.setReason(s, "")
 	for _, m := range letters {
 		m.stage = vouchedFor
-		if len(m.claims) == 0 {
-			m.relays = m.receipts.vouchers(o.env.CellOf(s.to))
-		}
+		m.noteVouchers(o.env.CellOf(s.to))
 		if !o.vouch(m) {
 			m.save(o.env.Store)
 		}
@@ -32,7 +30,7 @@ func (o *Outbox) markSaved(s *stream, upTo uint64) {
 // the present owners' receipts for every claim that is open. Those of former owners don't add up with theirs.
 func (o *Outbox) vouch(m *message) bool {
 	lacksReceipts := func(c *claim) bool { return c.open() && !c.current }
-	if m.state() != report.Queued || m.stage < vouchedFor || slices.ContainsFunc(m.claims, lacksReceipts) {
+	if m.state() != report.Queued || (m.stage < vouchedFor && !m.isSavedAhead()) || slices.ContainsFunc(m.claims, lacksReceipts) {
 		return false
 	}
 	if !o.parts.Fresh.Vouched() || !o.parts.Fresh.Searched() {
@@ -59,6 +57,17 @@ func (o *Outbox) vouch(m *message) bool {
 		o.showSaved(m)
 	})
 	return true
+}
+
+// isSavedAhead reports whether a letter has its receipts before earlier ones have theirs. Its owners then hold all that
+// its recipient will wait for, unless that is a large body.
+func (m *message) isSavedAhead() bool {
+	s := m.stream
+	lacksBody := func(earlier *message) bool {
+		body := earlier.body()
+		return body != nil && s.queues(earlier) && (earlier.holdsBack() || body.doubted)
+	}
+	return m.stage == sealed && m.pos > s.confirmed && m.receipts.paired() && !slices.ContainsFunc(s.enclosed[:search(s.enclosed, m.pos-1)], lacksBody)
 }
 
 func (o *Outbox) showSaved(m *message) {
@@ -99,7 +108,7 @@ func (o *Outbox) retractUntold(s *stream) {
 		s.confirmed = min(s.confirmed, s.saved)
 		o.retract(m)
 	}
-	for _, m := range s.enclosed {
+	for _, m := range s.all() {
 		if m.saved && m.shown == report.Queued {
 			o.retract(m)
 		}

@@ -76,6 +76,11 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 	moved := s.confirm()
 	x.askForReceipts(s, p)
 	if !moved {
+		if m.receipts.paired() {
+			x.landFlights(s, m.pos, m.pos)
+			x.countReceipts(s)
+			x.proceed(s)
+		}
 		return
 	}
 	// The rejection may be of the try before, if the letter has gone up again.
@@ -121,6 +126,29 @@ func (x *transmitter) countReceipts(s *stream) {
 	if len(s.between(s.saved, upTo)) > 0 && x.fresh.Searched() {
 		x.outbox.markSaved(s, upTo)
 	}
+	for _, m := range s.between(s.confirmed, slices.Max(s.reached[:])) {
+		if !m.saved && m.receipts.paired() {
+			m.noteVouchers(x.env.CellOf(s.to))
+			x.outbox.vouch(m)
+		}
+	}
+}
+
+// noteVouchers leaves a message with claims to those.
+func (m *message) noteVouchers(owners *roster.Cell) {
+	if len(m.claims) == 0 {
+		m.relays = m.receipts.vouchers(owners)
+	}
+}
+
+// landFlights follows an answer for some letters that has overtaken that for an earlier one.
+func (x *transmitter) landFlights(s *stream, first, last uint64) {
+	from, _ := s.flightOf(first)
+	to, _ := s.flightOf(last + 1)
+	for _, f := range s.flights[from:to] {
+		x.window.Land(f.Flight, x.env.Now())
+	}
+	s.flights = slices.Delete(s.flights, from, to)
 }
 
 // takeAck takes a true ack of a message's letter. Only its sum says anything of the letters before.
@@ -135,12 +163,7 @@ func (x *transmitter) takeAck(p *links.Path, m *message, ack *wire.Answer) {
 	} else if first.pos <= s.after(s.confirmed).pos {
 		x.moved(s, p, m.pos)
 	} else {
-		from, _ := s.flightOf(first.pos)
-		to, _ := s.flightOf(m.pos + 1)
-		for _, f := range s.flights[from:to] {
-			x.window.Land(f.Flight, now)
-		}
-		s.flights = slices.Delete(s.flights, from, to)
+		x.landFlights(s, first.pos, m.pos)
 	}
 	s.roomMade = true
 	x.rewardPoll(s.offer)

@@ -107,7 +107,7 @@ func (o *Outbox) unseal(s *stream, from uint64) {
 	for _, m := range s.between(from-1, s.sealed) {
 		o.requeue(m)
 	}
-	for _, mark := range []*uint64{&s.sealed, &s.durable, &s.saved} {
+	for _, mark := range []*uint64{&s.sealed, &s.durable, &s.saved, &s.posted} {
 		*mark = min(*mark, from-1)
 	}
 	s.era++

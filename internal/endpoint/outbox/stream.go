@@ -35,7 +35,8 @@ type stream struct {
 	sealed  uint64
 	durable uint64 // on disk too, so they may leave
 	saved   uint64
-	era     int // rises when letters are unsealed, so that a sync from before can tell
+	posted  uint64 // the last that replies to a pouch have shown to be at the relays
+	era     int    // rises when letters are unsealed, so that a sync from before can tell
 
 	standing standing
 	inquiry  *inquiry // the latest
@@ -171,7 +172,8 @@ func (s *stream) savingLetters() bool {
 		return false
 	}
 	last := s.queue[len(s.queue)-1]
-	return last.stage < vouchedFor || (last.saved && last.shown < report.Saved)
+	isAhead := last.saved && last.receipts.paired() // nobody should wait for a whole backlog's receipts
+	return (last.stage < vouchedFor && !isAhead) || (last.saved && last.shown < report.Saved)
 }
 
 // inherit sets the marks of a stream that was read from the disk. What is sealed may have been uploaded, so it
@@ -180,6 +182,9 @@ func (o *Outbox) inherit(s *stream) {
 	for _, m := range s.queue {
 		if m.stage >= sealed {
 			s.sealed = m.pos
+		}
+		if m.where.Place == report.AtRelays {
+			s.posted = m.pos
 		}
 		if m.stage == vouchedFor {
 			s.saved = m.pos
