@@ -2,7 +2,11 @@ package device
 
 import (
 	"context"
+	"encoding/hex"
+	"fmt"
 	"iter"
+	"strings"
+	"unicode"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/text"
@@ -15,6 +19,9 @@ type Contact = report.Contact
 
 // ErrOtherKey is the error of ConfirmKey for a key that does not hold the name.
 var ErrOtherKey = report.ErrOtherKey
+
+// ErrNotAKey is ErrOtherKey for what cannot be any device's key, and so is a slip in typing.
+var ErrNotAKey = fmt.Errorf("a key has 16 digits and letters from a to f, so %w", ErrOtherKey)
 
 // Contacts is the people whom a device knows.
 type Contacts struct{ d *Device }
@@ -63,5 +70,11 @@ func (c Contacts) KeyChanged(name string) (bool, error) {
 // ConfirmKey clears a contact's KeyChanged. The key is what that person's own Status shows, and
 // should come by another way than this network.
 func (c Contacts) ConfirmKey(ctx context.Context, name, key string) error {
+	const shownKeySize = 8
+	groups := strings.FieldsFunc(text.PlainDigits(text.Name(key)), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+	key = strings.Join(groups, "")
+	if id, err := hex.DecodeString(key); err != nil || len(id) != shownKeySize {
+		return ErrNotAKey
+	}
 	return c.d.awaitDisk(ctx, func(done func(error)) { c.d.core.ConfirmKey(name, key, done) })
 }

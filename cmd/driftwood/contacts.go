@@ -53,7 +53,7 @@ func (c *contactsCommand) Run(ctx context.Context) error {
 			}
 			line := fmt.Sprintf("%-16s  %s", cmp.Or(contact.Key, "no key known"), withDisplayName(contact.Name, contact.DisplayName, contact.DeskName))
 			if len(contact.Teams) > 0 {
-				line += "  [" + text.Safe(strings.Join(contact.Teams, ", ")) + "]"
+				line += "  teams: " + text.Safe(strings.Map(roundBracket, strings.Join(contact.Teams, ", ")))
 			}
 			if contact.KeyChanged {
 				line += "  (NEW KEY)"

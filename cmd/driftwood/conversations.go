@@ -211,10 +211,15 @@ func printMessage(w io.Writer, m localapi.Message) {
 }
 
 func shownMessage(m localapi.Message) string {
-	if m.Incoming != nil {
-		return shownIncoming(*m.Incoming)
+	if in := m.Incoming; in != nil && m.Excerpt != "" {
+		return shownContent(new(m.Excerpt+"…"), "", in.Content)
+	} else if in != nil {
+		return shownIncoming(*in)
 	}
 	sent := m.Outgoing
+	if m.Excerpt != "" {
+		return shownContent(new(m.Excerpt+"…"), "", sent.Content)
+	}
 	absent := fmt.Sprintf("(%d bytes: save them with 'driftwood outbox --body %d')", sent.Size, sent.Pos)
 	return shownContent(sent.Text, absent, sent.Content)
 }

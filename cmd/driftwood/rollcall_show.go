@@ -173,6 +173,8 @@ func (c *rollCallList) Run(ctx context.Context) error {
 // whyBehind is empty if the device is taking in its mail.
 func whyBehind(status localapi.Status) string {
 	switch {
+	case status.Revoked:
+		return "this device has been revoked or replaced"
 	case status.Expired:
 		return "this device's roster has expired"
 	case status.RoomWanted > 0:

@@ -12,6 +12,6 @@
 | Refuse its letters | It loses them if their sender is gone. |
 | Erase nothing on any full disk | A flood would then take the protection from everybody else's mail. |
 
-**What is left.** That sender is not told, so its own mark still says protected. Many senders together can still fill a disk, with up to 3 MB each.
+**What is left.** That sender was not told: see `a-sender-was-not-told-of-kept-keys.md`. Many senders together can still fill a disk, with up to 3 MB each.
 
 **Test.** `TestAFloodsKeysLeaveRoomForOtherMail`.

@@ -204,6 +204,7 @@ func (e Evidence) path() *Finding {
 	case unreached:
 		return &Finding{"relays_blocked", "A mirror answers but no relay does, so the relays are blocked on this network, or down.",
 			"Try another network, or set HTTPS_PROXY. If colleagues elsewhere see the same, tell your operator. If they do not, " + askForBridges}
+	case e.Status.Revoked: // no relay vouches for anything to it
 	case e.Status.CutOff:
 		return &Finding{"freeze", "Relays answer, but the rest of the network does not confirm that the roster is the newest. They may be hiding a newer one (a freeze).", move}
 	case behind > 0 && behind == e.count(Genuine, HomeRelay):

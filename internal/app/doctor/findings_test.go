@@ -34,6 +34,7 @@ func TestFindings(t *testing.T) {
 		{"alone in a camp", "no_network camp_alone", inCamp(localapi.Camp{})},
 		{"new in a camp", "no_network camp_new_device", inCamp(localapi.Camp{Members: 3, AwaitsOwners: true})},
 		{"a camp's clocks", "no_network camp_clocks", inCamp(localapi.Camp{Members: 3, AwaitsClocks: true})},
+		{"revoked, and so unheard", "revoked", func(e *Evidence) { e.Status.Revoked, e.Status.CutOff = true, true }},
 		{"revoked", "revoked", func(e *Evidence) { e.Status.Revoked = true }},
 	} {
 		e := Evidence{

@@ -110,13 +110,14 @@ func (s *server) detach(c *call) error {
 	return nil
 }
 
-// attaching serves a call that sends, and may name drafts. They are used up unless the call is refused.
+// attaching serves a call that sends, and may name drafts. They are used up unless the call is surely refused.
 func (s *server) attaching(send func(*call) error) func(*call) error {
 	return func(c *call) (err error) {
 		taken := make(map[string]draft)
 		defer func() {
+			refused := err != nil && !c.stored && c.Context().Err() == nil && !errors.Is(err, device.ErrUnwritten)
 			for token, file := range taken {
-				if err == nil {
+				if !refused {
 					file.Close()
 				} else {
 					s.drafts.keep(token, file)

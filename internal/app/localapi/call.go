@@ -23,6 +23,7 @@ type call struct {
 	lines    *json.Encoder
 	answered bool
 	files    []device.File // to be attached
+	stored   bool          // the message that it sends is
 }
 
 func newCall(w http.ResponseWriter, r *http.Request) *call {

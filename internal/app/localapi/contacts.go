@@ -1,6 +1,12 @@
 package localapi
 
-import "tideline.example/driftwood/internal/platform/text"
+import (
+	"context"
+	"time"
+
+	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/roster"
+)
 
 // Contact is a name that the device has written to, heard from or looked up, or shares a team with.
 type Contact struct {
@@ -30,4 +36,15 @@ func (s *server) contacts(c *call) error {
 
 func (s *server) confirmKey(c *call) error {
 	return s.device.Contacts().ConfirmKey(c.Context(), text.Name(c.PathValue("name")), c.query.Get("key"))
+}
+
+func (s *server) lookUp(c *call) error {
+	const patience = 10 * time.Second
+	name := text.Name(c.PathValue("name"))
+	if err := roster.CheckName(name); err != nil {
+		return badRequest("%v", err)
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	defer cancel()
+	return s.device.Lookup(ctx, name)
 }

@@ -64,6 +64,10 @@ type Quote struct {
 	Order uint64 `json:"order"`
 	From  string `json:"from"`
 	Text  string `json:"body"`
+
+	FileName    string `json:"file_name,omitempty"`
+	FileType    string `json:"file_type,omitempty"`
+	HasLocation bool   `json:"has_location,omitempty"`
 }
 
 func conversation(c device.Conversation) Conversation {
@@ -118,6 +122,7 @@ func (s *server) routeConversations(mux *http.ServeMux) {
 	all := s.device.Conversations()
 	mux.Handle("GET /v1/conversations", route(s.conversations, "before", "limit"))
 	mux.Handle("GET /v1/conversations/{id}", route(about(func(c *call, id string) error { return c.conversation(all.Find(id)) })))
+	mux.Handle("POST /v1/conversations/{id}/check", route(about(func(c *call, id string) error { return c.conversation(all.Check(c.Context(), id)) })))
 	mux.Handle("DELETE /v1/conversations/{id}", route(about(func(c *call, id string) error { return all.Delete(c.Context(), id) })))
 	mux.Handle("GET /v1/conversations/{id}/messages", route(about(func(c *call, id string) error {
 		return c.messages(func(before uint64) iter.Seq2[device.Message, error] { return all.Messages(id, before) })

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/platform/text"
 )
 
 // Location is a place on WGS 84.
@@ -21,16 +22,38 @@ var (
 	wholeNumbers = regexp.MustCompile(`(^|[^\d.])\d+,\d+($|[^\d.])`)
 	// paddedWhole finds what can only be the digits after one.
 	paddedWhole = regexp.MustCompile(`,0\d+($|[^\d.])`)
+	// spacedPair needs both fractions, since two whole numbers could be degrees and minutes.
+	spacedPair   = regexp.MustCompile(`^([-−+]?\d+\.\d+)°?\s+([-−+]?\d+\.\d+)°?$`)
+	pointsAfter  = regexp.MustCompile(`^([\d.]+)°?\s*([nsew])[,\s]+([\d.]+)°?\s*([nsew])$`)
+	pointsBefore = regexp.MustCompile(`^([nsew])\s*([\d.]+)°?[,\s]+([nsew])\s*([\d.]+)°?$`)
+
+	arabicMarks = strings.NewReplacer("٫", ".", "،", ",")
 )
+
+// byCompass rewrites a place that has a point of the compass for each of its axes, and leaves any other as it is.
+func byCompass(place string) string {
+	found := pointsAfter.FindStringSubmatch(pointsBefore.ReplaceAllString(place, "$2$1 $4$3"))
+	var degrees [2]string
+	for at := 1; at < len(found); at += 2 {
+		point := strings.Index("nsew", found[at+1])
+		degrees[point/2] = [...]string{"", "-"}[point%2] + found[at]
+	}
+	if degrees[0] == "" || degrees[1] == "" {
+		return place
+	}
+	return degrees[0] + ", " + degrees[1]
+}
 
 // ParseLocation reads a latitude, a longitude and perhaps an accuracy in metres, as a map or a geo: link
 // gives them. It refuses whatever could be read as two different places.
 func ParseLocation(typed string) (*device.Location, error) {
 	refusal := badRequest("%q is not a location: give degrees north and east, and perhaps metres of accuracy, as in 33.5138,36.2765,20", typed)
-	place, isLink := strings.CutPrefix(strings.ToLower(strings.TrimSpace(typed)), "geo:")
+	place, isLink := strings.CutPrefix(arabicMarks.Replace(text.PlainDigits(text.Name(typed))), "geo:")
 	accuracy, ok := "", true
 	if isLink {
 		place, accuracy, ok = splitGeoLink(place)
+	} else {
+		place = spacedPair.ReplaceAllString(byCompass(place), "$1,$2")
 	}
 	parts := strings.Split(strings.Trim(strings.ReplaceAll(place, "−", "-"), "()"), ",")
 	if (len(parts) > 2 && wholeNumbers.MatchString(place)) || paddedWhole.MatchString(place) {

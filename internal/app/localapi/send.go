@@ -95,6 +95,7 @@ const sayStoredHeader = "Say-Stored"
 
 // sayStored lets a caller know, if the device stops during the wait, that its message is in the outbox.
 func (c *call) sayStored() {
+	c.stored = true
 	if c.Header.Get(sayStoredHeader) != "" {
 		c.w.WriteHeader(http.StatusProcessing)
 	}
@@ -210,6 +211,7 @@ func (c *call) results(results iter.Seq2[device.Result, error]) (unknown error) 
 		if err != nil {
 			return err
 		}
+		c.stored = true // a list goes on being stored, whatever becomes of its caller
 		line := outgoing(r.Outgoing)
 		line.KeyChanged, line.Code = r.KeyChanged, CodeFor(r.Err)
 		switch {

@@ -60,6 +60,7 @@ func Handler(d *device.Device) http.Handler {
 	mux.Handle("GET /v1/gaps", route(s.gaps))
 	mux.Handle("GET /v1/contacts", route(s.contacts, "match"))
 	mux.Handle("POST /v1/contacts/{name}/confirm", route(s.confirmKey, "key"))
+	mux.Handle("POST /v1/contacts/{name}/lookup", route(s.lookUp))
 	mux.Handle("GET /v1/events", route(s.events, "max_body"))
 	mux.Handle("POST /v1/pouches/swap", route(s.swapPouches))
 	mux.Handle("POST /v1/pouches/confirm", route(func(*call) error { s.device.ConfirmSwap(); return nil }))

@@ -1,6 +1,8 @@
 package grants
 
 import (
+	"bytes"
+
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -62,10 +64,13 @@ func (s *Set) TakeLetter(l *wire.Letter, from *card.Card) (done bool) {
 	if err != nil || s.cardOf(l.From, l.FromKey) == nil {
 		return true
 	}
-	if l.Form == wire.KeyAsk {
-		s.takeAsk(l, from, box)
-	} else {
+	switch {
+	case l.Form == wire.KeyGrant:
 		s.takeGrant(l, box)
+	case box.IsWarning(l):
+		s.takeWarning(l)
+	default:
+		s.takeAsk(l, from, box)
 	}
 	return true
 }
@@ -115,7 +120,11 @@ func (s *Set) seal(owed *owedRow) (*wire.Letter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(owed.asker) > 0 {
+	switch {
+	case len(owed.asker) == 0:
+	case bytes.Equal(owed.asker, noAsker), s.crowdsDisk(s.nameOf(to.Key)):
+		return box.SealWarning(salt), nil
+	default:
 		return box.SealGrant(owed.asker, s.grantFor(to.Key), salt, s.hooks.Encapsulate)
 	}
 	if row := s.rowFor(owed.to, owed.phone); row.stage == asking {

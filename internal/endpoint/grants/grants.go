@@ -11,10 +11,14 @@
 package grants
 
 import (
+	"time"
+
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/roster"
 )
 
 // Hooks connect a Set to the rest of the endpoint.
@@ -36,13 +40,15 @@ type Set struct {
 	cards *directory.Directory
 	hooks Hooks
 
-	calendar *calendar
-	pacing   pacing
+	calendar    *calendar
+	pacing      pacing
+	nextWarning *recent.Map[roster.Key, time.Duration] // the earliest, for each sender
 }
 
 // New loads a Set. It sends nothing until Resume.
 func New(env *env.Env, links *links.Set, cards *directory.Directory, hooks Hooks) *Set {
 	s := &Set{Trees: newTrees(env.Store, env.Identity), env: env, links: links, cards: cards, hooks: hooks}
+	s.nextWarning = recent.New[roster.Key, time.Duration](256)
 	s.calendar = loadCalendar(env, s.Trees, func() bool { return len(s.homePaths()) >= 2 }, s.Resume)
 	return s
 }

@@ -72,7 +72,7 @@ func (s *Set) Protects(name string) (protects, asked bool) {
 		return false, false
 	}
 	row, now := s.rowFor(name, to.KeyID()), wire.DateOf(s.env.Keeper.Latest())
-	return s.nextTick(&row, now) != 0 && !row.ranAhead(now), row.stage == asking
+	return row.stage == granted && s.nextTick(&row, now) != 0 && !row.ranAhead(now), row.stage == asking
 }
 
 // nextTick is zero without a grant that has ticks left. So it is for a time long after the roster's expiry, since
@@ -97,6 +97,9 @@ func (s *Set) NextKey(to wire.Route, id wire.ID, now wire.Date) letter.MessageKe
 	_, leaf, rest := row.keys.Split(tick.Leaf(id))
 	row.keys, row.usedAt = rest.After(tick.LastLeaf()), max(row.usedAt, now)
 	record.Put(s.env.Store, grantKey(to.To), &row)
+	if row.stage != granted { // the recipient may not erase these keys
+		s.Want(to.To, to.ToKey)
+	}
 	return letter.NewMessageKey(tick, id, leaf)
 }
 

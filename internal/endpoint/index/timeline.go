@@ -117,9 +117,13 @@ func (x *Index) quote(reply *report.Message) (q report.Quote) {
 	if q.Order == 0 || !found {
 		return report.Quote{}
 	}
-	q.From = m.Incoming.From
+	files := m.Incoming.Attachments
+	q.From, q.HasLocation = m.Incoming.From, m.Incoming.Location != nil
 	if at.table == rows.OutboxTable {
-		q.From = x.env.Identity.Name
+		q.From, q.HasLocation, files = x.env.Identity.Name, m.Outgoing.Location != nil, m.Outgoing.Attachments
+	}
+	if len(files) > 0 {
+		q.FileName, q.FileType = files[0].Name, files[0].Type
 	}
 	if utf8.Valid(m.Body) {
 		q.Text = strings.ToValidUTF8(string(m.Body[:min(len(m.Body), quoteBytes)]), "")

@@ -80,6 +80,9 @@ type Quote struct {
 	Order uint64
 	From  string
 	Text  string
+
+	FileName, FileType string // of its first attachment
+	HasLocation        bool
 }
 
 // A Filter chooses sent messages. Its zero value chooses all.

@@ -17,7 +17,8 @@ var ErrSuperseded = errors.New("a newer roster is already published")
 var ErrIndirect = errors.New("it is published, and must NOT be discarded")
 
 func superseded(newest, b *roster.Bundle) error {
-	return fmt.Errorf("%w: relays hold version %d, so version %d changes nothing", ErrSuperseded, newest.Rank(), b.Roster.Version)
+	return fmt.Errorf("%w: relays hold version %d, so version %d changes nothing. If someone else signed that one, "+
+		"fetch it, give it to 'driftwood-root catch-up' and sign your change again", ErrSuperseded, newest.Rank(), b.Roster.Version)
 }
 
 // A Publication says who took a roster.

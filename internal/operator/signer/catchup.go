@@ -28,8 +28,12 @@ func (s *Signer) CatchUp(published *roster.Bundle, discard bool) (changes []stri
 		return nil, nil, roster.ErrStale
 	}
 	changes = published.Roster.Changes(s.lastRoster())
-	if s.last != nil && s.last.Roster.Version >= published.Roster.Version && s.last.Sum() != published.Sum() {
-		changes = append(changes, fmt.Sprintf("what was signed here up to version %d is given up: destroy those files", s.last.Roster.Version))
+	vain, err := s.log.besides(published)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, version := range vain {
+		changes = append(changes, fmt.Sprintf("the version %d that was signed here is given up: destroy that file", version))
 	}
 	return changes, func() error { return s.goOnFrom(published) }, nil
 }

@@ -102,3 +102,14 @@ func TestNoPlanBringsBackAForgottenSpare(t *testing.T) {
 		o = o.succeed()
 	}
 }
+
+func TestACatchUpGivesUpOnlyWhatWasNotPublished(t *testing.T) {
+	o := newOffice(t, 1)
+	stale := o.restore()
+	o.sign(o.Renew(o.terms))
+	stale.burn("c01-a")
+	changes, _, err := stale.CatchUp(o.last, false)
+	if said := strings.Join(changes, "\n"); err != nil || strings.Count(said, "destroy") != 1 || !strings.Contains(said, "the version 2 that was signed here") {
+		t.Errorf("it says %q, %v", said, err)
+	}
+}

@@ -35,23 +35,35 @@ const abandonedSuffix = ".abandoned"
 // abandonFor marks the rosters that do not lead to the live one, so that the keys in them can be used
 // after all. It goes newest first, so that a crash leaves a log that can be caught up again.
 func (l log) abandonFor(live *roster.Bundle) error {
-	versions, err := l.versions()
+	vain, err := l.besides(live)
 	if err != nil {
 		return err
 	}
-	for _, version := range slices.Backward(versions) {
-		b, err := l.read(version)
-		if err == nil && b.Sum() == live.Sum() {
-			return nil
-		}
-		if version < live.Roster.Version && (err != nil || !signedInVain(b.Roster, live.Roster)) {
-			return nil // a file that cannot be read must not stop a catch-up
-		}
+	for _, version := range vain {
 		if err := durable.Rename(l.path(version), strings.TrimSuffix(l.path(version), ".roster")+abandonedSuffix); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// besides lists the versions that do not lead to the live roster, the newest first.
+func (l log) besides(live *roster.Bundle) (vain []uint64, err error) {
+	versions, err := l.versions()
+	if err != nil {
+		return nil, err
+	}
+	for _, version := range slices.Backward(versions) {
+		b, err := l.read(version)
+		if err == nil && b.Sum() == live.Sum() {
+			break
+		}
+		if version < live.Roster.Version && (err != nil || !signedInVain(b.Roster, live.Roster)) {
+			break // a file that cannot be read must not stop a catch-up
+		}
+		vain = append(vain, version)
+	}
+	return vain, nil
 }
 
 // signedInVain reports whether a roster with a lower version is no forerunner of the live one.

@@ -70,6 +70,21 @@ var latin = strings.NewReplacer(
 // PlainLatin spells those letters of a text in lower case as people type them on an English keyboard.
 func PlainLatin(lower string) string { return latin.Replace(lower) }
 
+// PlainDigits writes the digits of Arabic and Persian as 0 to 9.
+func PlainDigits(text string) string {
+	return strings.Map(func(r rune) rune {
+		for _, zero := range [...]rune{'٠', '۰'} {
+			if zero <= r && r <= zero+9 {
+				return '0' + r - zero
+			}
+		}
+		return r
+	}, text)
+}
+
+// arabic has the letters that people, or their keyboards, write for each other.
+var arabic = strings.NewReplacer("ة", "ه", "ى", "ي", "ی", "ي", "ک", "ك")
+
 func fold(text string) string {
 	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
 		return strings.ToLower(text)
@@ -82,5 +97,5 @@ func fold(text string) string {
 			return -1
 		}
 		return unicode.ToLower(unicode.ToUpper(r)) // both of Greek's sigmas, and Turkish's dotless i
-	}, norm.NFKD.String(text)))
+	}, arabic.Replace(PlainDigits(norm.NFKD.String(text)))))
 }

@@ -43,6 +43,20 @@ func (b *Box) OpenAsk(l *wire.Letter) (asker []byte, err error) {
 	return asker, err
 }
 
+// SealWarning returns a KeyAsk with no key in it, which says that its sender does not erase its recipient's keys for now. It lacks
+// only its signature. Release 3.0.0 passes it over.
+func (b *Box) SealWarning(salt Salt) *wire.Letter {
+	l := &wire.Letter{Date: wire.MaxDate}
+	b.seal(l, lock{form: wire.KeyAsk}, salt, nil)
+	return l
+}
+
+// IsWarning reports whether SealWarning has made a KeyAsk.
+func (b *Box) IsWarning(l *wire.Letter) bool {
+	_, text, err := b.open(l, lock{form: wire.KeyAsk})
+	return err == nil && len(text) == 0
+}
+
 // An Exporter is either end of an HPKE context.
 type Exporter interface {
 	Export(context string, length int) ([]byte, error)
