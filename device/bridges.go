@@ -12,6 +12,7 @@ import (
 type (
 	// Ways is the part of a Status that says by which Way the device reaches its relays, how many Bridges it could turn
 	// to, whether it may use Only those, and whether it is Blocked: it has tried them all, and has no link.
+	// It is Cautious if it uses only those because it was restored, which AllowDirect ends.
 	Ways = report.Ways
 	// Way has a Kind, which is empty while there is no link. A Bridge is named by its place in Device.Bridges, from 1.
 	Way = report.Way
@@ -53,6 +54,13 @@ func (d *Device) AddBridges(ctx context.Context, link string) error {
 func (d *Device) addDeal(ctx context.Context, sealed *deal.Sealed, invitee *card.Identity) error {
 	return d.awaitDisk(ctx, func(done func(error)) { d.core.AddDeal(sealed, invitee, done) })
 }
+
+// ErrBridgesOnly is why AllowDirect is refused.
+var ErrBridgesOnly = report.ErrBridgesOnly
+
+// AllowDirect lets a restored device call relays directly again. Call it only on its user's word: the device cannot know
+// whether it was told after its backup to use only bridges. It never overrules a deal that the device does know of.
+func (d *Device) AllowDirect(ctx context.Context) error { return d.awaitDisk(ctx, d.core.AllowDirect) }
 
 // A Deal is a bridge link, and the name of the device that it was made for.
 type Deal struct {

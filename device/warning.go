@@ -24,6 +24,8 @@ func Warning(s Status, now time.Time) string {
 		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
 	case s.Pouches.Warning != "":
 		return sentence(s.Pouches.Warning)
+	case s.Ways.Cautious && (s.Ways.Blocked || s.CutOff) && s.Camp.Members == 0 && !s.Mismatch:
+		return "This device was restored, so it uses only its bridges, and none of them works. Ask your operator for a bridge link. Or, if you were never told to use only bridges, allow direct connections: on the page, or with 'driftwood bridge direct'."
 	case s.Ways.Blocked && s.Camp.Members == 0 && !s.Mismatch && (s.CutOff || s.CanSend):
 		return "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link."
 	case s.Camp.AwaitsOwners:

@@ -18,6 +18,8 @@ apt() {
 	printf '%s\n' 'daemon off; master_process off; pid pid;' 'events {' 'worker_connections 768; }' 'http { include conf.d/*.conf;' \
 		{client_body,proxy,fastcgi,uwsgi,scgi}'_temp_path temp;' 'access_log off; }' > /etc/nginx/nginx.conf
 }
+eval "ours_$(declare -f install)"
+install() { ours_install "${@//:/_}"; } # a site's name has a port here, which a file's name spells with _
 certbot() {
 	local name=${*: -3:1}
 	command install -D -t /etc/letsencrypt/live/${name%:*} fullchain.pem privkey.pem
@@ -74,6 +76,7 @@ func TestTheRunbooksForABlock(t *testing.T) {
 		t.Errorf("an unused bridge is %q", state)
 	}
 
+	r.on("desk", "cp -a ~/.config/driftwood-ops older && cp -a older bare && rm bare/bridges.ledger")
 	r.play("During a block")
 	sites, used := []string{"recipes", "chess", "birds"}, -1
 	r.eventually("amina is on a bridge", func() bool {
@@ -105,6 +108,18 @@ func TestTheRunbooksForABlock(t *testing.T) {
 	if !strings.Contains(said, "chen knew the bridges ") || !strings.Contains(said, r.address("recipes")) || look()[r.address("maps")].Ended != 1 {
 		t.Errorf("a revoked phone's bridges are not named:\n%s", said)
 	}
+
+	// Neither of these folders was there when amina was dealt with --only.
+	if said := r.on("desk", "driftwood-ops bridges link amina --json --dir older --roster v1.roster"); !strings.Contains(said, `"only":true`) {
+		t.Errorf("an older copy of the desk deals without --only:\n%s", said)
+	}
+	const replace = "driftwood-ops enrol --replace --yes --dir bare --out fresh --roster v1.roster next.request"
+	r.on("desk", "driftwood init --dir next --name amina --out next.request")
+	if said := r.on("desk", "! "+replace+" 2>&1 && test ! -e fresh/amina.pass"); !strings.Contains(said, "dealt with --only") {
+		t.Errorf("a desk without bridges does not say why it refuses:\n%s", said)
+	}
+	aminaWrites("four")
+	r.on("desk", replace+" --direct && test -e fresh/amina.pass")
 	for heading := range r.runbooks {
 		t.Errorf("no test plays the runbook %q", heading)
 	}

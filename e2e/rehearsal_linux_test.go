@@ -53,7 +53,7 @@ var (
 	blockHeader = regexp.MustCompile(`^sh\n# On (?:the |each of )?([a-z0-9 -]+)(, .*)?\n`)
 	exampleHost = regexp.MustCompile(`[a-z0-9-]+\.example\.org(:\d+)?`)
 	anyAddress  = regexp.MustCompile(`(--listen |LISTEN=):\d+`)
-	systemPath  = regexp.MustCompile(`/etc/(driftwood|nginx|letsencrypt)|/var/lib/driftwood-[a-z]+`)
+	systemPath  = regexp.MustCompile(`/etc/(driftwood|nginx|letsencrypt|ssl)|/var/lib/driftwood-[a-z]+`)
 	folderFlag  = regexp.MustCompile(` --dir \S+`)
 	execStart   = regexp.MustCompile(`(?m)^ExecStart=/usr/bin/(.*)$`)
 )

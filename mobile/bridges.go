@@ -18,6 +18,9 @@ func (d *Device) AddBridges(link string) error {
 	return d.device.AddBridges(context.Background(), link)
 }
 
+// AllowDirect lets a restored device call relays directly again. Ask its user first, as device.Device.AllowDirect says.
+func (d *Device) AllowDirect() error { return d.device.AllowDirect(context.Background()) }
+
 // A Bridge is a web site that leads to the relays. Whoever learns its Site can block it.
 type Bridge struct {
 	Site    string

@@ -118,6 +118,7 @@ type Status struct {
 	Connected                string // names of relays, separated by spaces
 	Way                      string // to them: direct, bridge or lender; empty while there is none
 	BridgesBlocked           bool   // it has tried all its bridges in vain
+	BridgesCautious          bool   // it uses only its bridges because it was restored; see Device.AllowDirect
 	Unsaved, Undelivered     int64
 	InboxPos, OutboxPos      int64
 	InCamp                   bool
@@ -133,7 +134,7 @@ func status(s device.Status, err error) (*Status, error) {
 	return &Status{
 		Name: s.Name, Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
 		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, Connected: strings.Join(s.Connected, " "),
-		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked,
+		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked, BridgesCautious: s.Ways.Cautious,
 		Unsaved: int64(s.Unsaved), Undelivered: int64(s.Undelivered), InboxPos: int64(s.InboxPos), OutboxPos: int64(s.OutboxPos),
 		InCamp: s.Camp.Joined, CampMembers: int64(s.Camp.Members),
 		Restored: s.Restored, Copied: s.Copied, Protection: s.Protection, Warning: device.Warning(s, time.Now()),

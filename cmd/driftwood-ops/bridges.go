@@ -7,18 +7,17 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"tideline.example/driftwood/internal/operator/bridges"
-	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/keyfile"
 	"tideline.example/driftwood/internal/platform/text"
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/roster"
 )
 
@@ -63,7 +62,8 @@ type bridgesAddCommand struct {
 }
 
 func (*bridgesAddCommand) Help() string {
-	return "Run it again to print the configuration again, or to move the bridge to another gate, which changes no deal.\n\n" +
+	return "It also writes HOST.upstream.pem, which the site needs to check its gate's key. " +
+		"Run it again to print the configuration again, or to move the bridge to another gate, which changes no deal.\n\n" +
 		cli.Example("driftwood-ops bridges add recipes.example.org --gate https://203.0.113.7:443/SECRET --dir desk --roster v48.roster > recipes.conf")
 }
 
@@ -87,6 +87,9 @@ func (c *bridgesAddCommand) Run(ctx context.Context) error {
 	if _, err := c.prober(b).Ask(ctx, g); err != nil {
 		return fmt.Errorf("nothing was added: %w. Check that it runs, and that its URL is whole and has its public address", err)
 	}
+	if err := c.prober(b).CheckCertificate(ctx, g); err != nil {
+		return fmt.Errorf("nothing was added, since a web server could not check this gate's key. Upgrade the gate, and check its clock: %w", err)
+	}
 	file, err := c.bridgesFile()
 	if err != nil {
 		return err
@@ -102,16 +105,32 @@ func (c *bridgesAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.prober(b).SetShut(ctx, added, false); err != nil {
+	if err := c.prober(b).Reopen(ctx, added); err != nil {
 		return fmt.Errorf("run this again: %w", err)
 	}
 	if (&url.URL{Host: host}).Hostname() == (&url.URL{Host: g.Address}).Hostname() {
 		cli.Remarkf("Warning: the bridge has its gate's address, which every relay sees.")
 	}
+	if err := writeGateCert(g, site.GateCert(host)); err != nil {
+		return fmt.Errorf("run this again: %w", err)
+	}
 	if c.Caddy {
 		return site.Write(cli.Stdout, bridges.Caddy, added)
 	}
 	return site.Write(cli.Stdout, bridges.Nginx, added)
+}
+
+// writeGateCert puts into the current folder the file that the bridge's server needs at a path.
+func writeGateCert(g bridges.Gate, onServer string) error {
+	authority, err := g.Secret.Authority()
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(path.Base(onServer), authority, 0o644); err != nil {
+		return err
+	}
+	cli.Remarkf("Wrote %s, by which the site knows its gate. Install it on the site's server as %s.", path.Base(onServer), onServer)
+	return nil
 }
 
 func readGate(given string) (bridges.Gate, error) {
@@ -155,7 +174,7 @@ func (c *bridgesShutCommand) Run(ctx context.Context) error {
 	}
 	var failures []error
 	for _, b := range found {
-		if err := c.prober(bundle).SetShut(ctx, b, true); err != nil {
+		if err := c.prober(bundle).Shut(ctx, b); err != nil {
 			failures = append(failures, fmt.Errorf("%s is NOT shut: %w", b.Host, err))
 		} else {
 			cli.Remarkf("%s is shut.", b.Host)
@@ -233,34 +252,4 @@ func remarkKnownBridges(l *bridges.Ledger, names []string) {
 		slices.Sort(inUse)
 		cli.Remarkf("If a censor may have the phone, run: driftwood-ops bridges retire %s", strings.Join(slices.Compact(inUse), " "))
 	}
-}
-
-// dealToNewPhones returns, by name, a bridge link for each new phone whose owner has had a deal. It goes with her pass, so
-// that the phone has its bridges and its mode from the start. A failure leaves that to bridges deal, and holds up no pass.
-func (e *enroller) dealToNewPhones(b *roster.Bundle, cards []*card.Card) map[string]string {
-	var wishes []bridges.Wish
-	known := e.bridgesIfReadable()
-	for _, c := range cards {
-		if known.People[c.Name].Latest() != nil {
-			wishes = append(wishes, bridges.Wish{Recipient: desk.Recipient{Name: c.Name, Card: c}, Joining: true})
-		}
-	}
-	if wishes == nil {
-		return nil
-	}
-	ledger, err := e.bridges.Update(func(l *bridges.Ledger) error {
-		if err := e.checkMayDeal(b); err != nil {
-			return err
-		}
-		_, err := l.Deal(wishes, roster.KeyOf(e.client.Key), time.Now())
-		return err
-	})
-	links := make(map[string]string)
-	for i := 0; err == nil && i < len(wishes); i++ {
-		links[wishes[i].Name], err = ledger.Link(b.Roster.Network, e.client.Key, wishes[i].Recipient)
-	}
-	if err != nil {
-		cli.Remarkf("Warning: a new phone has no bridges until you run driftwood-ops bridges deal: %v.", err)
-	}
-	return links
 }

@@ -137,7 +137,7 @@ func (f *handOutFlags) remarkOn(d *dealer, r *round) error {
 // modeFlags leaves each person's mode as it is, unless one of them is given.
 type modeFlags struct {
 	Only   bool `xor:"mode" help:"The device must never call a relay directly, so that a watcher cannot follow it from there to its bridges. This stays until --direct."`
-	Direct bool `xor:"mode" help:"Undo --only."`
+	Direct bool `xor:"mode" help:"Undo --only, or a restored device's caution."`
 }
 
 func (f modeFlags) only() *bool {
@@ -260,15 +260,28 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var down []string
+	for _, h := range c.prober(d.bundle).Check(ctx, d.ledger.Pool(bridges.Reserve), true) {
+		if h.Verdict == bridges.Down {
+			down = append(down, h.Host)
+		}
+	}
 	err = d.update(func(l *bridges.Ledger) error {
 		retired, err := findBridges(l, c.Bridges)
-		l.Retire(retired)
+		l.Retire(retired, down...)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("nothing was retired: %w", err)
 	}
 	cli.Remarkf("Retired. The reserve has %s left.", count(len(d.ledger.Pool(bridges.Reserve)), "bridge"))
+	for _, host := range down {
+		if use := d.ledger.Bridges[host].Use; use == bridges.Reserve {
+			cli.Remarkf("Warning: %s, in the reserve, is down.", host)
+		} else if use != bridges.Retired {
+			cli.Remarkf("Warning: %s is down, and is dealt only because the reserve has none that is up. Mend it, or retire it too.", host)
+		}
+	}
 	isRetired := func(host string) bool { return d.ledger.Bridges[host].Use == bridges.Retired }
 	holders := d.ledger.Names(func(last *bridges.Dealt) bool { return slices.ContainsFunc(last.Hosts, isRetired) })
 	// An earlier run may have been cut off after it had logged their deals.

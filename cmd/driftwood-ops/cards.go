@@ -34,6 +34,7 @@ type enrolCommand struct {
 	Replace  bool     `help:"Give a known name to a new device. Its old device is cut off."`
 	Again    bool     `help:"With --replace, repeat a replacement that has written its pass. Its device keeps the name."`
 	Yes      bool     `help:"With --replace, do not ask about mail that waits for an old device."`
+	Direct   bool     `help:"The new device may call relays directly, even if its name was dealt bridges with --only."`
 	Trust    []string `placeholder:"KEY" help:"Enrol this key although a disowned enroller revoked or replaced it. May be repeated."`
 	Requests []string `arg:"" name:"request" help:"Request files, or folders of NAME.request files."`
 }
@@ -77,8 +78,9 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	var spreading sync.WaitGroup
 	defer spreading.Wait()
 	var outcomes []desk.Outcome
+	passes := &passDealer{enroller: e, direct: c.Direct}
 	_, err = e.underLiveRoster(func() (_ []desk.Outcome, err error) {
-		e.Meanwhile = spreading.Go
+		e.Meanwhile, e.CheckPass = spreading.Go, passes.check
 		if c.Replace {
 			e.Own = e.own
 		}
@@ -91,13 +93,21 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	}
 	enrolled := slices.DeleteFunc(slices.Clone(outcomes), func(o desk.Outcome) bool { return o.Card == nil })
 	var cards []*card.Card
+	var freed []string
 	for _, o := range enrolled {
 		cards = append(cards, o.Card)
+		if c.Direct {
+			freed = append(freed, o.Name)
+		}
 	}
-	links := e.dealToNewPhones(e.bundle, cards)
+	postscripts := passes.deal(e.bundle, cards)
 	pass := func(i int) cli.Output { return passOutput(c.Out, enrolled[i].Name) }
 	err = forEach("Writing passes", len(enrolled), func(i int) error {
-		return pass(i).Write(card.Pass{Card: enrolled[i].Card, Bundle: e.bundle, Postscript: links[enrolled[i].Name]}.Bytes())
+		postscript := postscripts[enrolled[i].Name]
+		if postscript.Err != nil {
+			return fmt.Errorf("%s gets no pass without its bridges, so repeat this command, with --again if it replaces: %w", enrolled[i].Name, postscript.Err)
+		}
+		return pass(i).Write(card.Pass{Card: enrolled[i].Card, Bundle: e.bundle, Postscript: postscript.Text}.Bytes())
 	})
 	for i := 0; err == nil && i < len(enrolled); i++ {
 		o := enrolled[i]
@@ -105,7 +115,7 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	}
 	remarkCutOff(enrolled)
 	remarkLeft(enrolled)
-	return errors.Join(err, desk.Failures(outcomes))
+	return errors.Join(err, desk.Failures(outcomes), e.SetBridgesOnly(ctx, e.bundle, freed, false))
 }
 
 func remarkCutOff(outcomes []desk.Outcome) {

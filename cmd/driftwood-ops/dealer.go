@@ -92,6 +92,9 @@ func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wi
 		wishes[i].Recipient = recipient
 		wish(&wishes[i])
 	}
+	if err := d.shareModes(ctx, wishes); err != nil {
+		return nil, err
+	}
 	err = d.update(func(l *bridges.Ledger) (err error) {
 		r.changed, err = l.Deal(wishes, roster.KeyOf(d.client.Key), time.Now())
 		return err
@@ -101,6 +104,32 @@ func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wi
 	}
 	d.seal(r)
 	return r, nil
+}
+
+// shareModes makes the relays' records and the wishes agree on who may use only bridges. Unless the operator states a mode,
+// the word of either the records or the ledger is enough, since this folder may be a backup, or another desk may have dealt.
+func (d *dealer) shareModes(ctx context.Context, wishes []bridges.Wish) error {
+	var names, only, direct []string
+	for _, w := range wishes {
+		names = append(names, w.Name)
+	}
+	recorded, err := d.BridgesOnly(d.bundle, names)
+	if err != nil {
+		return err
+	}
+	for i := range wishes {
+		w := &wishes[i]
+		if w.Only == nil && recorded[w.Name] && !d.ledger.Only(w.Name) {
+			w.Only = new(true)
+		}
+		switch {
+		case w.Only == nil && d.ledger.Only(w.Name), w.Only != nil && *w.Only:
+			only = append(only, w.Name)
+		case recorded[w.Name]:
+			direct = append(direct, w.Name)
+		}
+	}
+	return errors.Join(d.SetBridgesOnly(ctx, d.bundle, only, true), d.SetBridgesOnly(ctx, d.bundle, direct, false))
 }
 
 func (d *dealer) update(change func(*bridges.Ledger) error) error {

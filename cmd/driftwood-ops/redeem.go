@@ -27,11 +27,12 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 	}
 	log := cli.BecomeDaemon(cli.LogFormat{})
 	ctx, extend := c.untilLocked(cli.UntilStopped(ctx))
-	e.Progress, e.Postscripts = nil, e.dealToNewPhones
+	passes := &passDealer{enroller: e}
+	e.Progress, e.CheckPass, e.Postscripts = nil, passes.check, passes.deal
 	clerk := e.Clerk(func(r *desk.Redemption) {
 		switch {
 		case r.Err != nil:
-			log.Warn("cannot tell who has a name, so its device must try again", "name", r.Name, "error", r.Err)
+			log.Warn("cannot answer for a name yet, so its device must try again", "name", r.Name, "error", r.Err)
 		case r.Card == nil:
 			log.Warn("refused an invitation", "name", r.Name, "told", r.Refusal.Error())
 		case !r.Again:

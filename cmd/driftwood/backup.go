@@ -116,8 +116,11 @@ func (c *restoreCommand) Run() error {
 		}
 		cli.Remarkf("The device is restored. 'driftwood inbox', 'outbox', 'read' and 'search' show its mail without connecting.")
 		cli.Remarkf("If it was revoked with --wipe, use only those, and without --follow: a command that connects would erase this folder.")
-		if status.Ways.Only {
+		if status.Ways.Only && !status.Ways.Cautious {
+			cli.Remarkf("It will connect only through its bridges, as it was told to. If they have changed since, ask your operator for its present link, and run 'driftwood bridge add'.")
+		} else if status.Ways.Only {
 			cli.Remarkf("It will connect only through its bridges, in case it was told to after the backup. Ask your operator for its present link, and run 'driftwood bridge add'.")
+			cli.Remarkf("If you know that it was never told so, 'driftwood bridge direct' lets it call the relays directly.")
 		} else {
 			cli.Remarkf("If it was told after the backup to use only bridges, run 'driftwood bridge add' with a link from your operator before it connects.")
 		}

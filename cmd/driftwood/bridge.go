@@ -17,8 +17,9 @@ import (
 )
 
 type bridgeCommand struct {
-	List bridgeListCommand `cmd:"" default:"withargs" help:"Print this device's bridges. Show them to nobody but your operator."`
-	Add  bridgeAddCommand  `cmd:"" help:"Take the bridges in a link from your operator, in place of those that the device has."`
+	List   bridgeListCommand   `cmd:"" default:"withargs" help:"Print this device's bridges. Show them to nobody but your operator."`
+	Add    bridgeAddCommand    `cmd:"" help:"Take the bridges in a link from your operator, in place of those that the device has."`
+	Direct bridgeDirectCommand `cmd:"" help:"Let a restored device call relays directly again."`
 }
 
 func (bridgeCommand) Help() string {
@@ -70,17 +71,36 @@ func (c *bridgeAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.use(ctx, share.Disk, func(client *localapi.Client) error {
-		s, err := localapi.One[localapi.Status](ctx, client, http.MethodPost, "/v1/bridges", []byte(link))
+	return c.use(ctx, share.Disk, changeBridges(ctx, c.format, "/v1/bridges", []byte(link)))
+}
+
+type bridgeDirectCommand struct {
+	folder
+	format
+}
+
+func (bridgeDirectCommand) Help() string {
+	return "A restored device cannot know whether it was told after its backup to use only bridges. Run this only if you know that it was not: " +
+		"whoever watches the network will see it call the relays.\n\n" + cli.Example("driftwood bridge direct")
+}
+
+func (c *bridgeDirectCommand) Run(ctx context.Context) error {
+	return c.use(ctx, share.Disk, changeBridges(ctx, c.format, "/v1/bridges/direct", nil))
+}
+
+// changeBridges returns what makes a call, and prints how the device then stands.
+func changeBridges(ctx context.Context, f format, path string, body []byte) func(*localapi.Client) error {
+	return func(client *localapi.Client) error {
+		s, err := localapi.One[localapi.Status](ctx, client, http.MethodPost, path, body)
 		switch {
 		case err != nil:
-		case c.JSON:
+		case f.JSON:
 			err = cli.JSON(os.Stdout, s)
 		default:
 			_, err = fmt.Printf("Bridges on this device: %s.\n", describeBridges(s.Ways))
 		}
 		return err
-	})
+	}
 }
 
 // readBridgeLink returns the text of a file, if one has that name, and otherwise what was given.
@@ -100,7 +120,9 @@ func readBridgeLink(given string) (string, error) {
 
 func describeBridges(w localapi.Ways) string {
 	described := fmt.Sprint(w.Bridges, ", for when the relays are blocked")
-	if w.BridgesOnly {
+	if w.BridgesCautious {
+		described = fmt.Sprint(w.Bridges, ", and since its restore it never calls a relay directly (see 'driftwood bridge direct --help')")
+	} else if w.BridgesOnly {
 		described = fmt.Sprint(w.Bridges, ", and it never calls a relay directly")
 	}
 	switch {

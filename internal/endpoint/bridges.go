@@ -53,6 +53,13 @@ func (e *Endpoint) AddDeal(sealed *deal.Sealed, invitee *card.Identity, done fun
 	}
 }
 
+// AllowDirect ends a restored device's caution, and calls done once that is on disk or refused.
+func (e *Endpoint) AllowDirect(done func(error)) {
+	if err := e.ways.AllowDirect(func() { done(nil) }); err != nil {
+		done(err)
+	}
+}
+
 // SendDeal sends a name its deal, as a message that enters no inbox. A repeated call says how far the first has come.
 func (e *Endpoint) SendDeal(to string, sealed *deal.Sealed, done func(report.Outgoing, error)) {
 	e.outbox.SendOnce(to, label.Field{Kind: label.Deal, Value: sealed[:]}, done)

@@ -15,14 +15,17 @@ const MaxDeals = 1000
 
 // Ways is the part of a Status that says how the device reaches its relays.
 type Ways struct {
-	Way            device.WayKind `json:"way,omitempty"`    // left out while it has no link
-	Bridge         int            `json:"bridge,omitempty"` // the number of the one in use
-	Bridges        int            `json:"bridges,omitempty"`
-	BridgesOnly    bool           `json:"bridges_only,omitempty"`
-	BridgesBlocked bool           `json:"bridges_blocked,omitempty"`
+	Way             device.WayKind `json:"way,omitempty"`    // left out while it has no link
+	Bridge          int            `json:"bridge,omitempty"` // the number of the one in use
+	Bridges         int            `json:"bridges,omitempty"`
+	BridgesOnly     bool           `json:"bridges_only,omitempty"`
+	BridgesBlocked  bool           `json:"bridges_blocked,omitempty"`
+	BridgesCautious bool           `json:"bridges_cautious,omitempty"`
 }
 
-func waysOf(w device.Ways) Ways { return Ways{w.Way.Kind, w.Way.Bridge, w.Bridges, w.Only, w.Blocked} }
+func waysOf(w device.Ways) Ways {
+	return Ways{w.Way.Kind, w.Way.Bridge, w.Bridges, w.Only, w.Blocked, w.Cautious}
+}
 
 // Bridge is one of the device's bridges. No call gives its secret path.
 type Bridge struct {
@@ -44,6 +47,7 @@ type DealResult struct {
 func (s *server) routeBridges(mux *http.ServeMux) {
 	mux.Handle("GET /v1/bridges", route(s.bridges))
 	mux.Handle("POST /v1/bridges", route(s.addBridges))
+	mux.Handle("POST /v1/bridges/direct", route(s.allowDirect))
 	mux.Handle("POST /v1/deals", route(s.sendDeals))
 }
 
@@ -61,6 +65,13 @@ func (s *server) addBridges(c *call) error {
 		return badRequest("that is too large to be a bridge link, or was cut short")
 	}
 	if err := s.device.AddBridges(c.Context(), string(text.Decode(link))); err != nil {
+		return err
+	}
+	return s.status(c)
+}
+
+func (s *server) allowDirect(c *call) error {
+	if err := s.device.AllowDirect(c.Context()); err != nil {
 		return err
 	}
 	return s.status(c)

@@ -87,6 +87,7 @@ var knownErrors = []struct {
 	{device.ErrDamagedBridgeLink, "bad_link", http.StatusUnprocessableEntity},
 	{device.ErrForeignBridgeLink, "foreign_link", http.StatusUnprocessableEntity},
 	{device.ErrBridgeLinkSigner, "foreign_link", http.StatusUnprocessableEntity},
+	{device.ErrBridgesOnly, "bridges_only", http.StatusConflict},
 	{device.ErrOldBridgeLink, "old_link", http.StatusUnprocessableEntity},
 	{device.ErrNoCopy, "no_copy", http.StatusNotFound},
 	{device.ErrBadLending, "bad_request", http.StatusBadRequest},

@@ -36,6 +36,7 @@ type Ways struct {
 	Only    bool   // it never calls a relay or a mirror directly
 	Blocked bool   // it has tried all its bridges, and has no link
 
+	Cautious    bool // Only holds just because the device was restored, so its user may end it
 	LoanRefused bool // it has no link, and a lender says that its share is used up or that it is full
 }
 
@@ -48,3 +49,6 @@ type BridgeState struct {
 
 // ErrOldDeal refuses a deal that the device's own has replaced.
 var ErrOldDeal = errors.New("this device already has newer bridges than those of the link, and keeps them")
+
+// ErrBridgesOnly refuses a user's leave to call relays directly.
+var ErrBridgesOnly = errors.New("the operator has told this device to use only bridges, and nobody else can end that: ask for a new bridge link")

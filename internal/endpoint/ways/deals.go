@@ -15,34 +15,50 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A signedDeal is one with the key that signed it.
-type signedDeal struct {
+// A heldDeal is the device's latest, with the key that signed it. Its Only may come from an earlier one.
+type heldDeal struct {
 	deal.Deal
 	enroller roster.Key
+	// The device was restored. The lost store may have been told to use only bridges, and one direct call could give its user away.
+	cautious bool
 }
 
-func (d *signedDeal) Code(c *wire.Coder) {
+func (d *heldDeal) Code(c *wire.Coder) {
+	d.codeDeal(c)
+	d.codeCaution(c)
+}
+
+func (d *heldDeal) codeDeal(c *wire.Coder) {
 	d.Deal.Code(c)
 	c.Fixed(d.enroller[:])
 }
 
-func (d *signedDeal) isNone() bool { return d.enroller == roster.Key{} }
+func (d *heldDeal) codeCaution(c *wire.Coder) {
+	if c.More() {
+		c.Flags(&d.cautious)
+	}
+}
 
-// stored is the package's one row.
+func (d *heldDeal) isNone() bool { return d.enroller == roster.Key{} }
+
+func (d *heldDeal) forbidsDirect() bool { return d.Only || d.cautious }
+
+// stored is the row of the deal.
 type stored struct {
-	signedDeal
+	heldDeal
 
 	lastBridge string    // empty if the way that last worked is none
 	lastSince  time.Time // when it last took the place of a way before it
 
-	early []byte // a sealed deal that came in a message, perhaps ahead of the roster that lists its enroller
+	early []byte // the one early deal that release 3.0.0 kept
 }
 
 func (r *stored) Code(c *wire.Coder) {
-	r.signedDeal.Code(c)
+	r.codeDeal(c)
 	c.String(&r.lastBridge, deal.MaxBridgeBytes)
 	c.Time(&r.lastSince)
 	c.Bytes(&r.early)
+	r.codeCaution(c)
 }
 
 var storedKey = []byte{rows.DealTable}
@@ -62,15 +78,15 @@ func (s *Set) storeIfRoom() {
 func (s *Set) Load(spare host.Vault, restored bool) error {
 	s.spare = spare
 	record.Get(s.env.Store, storedKey, &s.stored)
-	// The lost store may have been told to use only bridges, and one direct call could give its user away.
-	if restored && len(s.stored.Bridges) > 0 {
-		s.stored.Only = true
-		s.store()
-	}
 	if err := s.loadSpare(); err != nil {
 		return err
 	}
-	s.list(s.stored.Bridges, nil, s.stored.Only)
+	if restored && len(s.stored.Bridges) > 0 {
+		s.stored.cautious = true
+		s.store()
+	}
+	s.mendSpare()
+	s.list(s.stored.Bridges, nil, s.stored.forbidsDirect())
 	if at := slices.IndexFunc(s.usual, func(w *way) bool { return w.url == s.stored.lastBridge }); at >= 0 {
 		s.last = s.usual[at]
 	}
@@ -111,7 +127,8 @@ func (s *Set) Bridges() (bridges []report.BridgeState) {
 }
 
 // add takes a deal that is sealed to this device, or to the invitee that it was. It takes effect once it is on disk, and kept is then called.
-// The user may give the present deal again, which undoes a restore's caution. A message may not, since anyone can repeat one.
+// Only a signed Direct ends Only. A restore's caution also ends with a link that the user gives, even that of the present
+// deal. It does not end with any other message, which may be older than the deal that the device has lost.
 func (s *Set) add(sealed *deal.Sealed, to *card.Identity, byUser bool, kept func()) error {
 	held := &s.stored
 	dealt, enroller, err := sealed.Open(to, s.env.Roster())
@@ -122,13 +139,40 @@ func (s *Set) add(sealed *deal.Sealed, to *card.Identity, byUser bool, kept func
 	if !s.yieldsTo(dealt.Serial) && !(byUser && isPresent) {
 		return report.ErrOldDeal
 	}
-	held.Deal, held.enroller = dealt, enroller
+	next := heldDeal{Deal: dealt, enroller: enroller}
+	if !dealt.Direct {
+		next.Only, next.cautious = dealt.Only || held.Only, held.cautious && !byUser
+	}
+	if next.forbidsDirect() && len(next.Bridges) == 0 {
+		return errors.New("this device uses only bridges, and the deal has none")
+	}
+	held.heldDeal = next
+	s.keep(kept)
+	return nil
+}
+
+// AllowDirect takes the user's word that a restored device may call relays directly, and calls kept once that is on disk.
+func (s *Set) AllowDirect(kept func()) error {
+	switch {
+	case s.stored.Only:
+		return report.ErrBridgesOnly
+	case !s.takeRoom():
+		return report.ErrNoRoom
+	}
+	s.stored.cautious = false
+	s.keep(kept)
+	return nil
+}
+
+func (s *Set) takeRoom() bool { return s.env.Store.Failing() == nil && s.env.Store.Take(rowBytes) }
+
+// keep stores the deal, and acts on it once it is on disk.
+func (s *Set) keep(kept func()) {
 	s.store()
 	s.env.Store.Sync(func() {
 		s.followDeal()
 		s.saveSpare(kept)
 	})
-	return nil
 }
 
 // yieldsTo reports whether a deal with that serial replaces the device's. That of an enroller that was disowned is
@@ -140,39 +184,16 @@ func (s *Set) yieldsTo(serial uint64) bool {
 
 // Add is add for a caller that can be refused.
 func (s *Set) Add(sealed *deal.Sealed, to *card.Identity, kept func()) error {
-	if s.env.Store.Failing() != nil || !s.env.Store.Take(rowBytes) {
+	if !s.takeRoom() {
 		return report.ErrNoRoom
 	}
 	return s.add(sealed, to, true, kept)
 }
 
-// TakeMessage takes a deal that some device has sent.
-func (s *Set) TakeMessage(_ string, value []byte) {
-	sealed := new(deal.Sealed)
-	err := wire.Unmarshal(value, sealed)
-	if err == nil {
-		err = s.add(sealed, s.env.Identity, false, func() {})
-	}
-	if errors.Is(err, deal.ErrSigner) {
-		s.stored.early = sealed[:]
-		s.store()
-	} else if err != nil && !errors.Is(err, report.ErrOldDeal) {
-		s.env.Log.Warn("refused the bridges in a message", "reason", err)
-	}
-}
-
-// FollowRoster looks again at a deal whose enroller was not known.
-func (s *Set) FollowRoster() {
-	if early := s.stored.early; len(early) > 0 {
-		s.stored.early = nil
-		s.TakeMessage("", early)
-	}
-}
-
 func (s *Set) followDeal() {
 	before := s.usual
-	s.list(s.stored.Bridges, s.urlsOf(report.Lender), s.stored.Only)
-	s.env.Log.Info("holding bridges", "count", len(s.stored.Bridges), "only", s.stored.Only, "serial", s.stored.Serial)
+	s.list(s.stored.Bridges, s.urlsOf(report.Lender), s.stored.forbidsDirect())
+	s.env.Log.Info("holding bridges", "count", len(s.stored.Bridges), "only", s.stored.forbidsDirect(), "serial", s.stored.Serial)
 	s.useNewWays()
 	// A bridge that was taken away may have been seized, and must see no more of this device.
 	for _, w := range before {

@@ -8,5 +8,5 @@ import (
 )
 
 func FuzzRows(f *testing.F) {
-	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(stored)} })
+	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(stored), new(heldDeal), new(earlyDeals)} })
 }

@@ -10,12 +10,12 @@ import (
 // The deal has a spare copy outside the store. Otherwise a store that is damaged or begun afresh would leave a device
 // without its bridges, and one that may use only those would call the relays.
 
-// loadSpare brings whichever of the two is behind up to date.
+// loadSpare takes the copy if the store is behind it.
 func (s *Set) loadSpare() error {
 	if s.spare == nil {
 		return nil
 	}
-	var spare signedDeal
+	var spare heldDeal
 	value, err := s.spare.Load()
 	if value != nil {
 		err = wire.Unmarshal(value, &spare)
@@ -24,24 +24,38 @@ func (s *Set) loadSpare() error {
 	case err != nil && s.stored.isNone():
 		return fmt.Errorf("this device has lost its bridges, and may be forbidden to call the relays directly: %w", err)
 	case err == nil && !spare.isNone() && s.yieldsTo(spare.Serial):
-		s.stored.signedDeal = spare
-		s.storeIfRoom()
-	case spare.Serial != s.stored.Serial:
-		s.noteUnsaved(s.spare.Save(wire.Marshal(nil, &s.stored.signedDeal))) // a short command would not wait for a job
+		if spare.Serial <= s.stored.Serial { // it may be the older of the two, and so lifts nothing
+			spare.Only, spare.cautious = spare.Only || s.stored.Only, spare.cautious || s.stored.cautious
+		}
+		if len(spare.Bridges) > 0 || !spare.forbidsDirect() {
+			s.stored.heldDeal = spare
+			s.storeIfRoom()
+		}
 	}
 	return nil
 }
 
+// mendSpare brings the copy up to date at once, since a short command would not wait for a job.
+func (s *Set) mendSpare() {
+	if s.spare == nil || s.stored.isNone() {
+		return
+	}
+	value := wire.Marshal(nil, &s.stored.heldDeal)
+	if kept, err := s.spare.Load(); err != nil || !bytes.Equal(kept, value) {
+		s.noteUnsaved(s.spare.Save(value))
+	}
+}
+
 func (s *Set) saveSpare(done func()) {
-	if s.spare == nil {
+	if s.spare == nil || s.stored.isNone() {
 		done()
 		return
 	}
 	var err error
-	value := wire.Marshal(nil, &s.stored.signedDeal)
+	value := wire.Marshal(nil, &s.stored.heldDeal)
 	s.Background(func() { err = s.spare.Save(value) }, func() {
 		s.noteUnsaved(err)
-		if bytes.Equal(value, wire.Marshal(nil, &s.stored.signedDeal)) {
+		if bytes.Equal(value, wire.Marshal(nil, &s.stored.heldDeal)) {
 			done()
 		} else {
 			s.saveSpare(done) // this job may have overwritten that of a later deal

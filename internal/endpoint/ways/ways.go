@@ -7,7 +7,8 @@
 //	race.go    tries the ways one after another, for dial.go and poll.go
 //	line.go    paces the tries that can wait
 //	deals.go   takes and stores the deal that names the bridges
-//	spare.go   keeps a copy of it outside the store
+//	early.go   keeps the deals that come ahead of their enroller's roster
+//	spare.go   keeps a copy of the deal outside the store
 package ways
 
 import (
@@ -207,7 +208,8 @@ func (s *Set) describe(w *way) report.Way {
 
 // Status says how the device stands, given its best link, which may be nil.
 func (s *Set) Status(lead host.Link) report.Ways {
-	status := report.Ways{Bridges: len(s.stored.Bridges), Only: s.stored.Only, Serial: s.stored.Serial}
+	status := report.Ways{Bridges: len(s.stored.Bridges), Only: s.stored.forbidsDirect(), Serial: s.stored.Serial}
+	status.Cautious = s.stored.cautious && !s.stored.Only
 	if d, open := lead.(*dial); open {
 		status.Way = s.describe(d.way)
 	} else {

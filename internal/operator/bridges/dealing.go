@@ -30,8 +30,9 @@ type Wish struct {
 }
 
 // Deal logs a deal for each of those whose latest is not what they should have: it is for another phone or
-// from another enroller, has a retired bridge or too few, or her team or mode has changed. Everyone keeps
-// the bridges that she can, since each new one is one more that her phone can betray.
+// from another enroller, has a retired bridge or too few, or her team has changed. A stated mode always makes a new deal,
+// since her phone may be in another mode than the ledger knows of. Everyone keeps the bridges that she can, since each
+// new one is one more that her phone can betray.
 func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (changed int, err error) {
 	l.divide()
 	d := newDealer(l)
@@ -48,9 +49,9 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 			return 0, err
 		}
 		next := &Dealt{Serial: uint64(now.Unix()), At: now.UTC().Truncate(time.Second), Key: w.Key(), Invited: w.Card == nil,
-			Signer: enroller.Start().String(), Only: p.Only, Hosts: d.hand(w.Name, p), State: Logged}
+			Signer: enroller.Start().String(), Only: p.Only, Direct: w.Only != nil && !p.Only && !w.Joining, Hosts: d.hand(w.Name, p), State: Logged}
 		last := p.Latest()
-		if last != nil && last.sameAs(next) {
+		if last != nil && last.sameAs(next) && (w.Only == nil || w.Joining) {
 			continue
 		}
 		if last != nil {
@@ -258,7 +259,7 @@ func (l *Ledger) Link(network string, enroller ed25519.PrivateKey, to desk.Recip
 	if logged == nil || logged.Key != to.Key() {
 		return "", fmt.Errorf("no deal is logged for the present phone of %s", to.Name)
 	}
-	d := deal.Deal{Serial: logged.Serial, Only: logged.Only}
+	d := deal.Deal{Serial: logged.Serial, Only: logged.Only, Direct: logged.Direct}
 	for _, host := range logged.Hosts {
 		d.Bridges = append(d.Bridges, l.Bridges[host].URL())
 	}

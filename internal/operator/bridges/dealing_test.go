@@ -248,3 +248,26 @@ func BenchmarkDealingToFortyThousand(b *testing.B) {
 		check(b, err)
 	}
 }
+
+func TestOnlyAStatedModeIsDealtAsDirectAndItIsDealtEachTime(t *testing.T) {
+	l, amina := pool(t, 3, 9, 0), phone("amina")
+	dealTo(t, l, Wish{Recipient: amina})
+	for range 2 {
+		if dealTo(t, l, Wish{Recipient: amina, Only: new(false)}) != 1 || !l.People["amina"].Latest().Direct {
+			t.Error("--direct made no deal that says so")
+		}
+	}
+	l.Retire([]*Bridge{l.Bridges[l.Knew("amina")[0]]})
+	if dealTo(t, l, Wish{Recipient: amina}) != 1 || l.People["amina"].Latest().Direct {
+		t.Error("a later deal says so again, though the ledger may be a backup")
+	}
+}
+
+func TestAReserveThatIsDownIsPassedOver(t *testing.T) {
+	l := pool(t, 3, 3, 2)
+	dealTo(t, l, Wish{Recipient: phone("amina")})
+	l.Retire([]*Bridge{l.Bridges["site000.test"]}, "site003.test")
+	if left := hostsOf(l.Pool(Reserve)); !slices.Equal(left, []string{"site003.test"}) {
+		t.Errorf("the reserve has %v left", left)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -100,6 +101,18 @@ func (p Prober) Ask(ctx context.Context, g Gate) (r Report, err error) {
 		return Report{}, fmt.Errorf("the gate at %s: %w", g.Address, err)
 	}
 	return r, nil
+}
+
+// CheckCertificate calls a gate as a bridge's web server would.
+func (p Prober) CheckCertificate(ctx context.Context, g Gate) error {
+	authority, err := g.Secret.Authority()
+	if err != nil {
+		return err
+	}
+	secure := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: gate.ServerName}
+	secure.RootCAs.AppendCertsFromPEM(authority)
+	_, err = p.request(ctx, http.MethodGet, g.URL(), secure)
+	return err
 }
 
 // try fetches the roster through a bridge, as a device can. The gate counts that as no link.

@@ -31,6 +31,21 @@ type Bridge struct {
 	Path string `json:"path"`
 	Gate Gate   `json:"gate"`
 	Use  Use    `json:"use"`
+
+	FormerGates []Gate `json:"former_gates,omitempty"` // each serves it until it is shut there too
+}
+
+// Gates lists the bridge's gate, and then those that it was moved from.
+func (b *Bridge) Gates() []Gate { return append([]Gate{b.Gate}, b.FormerGates...) }
+
+// noteGates makes former gates of all those that are not its present one.
+func (b *Bridge) noteGates(gates []Gate) {
+	b.FormerGates = nil
+	for _, g := range gates {
+		if !slices.Contains(b.Gates(), g) {
+			b.FormerGates = append(b.FormerGates, g)
+		}
+	}
 }
 
 // URL is what a device is given. It is a secret.
@@ -65,6 +80,7 @@ type Dealt struct {
 	Invited bool      `json:"invited,omitempty"`
 	Signer  string    `json:"signer"` // the start of the enroller's key
 	Only    bool      `json:"only,omitempty"`
+	Direct  bool      `json:"direct,omitempty"`
 	Hosts   []string  `json:"hosts"`
 	State   State     `json:"state"`
 }
@@ -86,6 +102,12 @@ func (p *Person) Latest() *Dealt {
 	}
 	return p.Deals[len(p.Deals)-1]
 }
+
+// Only reports whether the ledger has a name use only bridges.
+func (l *Ledger) Only(name string) bool { return l.People[name] != nil && l.People[name].Only }
+
+// CanDeal reports whether there is any bridge to deal.
+func (l *Ledger) CanDeal() bool { return len(l.Pool(New, Reserve, Team, Personal)) > 0 }
 
 // Knew lists, in order, every bridge that was dealt to any of the name's phones or invitations.
 func (l *Ledger) Knew(name string) (hosts []string) {
@@ -130,8 +152,12 @@ func (l *Ledger) NoteStates(deals map[string]*Dealt) {
 // Merge takes in another desk's ledger. A retirement holds, and so does the wish that came with a name's newest deal.
 func (l *Ledger) Merge(other *Ledger) {
 	for host, theirs := range other.Bridges {
-		if ours := l.Bridges[host]; ours == nil || ours.Use == New || ours.Use == Reserve || theirs.Use == Retired {
+		ours := l.Bridges[host]
+		if ours == nil || ours.Use == New || ours.Use == Reserve || theirs.Use == Retired {
 			l.Bridges[host] = theirs
+		}
+		if ours != nil {
+			l.Bridges[host].noteGates(slices.Concat(ours.Gates(), theirs.Gates()))
 		}
 	}
 	for team, hosts := range other.Teams {

@@ -34,7 +34,7 @@ func ParseHost(typed string) (string, error) {
 func (l *Ledger) Add(host string, g Gate, reserve bool) (*Bridge, error) {
 	b := l.Bridges[host]
 	if b == nil {
-		b = &Bridge{Host: host, Path: g.pathFor(host), Use: New}
+		b = &Bridge{Host: host, Path: g.pathFor(host), Gate: g, Use: New}
 	}
 	if err := deal.CheckBridge(b.URL()); err != nil {
 		return nil, err
@@ -46,7 +46,9 @@ func (l *Ledger) Add(host string, g Gate, reserve bool) (*Bridge, error) {
 	default:
 		b.Use = New
 	}
+	gates := b.Gates()
 	b.Gate, l.Bridges[host] = g, b
+	b.noteGates(gates)
 	return b, nil
 }
 
@@ -64,8 +66,9 @@ func (l *Ledger) Find(typed string) (*Bridge, error) {
 	return nil, fmt.Errorf("this desk has no bridge %s: driftwood-ops bridges lists them", host)
 }
 
-// Retire keeps bridges out of all later deals. One from the reserve takes the place of each, at the same gate if there is one.
-func (l *Ledger) Retire(retired []*Bridge) {
+// Retire keeps bridges out of all later deals. One from the reserve takes the place of each: if possible one whose host
+// is not among those that are down, and then one at the same gate.
+func (l *Ledger) Retire(retired []*Bridge, down ...string) {
 	var vacant []Bridge
 	for _, b := range retired {
 		if b.Use == Team || b.Use == Personal {
@@ -75,8 +78,10 @@ func (l *Ledger) Retire(retired []*Bridge) {
 	}
 	for _, old := range vacant {
 		if reserve := l.Pool(Reserve); len(reserve) > 0 {
-			beside := slices.IndexFunc(reserve, func(b *Bridge) bool { return b.Gate.Secret == old.Gate.Secret })
-			reserve[max(beside, 0)].Use = old.Use
+			drawback := func(b *Bridge) int {
+				return 2*oneIf(slices.Contains(down, b.Host)) + oneIf(b.Gate.Secret != old.Gate.Secret)
+			}
+			slices.MinFunc(reserve, func(x, y *Bridge) int { return drawback(x) - drawback(y) }).Use = old.Use
 		}
 	}
 }

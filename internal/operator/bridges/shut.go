@@ -65,11 +65,26 @@ func (l *ShutList) set(id string, shut bool) error {
 	return err
 }
 
-// SetShut has a bridge's gate refuse its path, or take it again. It returns once that is on the gate's disk.
-func (p Prober) SetShut(ctx context.Context, b *Bridge, shut bool) error {
-	_, err := p.request(ctx, http.MethodPut, fmt.Sprintf("%s?bridge=%s&shut=%t", b.Gate.URL(), b.ID(), shut), gate.PinnedTLS(b.Gate.Secret.Pin()))
+// Shut has every gate that a bridge has had refuse its path. It returns once that is on their disks.
+func (p Prober) Shut(ctx context.Context, b *Bridge) error {
+	failures := []error{p.setShut(ctx, b.Gate, b.Host, true)}
+	for _, g := range b.FormerGates {
+		if err := p.setShut(ctx, g, b.Host, true); err != nil {
+			failures = append(failures, fmt.Errorf("it was moved from a gate that serves it for as long as that runs: %w", err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// Reopen has a bridge's present gate take its path again.
+func (p Prober) Reopen(ctx context.Context, b *Bridge) error {
+	return p.setShut(ctx, b.Gate, b.Host, false)
+}
+
+func (p Prober) setShut(ctx context.Context, g Gate, host string, shut bool) error {
+	_, err := p.request(ctx, http.MethodPut, fmt.Sprintf("%s?bridge=%s&shut=%t", g.URL(), g.Secret.EntranceOf(host), shut), gate.PinnedTLS(g.Secret.Pin()))
 	if err != nil {
-		return fmt.Errorf("the gate at %s: %w", b.Gate.Address, err)
+		return fmt.Errorf("the gate at %s: %w", g.Address, err)
 	}
 	return nil
 }

@@ -7,8 +7,11 @@ import (
 	"io"
 	"net/netip"
 	"net/url"
+	"path"
 	"strings"
 	"text/template"
+
+	"tideline.example/driftwood/internal/platform/gate"
 )
 
 var (
@@ -38,6 +41,15 @@ func (s Site) Check() error {
 	return nil
 }
 
+// GateCert is where a bridge's server has its gate's Authority: beside the site's own certificate, if that is given.
+func (s Site) GateCert(host string) string {
+	dir := "/etc/ssl"
+	if s.Cert != "" {
+		dir = path.Dir(s.Cert)
+	}
+	return path.Join(dir, strings.NewReplacer(":", "_", "[", "", "]", "").Replace(host)+".upstream.pem")
+}
+
 // Write prints the whole configuration of a bridge.
 func (s Site) Write(w io.Writer, server *template.Template, b *Bridge) error {
 	u := url.URL{Host: b.Host}
@@ -45,5 +57,6 @@ func (s Site) Write(w io.Writer, server *template.Template, b *Bridge) error {
 	return server.Execute(w, map[string]any{
 		"Site": s, "Host": b.Host, "Name": u.Hostname(), "Port": cmp.Or(u.Port(), "443"), "IP": ip,
 		"Path": b.Path, "Gate": b.Gate.Address, "GatePath": b.Gate.pathFor(b.Host),
+		"GateCert": s.GateCert(b.Host), "GateName": gate.ServerName,
 	})
 }

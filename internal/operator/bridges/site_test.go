@@ -45,6 +45,9 @@ func startSite(t *testing.T, server string, b *Bridge) *tls.Config {
 	site := Site{Pages: dir,
 		Cert: write("chain", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw})),
 		Key:  write("key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))}
+	authority, err := b.Gate.Secret.Authority()
+	check(t, err)
+	check(t, os.WriteFile(site.GateCert(b.Host), authority, 0o600))
 	var config, said bytes.Buffer
 	var args []string
 	if server == "nginx" {
@@ -167,6 +170,18 @@ func tryBridge(t *testing.T, server string) {
 	}
 	stopGate()
 	await(Down)
+
+	// A server with another key is now at the address of a second bridge's gate.
+	impostor := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a false gate was given the secret path") }))
+	defer impostor.Close()
+	b, err = pool(t, 1, 0, 0).Add(freePort(t), Gate{impostor.Listener.Addr().String(), where.Secret}, false)
+	check(t, err)
+	prober.SiteTLS = startSite(t, server, b)
+	for began := time.Now(); !t.Failed() && !strings.Contains(fmt.Sprint(prober.try(t.Context(), b)), "status 502"); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the bridge does not say that its gate has failed")
+		}
+	}
 }
 
 func freePort(t *testing.T) string {

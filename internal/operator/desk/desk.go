@@ -52,7 +52,9 @@ type Desk struct {
 	// LastDesk is the operator's word that every other desk, and every copy of one, has republished, or is gone. See refillNetwork.
 	LastDesk bool
 	// Postscripts, if set, returns by name what Redeem is to add to the passes for some cards.
-	Postscripts func(*roster.Bundle, []*card.Card) map[string]string
+	Postscripts func(*roster.Bundle, []*card.Card) map[string]Postscript
+	// CheckPass, if set, may refuse a name that has had a device, or may use only bridges. The folder is locked meanwhile.
+	CheckPass func(b *roster.Bundle, name string, bridgesOnly bool) error
 
 	folder Folder
 	key    ed25519.PrivateKey

@@ -69,6 +69,9 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		for _, name := range names {
 			e, id := c.entries[name], byName[name].KeyID()
 			drafts, err := c.enrol(e, byName[name], holder.Leave{Replace: leave.Replace, Trust: leave.Trusted[id]})
+			if err == nil {
+				err = c.checkMode(name)
+			}
 			if err == nil && len(drafts) > 0 && e.read(c.roster).Holds(id) {
 				err = c.checkAccepted(c.roster)
 			}

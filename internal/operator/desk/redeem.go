@@ -16,7 +16,7 @@ import (
 type Redemption struct {
 	Name    string
 	Refusal invite.Refusal // Granted if Card or Err is set
-	Err     error          // the relays did not answer, so the device is told nothing and tries again
+	Err     error          // the relays did not answer, or the pass lacks its bridges, so the device is told nothing and tries again
 	Card    *card.Card
 	Served  error    // with a Card: why the device that it replaces may still work
 	Missing []string // the relays that have yet to confirm that replacement
@@ -85,6 +85,9 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 				r.Err = c.checkOwners(r.Name)
 			}
 			if r.Err == nil {
+				r.Err = c.checkMode(r.Name)
+			}
+			if r.Err == nil {
 				r.Refusal, r.Again = c.redeem(l, callers[i])
 			}
 		}
@@ -149,7 +152,7 @@ func (c *command) answer(redemptions []*Redemption, callers []*caller) {
 			granted = append(granted, r.Card)
 		}
 	}
-	var postscripts map[string]string
+	var postscripts map[string]Postscript
 	if c.Postscripts != nil && granted != nil {
 		postscripts = c.Postscripts(c.bundle, granted)
 	}
@@ -160,7 +163,10 @@ func (c *command) answer(redemptions []*Redemption, callers []*caller) {
 		}
 		answer := invite.Answer{Refusal: r.Refusal}
 		if r.Refusal == invite.Granted {
-			answer.Pass = card.Pass{Card: r.Card, Bundle: c.bundle, Postscript: postscripts[r.Name]}.Bytes()
+			if r.Err = postscripts[r.Name].Err; r.Err != nil {
+				return
+			}
+			answer.Pass = card.Pass{Card: r.Card, Bundle: c.bundle, Postscript: postscripts[r.Name].Text}.Bytes()
 		}
 		r.Answer = from.call.Answer(from.secret, answer)
 	})

@@ -11,7 +11,6 @@ import (
 	"encoding/base32"
 	"errors"
 	"strings"
-	"time"
 )
 
 // A Secret is all that a gate has to keep. Its TLS key and the path of every entrance follow from it,
@@ -89,14 +88,6 @@ func (s Secret) Pin() string {
 func pinOf(public []byte) string {
 	sum := sha256.Sum256(public)
 	return spelling.EncodeToString(sum[:20])
-}
-
-// serverTLS shows a certificate that names nobody.
-func (s Secret) serverTLS() (*tls.Config, error) {
-	key, today := s.key(), time.Now().Truncate(24*time.Hour)
-	template := &x509.Certificate{NotBefore: today, NotAfter: today.AddDate(10, 0, 0)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}}, err
 }
 
 // ErrOtherKey reports a server that is not the gate with that pin.

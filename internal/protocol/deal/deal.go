@@ -22,10 +22,12 @@ const (
 	MaxBridgeBytes = 110
 )
 
-// A Deal replaces any with a lower serial.
+// A Deal replaces any with a lower serial. One that has neither Only nor Direct leaves the device's mode as it is,
+// since its desk may not know of every earlier deal.
 type Deal struct {
 	Serial  uint64
 	Only    bool     // the device must never call a relay or a mirror directly
+	Direct  bool     // the operator ends an earlier Only; it has a signature of its own, so Signed codes it
 	Bridges []string // each is a URL whose path is a secret
 }
 
@@ -40,6 +42,9 @@ func (d *Deal) Code(c *wire.Coder) {
 func (d *Deal) Check() error {
 	if len(d.Bridges) > MaxBridges {
 		return fmt.Errorf("a deal has at most %d bridges", MaxBridges)
+	}
+	if d.Only && d.Direct {
+		return errors.New("a deal cannot both forbid and allow direct calls")
 	}
 	if d.Only && len(d.Bridges) == 0 {
 		return errors.New("a deal that allows only bridges must have one")

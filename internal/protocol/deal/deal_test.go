@@ -107,3 +107,19 @@ func TestARetiredEnrollerDealsNoMore(t *testing.T) {
 		t.Errorf("its deal gave %v", err)
 	}
 }
+
+func TestDirectNeedsItsOwnSignatureAndAlwaysFits(t *testing.T) {
+	ana := must(card.NewIdentity("ana", rand.Reader))
+	direct := deal.Deal{Serial: math.MaxUint64, Direct: true}
+	for _, letter := range []string{"a", "b", "c"} {
+		direct.Bridges = append(direct.Bridges, "https://x/"+strings.Repeat(letter, deal.MaxBridgeBytes-10))
+	}
+	if got, _, err := sealTo(ana, direct, "net", enroller).Open(ana, network); err != nil || !got.Direct || len(got.Bridges) < 2 {
+		t.Errorf("got %v (%v)", got, err)
+	}
+	forged := must(sealTo(ana, usual, "net", enroller).Unseal(ana))
+	forged.Direct, forged.DirectSig = true, forged.Sig
+	if _, err := forged.Signer(network, ana); err == nil {
+		t.Error("a deal was made direct without its enroller")
+	}
+}

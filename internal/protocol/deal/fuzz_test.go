@@ -31,7 +31,7 @@ func FuzzOpen(f *testing.F) {
 	enroller := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	r := &roster.Roster{Network: "net", Enrollers: []roster.Key{roster.KeyOf(enroller)}}
 	dealt := Deal{Serial: 7, Bridges: []string{"https://a.example/one"}}
-	f.Add(wire.Marshal(nil, &Signed{dealt, [4]byte(r.Enrollers[0][:]), curve.Sign(enroller, dealt.statement(r.Network, device.Name, device.KeyID()))}))
+	f.Add(wire.Marshal(nil, &Signed{Deal: dealt, Enroller: [4]byte(r.Enrollers[0][:]), Sig: curve.Sign(enroller, dealt.statement(r.Network, device.Name, device.KeyID()))}))
 	to := card.Issue(r.Network, enroller, device.Public(), 1)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		sealed, err := to.SealOnce(slices.Concat(data, make([]byte, paddedSize))[:paddedSize], sealInfo(device.Name), [32]byte{9})

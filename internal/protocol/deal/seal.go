@@ -25,6 +25,8 @@ type Signed struct {
 	Deal
 	Enroller [4]byte // the start of the signer's key
 	Sig      wire.Signature
+	// DirectSig is there if the deal has Direct. Release 3.0.0 takes both for padding, and can still check Sig.
+	DirectSig wire.Signature
 }
 
 // Code lists the fields.
@@ -32,6 +34,12 @@ func (s *Signed) Code(c *wire.Coder) {
 	s.Deal.Code(c)
 	c.Fixed(s.Enroller[:])
 	c.Fixed(s.Sig[:])
+	if c.More() {
+		c.Flags(&s.Direct)
+	}
+	if s.Direct {
+		c.Fixed(s.DirectSig[:])
+	}
 }
 
 // statement names the key, so that a seized phone cannot pass its deal on to the phone that replaces it.
@@ -39,17 +47,24 @@ func (d *Deal) statement(network, name string, key wire.KeyID) []byte {
 	return wire.Marshal(append([]byte("driftwood deal 1\x00"+network+"\x00"+name+"\x00"), key[:]...), d)
 }
 
+// directStatement ends Only with the one deal whose statement is given.
+func directStatement(ofDeal []byte) []byte {
+	return append([]byte("driftwood direct 1\x00"), ofDeal...)
+}
+
 // Signer returns the enroller that signed the deal for a device, or ErrSigner if no active one did.
 func (s *Signed) Signer(r *roster.Roster, device *card.Identity) (roster.Key, error) {
+	statement := s.statement(r.Network, device.Name, device.KeyID())
 	for _, key := range r.Enrollers {
-		if [4]byte(key[:]) == s.Enroller && curve.Verify(key, s.statement(r.Network, device.Name, device.KeyID()), s.Sig[:]) {
+		if [4]byte(key[:]) == s.Enroller && curve.Verify(key, statement, s.Sig[:]) &&
+			(!s.Direct || curve.Verify(key, directStatement(statement), s.DirectSig[:])) {
 			return key, nil
 		}
 	}
 	return roster.Key{}, ErrSigner
 }
 
-const paddedSize = 12 + MaxBridges*(1+MaxBridgeBytes) + 4 + ed25519.SignatureSize // of the longest Signed
+const paddedSize = 12 + MaxBridges*(1+MaxBridgeBytes) + 4 + ed25519.SignatureSize // of the longest Signed, up to its Sig
 
 // A Sealed is a deal that only one device can read.
 type Sealed [paddedSize + card.SealOverhead]byte
@@ -62,8 +77,17 @@ func (d Deal) Seal(network string, enroller ed25519.PrivateKey, to *card.Card, e
 		return nil, err
 	}
 	signer := roster.KeyOf(enroller)
+	statement := d.statement(network, to.Name, to.KeyID())
+	signed := &Signed{Deal: d, Enroller: [4]byte(signer[:]), Sig: curve.Sign(enroller, statement)}
+	if d.Direct {
+		signed.DirectSig = curve.Sign(enroller, directStatement(statement))
+		if len(wire.Marshal(nil, signed)) > paddedSize { // three very long names leave no room for it, and two always do
+			d.Bridges = d.Bridges[:MaxBridges-1]
+			return d.Seal(network, enroller, to, ephemeral)
+		}
+	}
 	padded := make([]byte, paddedSize)
-	copy(padded, wire.Marshal(nil, &Signed{d, [4]byte(signer[:]), curve.Sign(enroller, d.statement(network, to.Name, to.KeyID()))}))
+	copy(padded, wire.Marshal(nil, signed))
 	sealed, err := to.SealOnce(padded, sealInfo(to.Name), ephemeral)
 	if err != nil {
 		return nil, err

@@ -10,7 +10,8 @@ import (
 // A mirrorAnswer is what a mirror last said.
 type mirrorAnswer struct {
 	askedAt time.Duration
-	foreign bool // what it serves is no roster of this network
+	foreign bool // it was no roster of this network
+	lasting bool // it was a roster all the same, so the mirror may say that it has not changed
 }
 
 // Poll asks mirrors for their roster, each at most once at a time. A poll that falls during a
@@ -25,8 +26,11 @@ func (k *Keeper) Poll(urls []string) {
 		if pending {
 			continue
 		}
-		askedAt := k.host.Now()
-		k.host.Fetch(url, k.Bundle().ETag(), func(body []byte, err error) {
+		askedAt, held := k.host.Now(), k.Bundle().ETag()
+		if k.answers[url].lasting {
+			held = "" // or "not changed" could be about either roster
+		}
+		k.host.Fetch(url, held, func(body []byte, err error) {
 			owed := k.polling[url]
 			delete(k.polling, url)
 			switch {
@@ -44,14 +48,21 @@ func (k *Keeper) Poll(urls []string) {
 	}
 }
 
-// takePolled takes a nil body for one that has not changed.
+// takePolled takes a nil body for a roster that has not changed. It never stands for another page, such as a hotel's.
 func (k *Keeper) takePolled(url string, askedAt time.Duration, body []byte) {
-	answer := mirrorAnswer{askedAt, k.answers[url].foreign}
+	lasting := k.answers[url].lasting
+	answer := mirrorAnswer{askedAt, lasting, lasting}
 	if body != nil {
 		err := k.take(body)
 		answer.foreign = err != nil && !errors.Is(err, roster.ErrHeld) && !errors.Is(err, roster.ErrStale)
+		answer.lasting = answer.foreign && isRoster(body)
 	}
 	k.answers[url] = answer
+}
+
+func isRoster(body []byte) bool {
+	_, err := roster.Parse(body)
+	return err == nil
 }
 
 // NothingNewerAt is when a mirror was last asked, and had no newer roster than the one that is held now.

@@ -33,3 +33,17 @@ func TestAnAnswerThatAnyoneMayHaveGivenBringsARosterButVouchesForNothing(t *test
 		}
 	}
 }
+
+func TestAFalsePageIsForgottenWhenTheMirrorAnswersAgain(t *testing.T) {
+	const url = "http://mirror.test/roster"
+	w := newWorld(t)
+	n := w.node()
+	for _, page := range [][]byte{[]byte("<html>Please log in</html>"), nil} {
+		n.Keeper.host = mirrored{n.Keeper.host, page, nil}
+		n.Poll([]string{url})
+		w.run(time.Second)
+		if _, vouched := n.NothingNewerAt(url); vouched != (page == nil) {
+			t.Errorf("after the page %q, vouched is %v", page, vouched)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (n *Network) SealDeal(to *Device, d deal.Deal) *deal.Sealed {
 // Deal gives bridges to a device, and to any that takes its name, as by a link.
 func (n *Network) Deal(to *Device, only bool, bridges ...*Bridge) {
 	n.Logf("%s is dealt %v; only: %v", to, bridges, only)
-	dealt := deal.Deal{Serial: n.deals[to.Identity.Name].Serial + 1, Only: only}
+	dealt := deal.Deal{Serial: n.deals[to.Identity.Name].Serial + 1, Only: only, Direct: !only}
 	for _, b := range bridges {
 		dealt.Bridges = append(dealt.Bridges, b.URL())
 	}

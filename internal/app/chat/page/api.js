@@ -28,7 +28,7 @@
  *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string}}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
- *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean,
+ *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean, bridges_cautious?: boolean,
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
  *   lending?: {cap: number, used: number, borrowers?: {name: string, used: number}[]},
  *   pouches?: {courier: boolean, carrying: number, unposted: number},

@@ -15,7 +15,7 @@ import { RollCalls } from "./rollcalls.js";
 import { route } from "./route.js";
 import { Search } from "./search.js";
 import { Sender } from "./sender.js";
-import { addBridges, importRoster, openSettings } from "./settings.js";
+import { addBridges, allowDirect, importRoster, openSettings } from "./settings.js";
 import { attempt, closeSheet, sheets } from "./sheet.js";
 import { readStatus, status } from "./status.js";
 import { editTeam } from "./teams.js";
@@ -130,6 +130,7 @@ function showBanner(warning, offerImport) {
     { key: [warning], make: () => text("", warning) },
     offerImport && { key: [], make: () => button(words.importRoster, importRoster) },
     offerImport && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
+    offerImport && !!status.bridges_cautious && (status.cut_off || !!status.bridges_blocked) && { key: ["direct"], make: () => button(words.allowDirect, allowDirect) },
   ]);
 }
 

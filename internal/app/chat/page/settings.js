@@ -8,7 +8,7 @@ import { box, button, element, fileInput } from "./dom.js";
 import { fill, moment } from "./format.js";
 import { openLending } from "./lending.js";
 import { offerNotifications, permission } from "./notify.js";
-import { attempt, field, formSheet, sheet, toast } from "./sheet.js";
+import { attempt, confirmSheet, field, formSheet, sheet, toast } from "./sheet.js";
 import { status } from "./status.js";
 import { languages, setLanguage, words } from "./words.js";
 
@@ -26,7 +26,7 @@ export function openSettings(changed) {
       button(words.importRoster, importRoster),
       element("a", { className: "plain", href: "v1/roster", download: "newest.roster" }, words.exportRoster)),
     fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
-    box("buttons", button(words.addBridges, addBridges)),
+    box("buttons", button(words.addBridges, addBridges), !!status.bridges_cautious && button(words.allowDirect, allowDirect)),
     fact(words.camp, membersNear() ?? words.noCamp),
     box("buttons",
       button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp)),
@@ -44,6 +44,10 @@ export function addBridges() {
     toast(words.bridgesAdded);
   };
   formSheet(words.addBridges, words.addBridges, take, field(words.pasteBridgeLink, pasted));
+}
+
+export function allowDirect() {
+  confirmSheet(words.allowDirect, words.allowDirectQuestion, () => post("v1/bridges/direct"));
 }
 
 export function importRoster() {

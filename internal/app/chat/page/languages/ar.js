@@ -288,6 +288,8 @@ export default {
   bridgesHeld: "{count}، تُستخدم عند حجب الشبكة",
   bridgesOnly: "{count}. لا يتصل هذا الجهاز إلا عبر جسر.",
   addBridges: "إضافة رابط جسور",
+  allowDirect: "السماح بالاتصال المباشر",
+  allowDirectQuestion: "استُعيد هذا الجهاز من نسخة احتياطية، ولا يعرف هل طُلب منه استخدام الجسور فقط. لا تسمح بذلك إلا إذا كنت متأكدًا أنه لم يُطلب منه. من يراقب الشبكة سيرى اتصاله بالمرحّلات.",
   pasteBridgeLink: "الصق الرابط الذي أعدّه مشغّل الشبكة لهذا الجهاز",
   bridgesAdded: "لدى الجهاز الآن جسوره الجديدة، وسيستخدمها عند الحاجة.",
   importRoster: "استيراد قائمة خوادم",
@@ -340,6 +342,8 @@ export default {
       "كانت صلاحية قائمة الخوادم منتهية. لن تغادر هذه الرسالة إلا إذا أعدت المحاولة بقائمة أحدث.",
     "The neighbour who lends a link has no more to lend to this device for now. Messages wait here. Shares are renewed at midnight UTC, or when the lender raises the limit.":
       "لم يعد لدى الجار الذي يُعير اتصاله ما يُعيره لهذا الجهاز الآن. تنتظر الرسائل هنا. تتجدد الحصص عند منتصف الليل بالتوقيت العالمي، أو حين يرفع المُعير الحد.",
+    "This device was restored, so it uses only its bridges, and none of them works. Ask your operator for a bridge link. Or, if you were never told to use only bridges, allow direct connections: on the page, or with 'driftwood bridge direct'.":
+      "استُعيد هذا الجهاز، لذلك يستخدم جسوره فقط، ولا يعمل أي منها. اطلب رابط جسور من مشغّل الشبكة. وإذا لم يُطلب منك قط استخدام الجسور فقط فاسمح بالاتصال المباشر.",
     "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link.":
       "لا يصل هذا الجهاز إلى أي خادم، ولا حتى عبر جسوره. تبقى الرسائل هنا. إذا كانت المواقع الأخرى تعمل فجرّب شبكة أخرى، أو اطلب رابط جسور جديدًا من مشغّل الشبكة.",
     "This device may be cut off from the network. Messages wait here until they show as saved. Try another network.":

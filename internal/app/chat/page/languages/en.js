@@ -295,6 +295,8 @@ export default {
   bridgesHeld: "{count}, for when the network is blocked",
   bridgesOnly: "{count}. This device never connects without one.",
   addBridges: "Add a bridge link",
+  allowDirect: "Allow direct connections",
+  allowDirectQuestion: "This device was restored, and cannot know whether it was told to use only bridges. Allow this only if you know that it was not. Whoever watches the network will see it call the relays.",
   pasteBridgeLink: "Paste the link that your operator made for this device",
   bridgesAdded: "The device has its new bridges, and uses them when it needs to.",
   importRoster: "Import a roster",
