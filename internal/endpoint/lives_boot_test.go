@@ -113,3 +113,21 @@ func TestNoReaderGoesPastAHiddenMessageWhileItMayComeBack(t *testing.T) {
 		t.Errorf("the first page has %d messages", got)
 	}
 }
+
+func TestTimeOffCountsThoughTheRelaysHadBeenFast(t *testing.T) {
+	n, from, to := timed(t, time.Hour)
+	setClocks := func(skew time.Duration) {
+		for _, r := range to.Home() {
+			r.Skew = skew
+		}
+	}
+	setClocks(3 * time.Hour)
+	boot(to, 0)
+	deliverTimed(n, from, to)
+	to.CutPower()
+	setClocks(0)
+	n.Skip(2 * time.Hour)
+	n.Run(minute)
+	to.Start()
+	n.Never("it is shown", minute, func() bool { return len(to.Endpoint.Inbox(0, 9)) > 0 })
+}

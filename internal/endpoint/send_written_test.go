@@ -14,29 +14,33 @@ func TestABackupsTextIsLateThoughTheRelaysNeverTimedIt(t *testing.T) {
 		"it was just restored then": func(d *sim.Device) { d.Restore(sim.BackUpAndRestart(d)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n, from, to := sim.Script(t, sim.Config{Cells: 1})
-			n.ByCommand = true
-			acquainted(n, from, to)
-			cut := n.Confine(from)
-			lose(from)
-			order := from.Send(to, 100)
-			backup := sim.BackUpAndRestart(from)
-			n.Must(cancel(from, order))
-			from.Skew = 0
-			cut.Heal()
-			n.Run(sim.Soon)
-			sim.AwaitDelivered(n, from.Send(to, 100))
-			n.Skip(2 * time.Hour)
-
-			from.Unwatched, to.Unwatched = true, true
-			from.Restore(backup)
-			n.Run(3 * minute)
-			for _, m := range to.Endpoint.Inbox(0, 9) {
-				if n.Marked(m.Body) == order && !m.Late {
-					t.Error("the text follows its correction with no mark")
-				}
-			}
+			sendCancelledTextFromBackup(t, lose, (*sim.Device).Restore)
 		})
+	}
+}
+
+func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack func(*sim.Device, sim.Backup)) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	acquainted(n, from, to)
+	cut := n.Confine(from)
+	lose(from)
+	order := from.Send(to, 100)
+	backup := sim.BackUpAndRestart(from)
+	n.Must(cancel(from, order))
+	from.Skew = 0
+	cut.Heal()
+	n.Run(sim.Soon)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Skip(2 * time.Hour)
+
+	from.Unwatched, to.Unwatched = true, true
+	goBack(from, backup)
+	n.Run(3 * minute)
+	for _, m := range to.Endpoint.Inbox(0, 9) {
+		if n.Marked(m.Body) == order && !m.Late {
+			t.Error("the text follows its correction with no mark")
+		}
 	}
 }
 

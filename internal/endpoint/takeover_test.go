@@ -124,6 +124,27 @@ func TestMailFlowsMarkedOnceTheOldCellHasBeenSilentForAMinute(t *testing.T) {
 	}
 }
 
+func TestALostCellMarksOnlyTheMailOfItsOwnMailboxes(t *testing.T) {
+	for _, wasHome := range []bool{false, true} {
+		p := breakPair(t, false)
+		lost, want := p.from.Home(), "..."
+		if wasHome {
+			lost, want = p.oldHome, ".?"
+		}
+		for _, r := range lost {
+			r.Kill()
+		}
+		p.RetireCell(lost[0].Cell)
+		p.Publish()
+		if p.AwaitReceived(minute+sim.Soon, p.writeAgain()); marksOf(p.to) != want {
+			t.Errorf("the marks are %s, want %s", marksOf(p.to), want)
+		}
+		for _, r := range lost {
+			r.Start()
+		}
+	}
+}
+
 func TestAnOwnerRemembersThatItHasTakenOver(t *testing.T) {
 	p := breakPair(t, false)
 	p.move(true)

@@ -16,3 +16,5 @@ letter that names the last message in its turn for in order, whatever its time.
 **Left.** So in such a folder the clock still counts, unless it puts the message in the future.
 
 **Test.** `TestABackupsTextIsLateThoughTheRelaysNeverTimedIt`.
+
+**Open.** `TestKnownATextInAFolderThatIsPutBackByHandIsLate` shows what is left.

@@ -20,3 +20,6 @@ up over short runs, what is hidden is erased.
 **The check (T4).** `watchLives` excused a shortened life for good after one boot with a wrong clock. The excuse now ends when two honest home relays have told the device the time.
 
 **Tests.** `lives_boot_test.go` in `internal/endpoint`.
+
+**Two mistakes in the first fix.** Both let a message outlive its time. Two relays may agree though a minute apart, and the earlier one counted (`Fickle` 61000181); the wall clock now
+bears the later out. And the time off was measured from the relays' last word, even when that had been years ahead (`Harsh` 61000876 at f81e3639). `TestTimeOffCountsThoughTheRelaysHadBeenFast` holds the second.

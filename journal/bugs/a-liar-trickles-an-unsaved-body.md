@@ -32,3 +32,5 @@ The key allowed one more way. A letter always waited for an earlier one that was
 **What no rule can bound.** With a second owner silent, a liar that keeps the pace sends the very frames of an honest owner on a thin link whose cellmate lies. Promise 2 requires that wait.
 
 **Tests.** `inbox/trickle_test.go`. Five of its tests fail without the fix. Two show that a saved body and a backlog are still waited for at 2 kbit/s, when only one owner brings them.
+
+**Open (K30).** `TestKnownALiarBesideASilentOwnerCannotHoldMailWithABody` shows the wait that no rule bounds. Ending it would fail `TestASavedBodyIsWaitedForOnTheThinnestLink`.

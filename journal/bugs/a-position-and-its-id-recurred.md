@@ -13,3 +13,5 @@ A script that had kept position 7 and that message's id went on, and skipped the
 The manual said that `after_id` is safe once the store has found out. It is safe only for messages that came after that, and now says so.
 
 The simulated script had only ever used a position and an id. It now uses the cursor as well, with no excuse. The older recipe is excused only if the message at its position was taken before the store knew.
+
+**Open (K5).** `TestKnownAPositionAndItsIDAreVoidInAnInboxThatHadOtherMail` shows it. A position and an id say too little, so the only fix is to withdraw `after_id`, which breaks the scripts that use it.

@@ -14,3 +14,5 @@
 needs a question to each name after each restore, and one liar could push the dates up.
 
 **Test.** `TestARestoredPhonesFastClockDoesNotPutItsMailBehindTheNextStores`.
+
+**Open.** `TestKnownAFastClockAndOneRelayKeepARestoredPhonesOrder` shows what is left.

@@ -14,3 +14,5 @@
 set answered files aside, or would hold `delivered` back after every restore.
 
 **Test.** `TestACopyGivesUpNoFileThatTheOtherStillAwaits`.
+
+**Open.** `TestKnownAStandbyLeavesTheFileOfALaptopThatIsOff` shows what is left.

@@ -16,3 +16,5 @@ The seed then delivers both in order.
 So the phone still gives up if one of the two owners that saved a body lies or has lost it, while the other cannot read it. That is two faults in a cell.
 
 **Tests.** `TestARestoredPhoneWaitsForABodyThatItsOwnersCannotRead`. `TestAnUnreadableBodyMayComeLateOnlyAfterASecondFault` shows where the excuse ends.
+
+**Open (K16).** `TestKnownARestoredPhoneWaitsForTheLastHolderOfABody` shows those two faults.

@@ -16,3 +16,5 @@ At any start, a relay's letters wait up to 5 s for a second owner to answer the 
 **Left.** A folder that is put back by hand, and reaches only a liar for over 5 s, still takes a replay unmarked.
 
 **Tests.** The last four in `inbox/place_test.go`.
+
+**Open.** `TestKnownAReplayIsMarkedThoughOnlyALiarAnswersAtAStart` shows what is left.

@@ -1,6 +1,7 @@
-# Three harsh seeds that fail
+# Three harsh seeds that failed
 
-This is open, and no seed has a directed test yet. Seeds shift with any change, so replay each at its commit, with `-run 'TestHarsh$' -seed N -seeds 1 -story -v`.
+Each now has a fix and a directed test: [the first](dates-passed-for-proof-of-order.md), [the second](a-backups-text-passed-for-new.md) and [the third](two-sealings-waited-for-each-other.md).
+Seeds shift with any change, so replay each at its commit, with `-run 'TestHarsh$' -seed N -seeds 1 -story -v`.
 The first two are of 20,000 runs, and the third of 14,400.
 
 | Seed, commit | What fails | What its story shows |

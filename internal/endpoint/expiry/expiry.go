@@ -27,6 +27,7 @@ type Schedule struct {
 	clock clock
 
 	revealed  func(table byte, pos uint64) // see AwaitRelays
+	offset    func() time.Duration         // likewise
 	counting  host.Alarm                   // see countUnheard
 	heardTime bool                         // in this run
 }

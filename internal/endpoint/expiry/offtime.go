@@ -52,9 +52,10 @@ func (c *claim) ends(e entry, now time.Time) bool {
 	return e.running && !e.end(now).After(now.Add(c.against(e)))
 }
 
-// AwaitRelays begins a run in which the device connects. Revealed is called for each hidden message that proves to be alive.
-func (s *Schedule) AwaitRelays(revealed func(table byte, pos uint64)) {
-	s.revealed = revealed
+// AwaitRelays begins a run in which the device connects. Offset is links.Set.ClockOffset, and revealed is called for each
+// hidden message that proves to be alive.
+func (s *Schedule) AwaitRelays(offset func() time.Duration, revealed func(table byte, pos uint64)) {
+	s.offset, s.revealed = offset, revealed
 	if s.clock.claim.off > 0 {
 		s.look()
 	}
@@ -77,15 +78,30 @@ func (s *Schedule) FollowTime() {
 	}
 }
 
+// answerDelay is by how much the relays' time may be out.
+const answerDelay = 5 * time.Second
+
+// relaysTime is what two relays agree on. They may be a minute apart, and the earlier counts, unless the wall clock bears the later out.
+func (s *Schedule) relaysTime() (time.Time, bool) {
+	agreed, known := s.env.Keeper.Agreed()
+	wall := s.env.Host.Clock().Wall.Round(0)
+	if lead := wall.Sub(agreed); lead > 0 && lead <= time.Minute+answerDelay && s.connects() && s.offset().Abs() < answerDelay {
+		return wall, known
+	}
+	return agreed, known
+}
+
 // settleClaim ends the claim if the relays' time is known, and reports whether that has changed the clock.
 func (s *Schedule) settleClaim() bool {
-	const answerDelay = 5 * time.Second // by which the relays' time may be out
-	agreed, known := s.env.Keeper.Agreed()
+	agreed, known := s.relaysTime()
 	c, now := &s.clock, s.Now()
 	if !known || c.owed {
 		return false
 	}
 	claimed, excess := c.claim, c.told.Add(c.claim.off).Sub(agreed)
+	if c.told.Sub(agreed) > tolerance { // the relays' earlier word was wrong, so only the wall clock can be judged
+		excess = c.wall.Sub(agreed)
+	}
 	c.told, c.claim = agreed, claim{}
 	// The stored clock must learn the time once in each boot, even if the wall clock has claimed nothing.
 	if claimed.off == 0 && (s.heardTime || s.env.Store.Get(clockRow) == nil) {

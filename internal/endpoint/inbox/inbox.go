@@ -107,7 +107,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 func (in *Inbox) Start() {
 	in.serials.start(in.now(), in.env.Chance, in.counts.Inbox())
 	in.history.start()
-	in.expiry.AwaitRelays(in.revealed)
+	in.expiry.AwaitRelays(in.links.ClockOffset, in.revealed)
 }
 
 // History is what the device knows of other stores under its name.

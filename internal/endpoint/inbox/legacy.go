@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -119,7 +120,13 @@ func (h *held) goesByDate(other wire.Date) bool { return h.turn == nil || other 
 
 // awaitsGivenTurn is hasEarlier for such a letter. Its wait always has an end of its own, since two owners that
 // differ and a liar could give turns that form a ring.
+// Letters are pushed by date, so the one with the first turn may come last. Those before it earn their time on the link.
 func (in *Inbox) awaitsGivenTurn(q *queue, h *held) bool {
+	if q.oldBytes > 0 {
+		in.noteBrought(q.oldBytes, 0)
+		in.stopwatchOf(q).credit(pace.Transfer(q.oldBytes, pace.LeastRate/2))
+		q.oldBytes = 0
+	}
 	switch {
 	case h.overruled || *h.turn == (wire.ShortID{}) || in.ledger.knowsStart(q.name, *h.turn):
 		return false

@@ -65,8 +65,7 @@ func (h *held) hasWaitedEnough() bool { return h.vainWaits >= 2 }
 
 // noteAnswered follows a letter that leaves its queue. The lag ends with the last letter that has waited.
 func (in *Inbox) noteAnswered(q *queue, h *held) {
-	const besideSeal = 200 // bytes of header and signature
-	in.noteBrought(besideSeal+len(h.letter.Seal), 1)
+	in.noteBrought(h.size(), 1)
 	in.noteProgress(q, h)
 	if q.lag == nil || h.ref.Date < q.lag.waiter {
 		return
@@ -75,6 +74,12 @@ func (in *Inbox) noteAnswered(q *queue, h *held) {
 	if !slices.ContainsFunc(q.letters, func(e *held) bool { return e != h && e.isTimed() }) {
 		q.lag.reset()
 	}
+}
+
+// size is about what a letter takes on the link.
+func (h *held) size() int {
+	const besideSeal = 200 // bytes of header and signature
+	return besideSeal + len(h.letter.Seal)
 }
 
 // isTimed reports whether a letter is in a wait that can run out.

@@ -48,6 +48,7 @@ type queue struct {
 	movedAt    time.Duration            // when some last did
 	lag        *stopwatch               // how far it has fallen behind the thinnest link; loaded with stuck
 	credited   time.Duration            // how much of linkTime has been taken off that
+	oldBytes   int                      // of converted letters that have come, and are not yet credited to a wait for a given turn
 	turnedPage []roster.Key             // see notePageTurned
 	listedTo   map[roster.Key]wire.Ref  // likewise
 	// remembered says that some of the name's mail has been taken since the queue began.
@@ -148,6 +149,9 @@ func (in *Inbox) enqueue(h *held) {
 	h.passed = in.ledger.passed(name, h.ref.ID)
 	q.letters, q.byID[h.ref.ID] = slices.Insert(q.letters, at, h), h
 	in.count++
+	if h.letter.Form == wire.Converted && !h.known {
+		q.oldBytes += h.size()
+	}
 	if len(q.letters) == 1 {
 		in.review(q)
 	} else {

@@ -59,15 +59,13 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 		h.continues = in.continuesBox(q, h)
 	}
 	next := in.turnOf(q, h)
-	if in.awaitsGreetings(h) && next == ready { // that wait runs beside any other
-		next = awaitsReplies
-	}
+	ungreeted := in.awaitsGreetings(h) // that wait runs beside any other
 	if next == ready {
 		h.message.OrderUnknown, h.message.MayRepeat = !in.isPlacedByOwners(h), in.mayBeRepeat(h)
 		if h.isInStretch() && !h.wentAhead {
 			in.unbroken.Put(stretchOf(h.letter), standIn{in.standsInUntil(h), h.message.OrderUnknown})
 		}
-		next = in.decide(q, h)
+		next = in.decide(q, h, ungreeted)
 	}
 	if next != h.state && next != awaitsAfter && next != awaitsReplies && next != awaitsVerdict {
 		h.retry = retry{}
@@ -160,7 +158,7 @@ func (in *Inbox) checkHeldAfter(q *queue, h, before *held) state {
 }
 
 // decide deals with a letter whose turn has come. It returns ready if it has answered it.
-func (in *Inbox) decide(q *queue, h *held) state {
+func (in *Inbox) decide(q *queue, h *held, ungreeted bool) state {
 	switch acks := in.formerPhoneTook(h); {
 	case acks != nil:
 		in.answerAsFormerPhone(q, h, acks[1:])
@@ -175,6 +173,9 @@ func (in *Inbox) decide(q *queue, h *held) state {
 		return awaitsRoom
 	case !in.files.fillBody(h):
 		return awaitsBody
+	}
+	if ungreeted {
+		return awaitsReplies
 	}
 	if h.isLegacy {
 		return in.decideLegacy(q, h)

@@ -194,10 +194,10 @@ func (s *Shelf) Run(b wire.Blob, page int) (run blob.Run, ok bool) {
 // A Filling takes the chunks of a blob that is held, as they come.
 type Filling struct {
 	blob.Cursor
-	shelf   *Shelf
-	tail    []byte // of the page that is not full
-	savedAt time.Duration
-	cramped bool // a page had no room, so none after it is stored
+	shelf            *Shelf
+	tail             []byte // of the page that is not full
+	savedAt, beganAt time.Duration
+	cramped          bool // a page had no room, so none after it is stored
 }
 
 // ForTexts is the room that no page may take, however many blobs are coming at once.
@@ -209,7 +209,7 @@ const saveEvery = 5 * time.Second
 // Fill goes on from what is stored.
 func (s *Shelf) Fill(b wire.Blob) *Filling {
 	e, _ := s.find(b)
-	f := &Filling{Cursor: e.Cursor, shelf: s, savedAt: s.env.Now()}
+	f := &Filling{Cursor: e.Cursor, shelf: s, savedAt: s.env.Now(), beganAt: s.env.Now()}
 	if begun := e.Have % blob.PageChunks; begun > 0 && !e.Whole() {
 		f.tail = append(f.tail, s.env.Store.Get(e.place.pageKey(e.Have/blob.PageChunks))...)
 		if len(f.tail) != begun*wire.ChunkSize {
@@ -229,7 +229,8 @@ func (f *Filling) Add(frame *wire.Chunks) (fresh int, ok bool) {
 			f.tail = nil
 		}
 	}
-	if f.Whole() || f.shelf.env.Now()-f.savedAt > saveEvery {
+	// A phone may be stopped without warning seconds after each wake, so the first saves come sooner.
+	if now := f.shelf.env.Now(); f.Whole() || now-f.savedAt > min(max((now-f.beganAt)/4, saveEvery/10), saveEvery) {
 		f.Save()
 	}
 	return len(run.After), ok

@@ -115,7 +115,7 @@ func (s *session) serveSenders(f *wire.Senders) {
 
 // serveLeftovers gives a page of a former phone's letters.
 func (s *session) serveLeftovers(f *wire.Leftovers) {
-	takeover := s.in.owner.LetterTakeover()
+	takeover := s.in.owner.LetterTakeover(s.card.Name)
 	page := &wire.Leftovers{Key: f.Key, After: f.After, NotYet: takeover.UnderWay, Unsure: takeover.Incomplete}
 	if !page.NotYet {
 		s.in.mail.Leftovers(s.card.Name, page)

@@ -27,8 +27,8 @@ func (o *Owner) Serving(name string) bool {
 // HasAllAnswers reports whether this relay can also say that an answer was never given. It serves mail before that.
 func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
 
-// LetterTakeover says whether this relay may lack letters that others hold for it.
-func (o *Owner) LetterTakeover() wire.Takeover { return o.replicator.LetterTakeover() }
+// LetterTakeover says whether this relay may lack letters of a name's mailbox that others hold.
+func (o *Owner) LetterTakeover(name string) wire.Takeover { return o.replicator.LetterTakeover(name) }
 
 // MayReply reports whether this relay may answer a question about a name's answers. Whoever gets no reply asks again.
 func (o *Owner) MayReply(name string) bool {
@@ -98,7 +98,7 @@ func (o *Owner) addFormerCards(reply *wire.Reply, name string) {
 // ReplyToRecipient answers the device that holds a name, which the relay must be Serving.
 func (o *Owner) ReplyToRecipient(to mailbox.Address, f *wire.Ask) *wire.Reply {
 	reply, looked := o.answersTo(f), 0
-	reply.Unsure, reply.Takeover = o.replicator.AwaitsAnswers(timers.UnsureWithoutAnswers), o.replicator.LetterTakeover()
+	reply.Unsure, reply.Takeover = o.replicator.AwaitsAnswers(timers.UnsureWithoutAnswers), o.LetterTakeover(to.Name)
 	if f.Before == 0 {
 		return reply
 	}

@@ -40,6 +40,7 @@ type debt struct {
 type holders struct {
 	relays []roster.Key
 	spare  int
+	rival  string // if it is set, they had only the mailboxes for which a cell of this name ranks above this relay's
 }
 
 func takeoverKey(kind cargo) []byte { return []byte{node.TakeoverTable, byte(kind)} }
@@ -88,34 +89,48 @@ func (r *Replicator) TakeOwing(from *mesh.Contact, f *wire.Owing) {
 
 func (r *Replicator) noteTakeover() {
 	for kind := range cargoes {
-		r.takeoverOf(kind)
+		r.takeoverOf(kind, anyName)
 	}
 }
 
-// LetterTakeover says whether this relay may lack letters that others hold for it.
-func (r *Replicator) LetterTakeover() wire.Takeover { return r.takeoverOf(letters) }
+// LetterTakeover says whether this relay may lack letters of a name's mailbox that others hold.
+func (r *Replicator) LetterTakeover(name string) wire.Takeover { return r.takeoverOf(letters, name) }
 
 // AwaitsFiles reports whether it expects to be handed more files.
-func (r *Replicator) AwaitsFiles() bool { return r.takeoverOf(files).UnderWay }
+func (r *Replicator) AwaitsFiles() bool { return r.takeoverOf(files, anyName).UnderWay }
+
+// anyName stands for all of a relay's mailboxes.
+const anyName = ""
 
 // takeoverOf also stores a takeover that it finds complete.
 // The word of one relay keeps none under way, since that one may lie.
-func (r *Replicator) takeoverOf(kind cargo) (state wire.Takeover) {
+func (r *Replicator) takeoverOf(kind cargo, name string) (state wire.Takeover) {
 	version, waited := r.node.Version(), r.node.Host.Now()-r.rosterAt
 	if !r.node.Seated() || (r.takeover.doneUnder[kind] == version && !r.stamps.StoreLost()) {
 		return state
 	}
+	hasAll := true
 	for _, group := range r.holdersSince(r.takeover.doneUnder[kind]) {
-		if owing, silent := r.countOwing(group, kind); owing > group.spare {
+		owing, silent := r.countOwing(group, kind)
+		hasAll = hasAll && owing <= group.spare
+		if owing > group.spare && r.mayHaveHad(group, name) {
 			inTouch := owing > 1 && silent <= group.spare && waited < timers.LongestTakeover
 			state = wire.Takeover{Incomplete: true, UnderWay: state.UnderWay || inTouch || waited < timers.TakeoverSilence}
 		}
 	}
-	if !state.Incomplete && r.takeover.doneUnder[kind] != version {
+	if hasAll && r.takeover.doneUnder[kind] != version {
 		r.takeover.doneUnder[kind] = version
 		r.node.Store.Put(takeoverKey(kind), record.Numbered(nil, version))
 	}
 	return state
+}
+
+func (r *Replicator) mayHaveHad(group holders, name string) bool {
+	if name == anyName || group.rival == "" {
+		return true
+	}
+	both := roster.Roster{Cells: []roster.Cell{{Name: group.rival}, {Name: r.node.CellName()}}}
+	return both.Home(name) == 0
 }
 
 // countOwing counts the relays that may owe this one some mail, and those of them that are not in touch. One of
@@ -149,9 +164,9 @@ func (r *Replicator) holdersSince(done uint64) (groups []holders) {
 			}
 		}
 		if cell != r.node.Cell() && isNew {
-			groups = append(groups, holders{others, 1})
+			groups = append(groups, holders{relays: others, spare: 1})
 		} else if cell == r.node.Cell() && (replaces || r.stamps.StoreLost()) {
-			groups = append(groups, holders{others, 0}) // the store that is gone was the spare one
+			groups = append(groups, holders{relays: others}) // the store that is gone was the spare one
 		}
 	}
 	removed := make(map[string][]roster.Key)
@@ -160,8 +175,13 @@ func (r *Replicator) holdersSince(done uint64) (groups []holders) {
 			removed[r.node.WitnessCell(old.Key)] = append(removed[r.node.WitnessCell(old.Key)], old.Key)
 		}
 	}
+	hasLasted := done != 0 || current.Cells[r.node.Cell()].Added.IsZero()
 	for _, relays := range removed {
-		groups = append(groups, holders{relays, 1})
+		group := holders{relays: relays, spare: 1}
+		if hasLasted {
+			group.rival = r.node.Removed(relays[0]).Cell
+		}
+		groups = append(groups, group)
 	}
 	return groups
 }

@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	old "tideline.example/driftwood/internal/protocol/legacy"
+)
+
+func TestOldLettersWaitForTheirTurnThroughALongPush(t *testing.T) {
+	n, _, _ := Script(t, Config{Cells: 1})
+	p := newOldPair(n, replacedSender)
+	for range 8 {
+		prev := p.living[len(p.living)-1]
+		seg := newOldSegment(prev.from, p.reader, prev.header.Index+2, prev)
+		for range old.MaxNumber {
+			seg.add()
+		}
+		p.living = append(p.living, seg)
+	}
+	p.convert(false)
+	n.After(0, func() { Radio(p.reader, 30, 800*time.Millisecond) })
+	p.check(true)
+}
