@@ -68,6 +68,7 @@ func (c *sendCommand) post(ctx context.Context) error {
 	defer remarkIfSlow("Waiting until every member's message is %s, for up to %v.", c.Wait, c.Timeout)()
 	codes, reported := make(map[string]int), make(map[string]bool)
 	err = c.attempt(ctx, func(ctx context.Context, client *localapi.Client) error {
+		defer warnOfDoubts(ctx, client, c.Team)
 		return localapi.Each(ctx, client, http.MethodPost, "/v1/send?"+c.query(), body, func(o localapi.Outgoing) error {
 			if reported[o.To] {
 				return nil

@@ -19,6 +19,12 @@ func remarkDoubts(t localapi.Team) {
 	}
 }
 
+// warnOfDoubts is for a post, which went by the list without those changes.
+func warnOfDoubts(ctx context.Context, client *localapi.Client, name string) {
+	t, _ := localapi.One[localapi.Team](ctx, client, http.MethodGet, teamPath(name), nil)
+	remarkDoubts(t)
+}
+
 func effectOf(d localapi.TeamDoubt) string {
 	var effects []string
 	note := func(verb string, names []string) {

@@ -69,3 +69,21 @@ func TestAFolderThatHoldsInvitationsPastTheBoundsOpens(t *testing.T) {
 		w.expectFewEdits(w.a)
 	}
 }
+
+func TestOneSendersCostlyNewsTakesTurnsAndHoldsUpNoOther(t *testing.T) {
+	w := startCrew(t)
+	list := w.heavyInvitation(0, 20, w.outsider, w.a)
+	w.offer(w.outsider, w.a, list...)
+	theirs := *w
+	theirs.id = list[0].Team.String()
+	for range 100 {
+		list = append(list, theirs.signAfter(list[len(list)-1:], w.outsider, team.Open))
+		w.queue(w.outsider, w.a, list[len(list)-1])
+	}
+	w.Run(sim.Soon)
+	w.Must(w.update(w.manager, team.Update{Remove: just(w.c)}))
+	w.Await("the true removal", 2*second, func() bool { return !w.includes(w.a, w.c) })
+	if merges := len(theirs.list(w.a).Changes) - 21; merges > 10 {
+		t.Errorf("the device has merged the heavy list %d times", merges)
+	}
+}

@@ -87,6 +87,15 @@ func TestARemovalThatIsSentAfterItsSignersDismissalIsOnlyShown(t *testing.T) {
 	}
 }
 
+func TestARemovalThatComesWithItsUndoingDoesNotCountAlone(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	lacked := w.signAfter(w.list(w.b).Heads(), w.manager, team.Add, w.outsider)
+	removal := w.signAfter([]*team.Change{lacked}, w.a, team.Remove, w.c)
+	undoing := w.signAfter([]*team.Change{removal}, w.a, team.Add, w.c)
+	w.pass(w.a, w.b, w.list(w.b).With(lacked, removal, undoing), removal, undoing)
+	w.Never("the member to be out", sim.Soon, func() bool { return !w.includes(w.b, w.c) })
+}
+
 func TestARevokedKeyRemovesNobodyThroughAMembersPhone(t *testing.T) {
 	w := startCrewOfTwoManagers(t)
 	w.manager.Destroy()
@@ -182,10 +191,9 @@ func TestRandomForgeriesRemoveNobodyFromATeam(t *testing.T) {
 		f := &remover{forger: &forger{teamRun: r, accomplice: r.Devices[5]}, shown: make(map[*sim.Device]report.Team), misled: make(map[string]bool)}
 		r.Must(r.update(r.manager, team.Update{Add: append(membersOf(f.accomplice), team.Member{Name: bystander})}))
 		r.awaitList(r.manager, r.a, r.b, r.c, f.accomplice)
-		isWrong := func() bool { return r.cameBack() || f.succeeded() }
-		r.run(f.step, isWrong)
+		r.run(f.step, f.succeeded)
 		r.Skip(time.Hour)
-		r.settle(isWrong)
+		r.settle(f.succeeded)
 	})
 }
 
@@ -205,7 +213,10 @@ func (f *remover) step() {
 		c.Sign(sim.NetworkName, d.Identity)
 		f.kept = append(f.kept, forgery{Change: c, phone: d, after: list})
 	}
-	f.kept = slices.DeleteFunc(f.kept, f.release)
+	// A removal is late only once the dismissal has been saved.
+	if !slices.ContainsFunc(f.people, func(d *sim.Device) bool { return d.Status().Unsaved > 0 }) {
+		f.kept = slices.DeleteFunc(f.kept, f.release)
+	}
 }
 
 // succeeded reports whether a device has dropped the bystander, though no manager on its list had signed that with a good key, or taken it.
@@ -216,13 +227,13 @@ func (f *remover) succeeded() bool {
 	for _, d := range f.people {
 		was, now := f.shown[d], f.team(d)
 		f.shown[d] = now
-		if now.Version == was.Version || now.Members == nil || lists(now) {
+		if now.Version == was.Version || now.Members == nil {
 			continue
 		}
 		managers, list := slices.Concat(was.Managers, now.Managers), f.list(d)
 		taken := slices.DeleteFunc(slices.Clone(f.sent), func(c forgery) bool { return !list.Holds(c.Hash()) })
 		byManager := slices.ContainsFunc(taken, func(c forgery) bool { return !c.stolen && slices.Contains(managers, c.Signer()) })
-		if lists(was) && len(taken) > 0 && !byManager && !slices.ContainsFunc(managers, func(name string) bool { return f.misled[name] }) {
+		if lists(was) && !lists(now) && len(taken) > 0 && !byManager && !slices.ContainsFunc(managers, func(name string) bool { return f.misled[name] }) {
 			f.t.Logf("%s has dropped the bystander on the word of %s", d, taken[0].phone)
 			return true
 		}

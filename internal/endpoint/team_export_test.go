@@ -39,3 +39,34 @@ func (e *Endpoint) PutTeamRow(state report.TeamState, changes []*team.Change) {
 	record.Put(e.env.Store, record.Key(rows.TeamTable, row.ref.String()), &row)
 	e.Sync(func() {})
 }
+
+// A teamNewsRow is the start of a stored message with changes.
+type teamNewsRow struct {
+	from                             string
+	key                              wire.KeyID
+	ref                              team.Ref
+	packed                           []byte
+	flags, standing, judgedBy, doubt uint64
+}
+
+func (r *teamNewsRow) Code(c *wire.Coder) {
+	c.Name(&r.from)
+	c.Fixed(r.key[:])
+	c.Uint(&r.flags)
+	r.ref.Code(c)
+	c.Bytes(&r.packed)
+	c.Uint(&r.standing)
+	c.Uint(&r.judgedBy)
+	c.Uint(&r.doubt)
+}
+
+// TeamNews returns the changes of a doubt, and all that the device has set aside.
+func (e *Endpoint) TeamNews(doubt uint64) (doubted, all []*team.Change) {
+	for _, row := range record.Values[teamNewsRow](e.env.Store, []byte{rows.TeamNewsTable}, nil) {
+		batch, _ := team.Parse(row.ref.ID, row.packed)
+		if all = append(all, batch.Changes...); row.doubt == doubt {
+			doubted = batch.Changes
+		}
+	}
+	return doubted, all
+}

@@ -263,8 +263,8 @@ func (r *teamRun) settle(isWrong func() bool) {
 	for range 4 {
 		for _, d := range r.people {
 			if r.includes(d, d) {
-				r.On(d, func() { d.Endpoint.Teams().Accept(r.id) })
 				r.answerDoubts(d)
+				r.On(d, func() { d.Endpoint.Teams().Accept(r.id) })
 				r.tryPost(d)
 			}
 		}
@@ -276,9 +276,25 @@ func (r *teamRun) settle(isWrong func() bool) {
 func (r *teamRun) answerDoubts(d *sim.Device) {
 	for range len(r.team(d).Doubts) {
 		if doubts := r.team(d).Doubts; doubts != nil {
+			if !r.isWarranted(d, doubts[0]) {
+				r.t.Fatalf("%s has %+v, and asks its user what it could know", d, r.team(d))
+			}
 			r.On(d, func() { d.Endpoint.Teams().Settle(r.id, doubts[0].ID, !isForged(doubts[0])) })
 		}
 	}
+}
+
+// isWarranted reports whether a doubt has a change whose phone is gone, or whose signer is no manager by all that the device has been sent.
+func (r *teamRun) isWarranted(d *sim.Device, doubt report.Doubt) bool {
+	doubted, all := d.Endpoint.TeamNews(doubt.ID)
+	list := r.list(d)
+	return slices.ContainsFunc(doubted, func(c *team.Change) bool {
+		isLiving := slices.ContainsFunc(r.people, func(phone *sim.Device) bool { return phone.Card.Key == c.Card.Key })
+		dismisses := func(other *team.Change) bool {
+			return !list.Holds(other.Hash()) && slices.ContainsFunc(other.Edits, func(e team.Edit) bool { return e.Verb <= team.Demote && e.Name == c.Signer() })
+		}
+		return !isLiving || !list.Manages(c.Signer()) || slices.ContainsFunc(all, dismisses)
+	})
 }
 
 func (r *teamRun) expectAgreement(must func(a, b *sim.Device) bool) {

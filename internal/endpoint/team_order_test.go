@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -215,4 +216,22 @@ func TestANewPhonesListStandsThoughItsSerialIsBelowTheLostOnes(t *testing.T) {
 	w.Run(spread)
 	w.awaitList(w.manager, w.a, w.b)
 	w.expectOut(w.c, w.manager, w.a, w.b)
+}
+
+func TestAChangeGoesToEveryMemberOrIsRefusedHoweverLittleRoomIsLeft(t *testing.T) {
+	w := startCrew(t)
+	var absent []team.Member
+	for i := range 300 {
+		absent = append(absent, team.Member{Name: fmt.Sprint("absent", i), DisplayName: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, i)))})
+	}
+	w.Must(w.update(w.manager, team.Update{Add: absent}))
+	w.awaitList(w.manager, w.a)
+	disk, sound := w.manager.Disk, w.manager.Disk.Capacity
+	disk.Capacity = disk.Used()
+	for w.Run(2 * second); w.update(w.manager, team.Update{Remove: just(w.c)}) != nil; {
+		disk.Capacity += 64 << 10
+		w.Run(2 * second)
+	}
+	disk.Capacity = sound
+	w.expectOut(w.c, w.a, w.b)
 }

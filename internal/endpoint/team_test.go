@@ -54,21 +54,19 @@ func membersOf(devices ...*sim.Device) (members []team.Member) {
 
 func (w *crew) set(manager *sim.Device, members ...*sim.Device) {
 	w.On(manager, func() {
-		w.Must(setAnyway(manager, "north", members))
+		_, err := manager.Endpoint.Teams().Update("north", only(members...))
+		w.Must(err)
 	})
 	// Until then, a device that is restored may still get the list from a relay.
 	w.Await("the lists to be delivered", minute, func() bool { return manager.Status().Undelivered == 0 })
 }
 
-// setAnyway sets a team as a user does who, told that her list may be old, accepts that list.
-func setAnyway(manager *sim.Device, name string, members []*sim.Device) error {
-	teams := manager.Endpoint.Teams()
-	_, err := teams.Update(name, only(members...))
-	if errors.Is(err, report.ErrOldList) {
-		teams.Accept(name)
-		_, err = teams.Update(name, only(members...))
+// acceptOldList is for a restored manager who will set the team without waiting for its present list.
+func (w *crew) acceptOldList() {
+	if err := w.update(w.manager, only(w.a)); !errors.Is(err, report.ErrOldList) {
+		w.Failf("setting a restored list gave %v", err)
 	}
-	return err
+	w.On(w.manager, func() { _, err := w.manager.Endpoint.Teams().Accept(w.id); w.Must(err) })
 }
 
 func only(members ...*sim.Device) team.Update {

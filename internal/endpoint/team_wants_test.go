@@ -25,7 +25,7 @@ func (w *crew) tryPost(from *sim.Device) (err error) {
 }
 
 func (w *crew) setNamed(name string, members ...*sim.Device) (err error) {
-	w.On(w.manager, func() { err = setAnyway(w.manager, name, members) })
+	w.On(w.manager, func() { _, err = w.manager.Endpoint.Teams().Update(name, only(members...)) })
 	return err
 }
 
@@ -46,6 +46,7 @@ func TestARestoredManagersListStandsThoughItEqualsTheBackups(t *testing.T) {
 			w.manager.Skew = 0
 			away := w.Confine(w.manager)
 			w.manager.Restore(backup)
+			w.acceptOldList()
 			w.Must(w.setNamed("north", w.a, w.b, w.c))
 			away.Heal()
 			w.Run(spread)
@@ -207,6 +208,7 @@ func TestASecondRestoreOverrulesNothingByItself(t *testing.T) {
 	first := sim.BackUpAndRestart(w.manager)
 	away := w.Confine(w.manager)
 	w.manager.Restore(first)
+	w.acceptOldList()
 	w.Must(w.setNamed("north", w.a, w.b, w.c))
 	away.Heal()
 	w.Run(spread)
@@ -257,6 +259,7 @@ func TestARestoredManagerCanTakeBackWhomAFastPhoneRemoved(t *testing.T) {
 	w.set(w.manager)
 	w.manager.Skew = 0
 	w.manager.Restore(backup)
+	w.acceptOldList()
 	w.set(w.manager, w.a, w.b)
 	w.Run(spread)
 	if w.lists(w.manager, w.a) {
@@ -318,6 +321,7 @@ func TestAListThatIsSetOfflineAfterARestoreStandsAtTheNextStart(t *testing.T) {
 	w.manager.Skew = 0
 	away := w.Confine(w.manager)
 	w.manager.Restore(backup)
+	w.acceptOldList()
 	w.Must(w.setNamed("north", w.a, w.b, w.c))
 	w.Run(sim.Soon)
 	sim.BackUpAndRestart(w.manager)

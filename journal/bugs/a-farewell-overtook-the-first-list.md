@@ -5,7 +5,6 @@
 **Cause.** A member was sending her the list, and the second manager's farewell came first. Without the list nothing shows that its signer
 is a manager, so it was dropped. Keeping one sender's news in order does not help when there are two senders.
 
-**Fix.** A device remembers a few such farewells, and takes one again once it has the list. They are not stored, since any stranger can send them.
-A device that restarts in between still learns of its removal only when it posts.
+**Fix.** A device remembers a few such farewells, and takes one again once it has the list. They are [now stored](a-teams-change-was-acknowledged-and-forgotten.md).
 
 **Test.** `TestASecondManagersFarewellThatOvertakesTheFirstListCounts`.

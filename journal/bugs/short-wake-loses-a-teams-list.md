@@ -1,6 +1,6 @@
 # A short wake loses a team's list
 
-**Open.** Found by an independent test of the clients and connectors, in 3.0.0.
+Found by an independent test of the clients and connectors, in 3.0.0.
 
 **How it shows.** Someone is added to a team that four managers have changed. Her phone has round trips of 2 s, and closes when `SyncUntil` returns
 true. The manager sees the list as delivered, and after four wakes she has no such team.
@@ -9,3 +9,7 @@ true. The manager sees the list as delivered, and after four wakes she has no su
 `SyncUntil` does not wait for that.
 
 **Script.** `cases/bug-client-short-wake-loses-a-teams-list`.
+
+**Fix.** The list is [stored with its ack](a-teams-change-was-acknowledged-and-forgotten.md), and `SyncUntil` waits for the look-ups, which makes such a wake a few round trips longer.
+
+**Test.** `TestAListThatCannotBeCheckedWaitsForTheRelaysThroughARestart`.

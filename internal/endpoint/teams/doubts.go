@@ -114,7 +114,7 @@ func covers(all, some []*team.Change) bool {
 
 // isOrphaned reports whether every manager of a list is out of a merged one, and has lost a phone with which she signed for the team.
 func (s *Set) isOrphaned(list, merged *team.List) bool {
-	return !slices.ContainsFunc(list.Managers, func(name string) bool {
+	return list.Managers != nil && !slices.ContainsFunc(list.Managers, func(name string) bool {
 		byLostPhone := func(c *team.Change) bool { return c.Signer() == name && s.hasEndedKey(c) }
 		return name == s.self() || merged.Manages(name) || !slices.ContainsFunc(merged.Changes, byLostPhone)
 	})

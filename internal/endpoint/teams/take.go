@@ -109,7 +109,7 @@ func (s *Set) askForAll(h *held, n *news) {
 // awaitParents sets aside changes that have come ahead of what they follow. A manager's removal of a member counts at once.
 // Her dismissal of a manager cannot, since without its parents it would void all that the other had given. So posts wait.
 func (s *Set) awaitParents(h *held, n *news, fresh []*team.Change) {
-	fresh = slices.DeleteFunc(fresh, func(c *team.Change) bool { return c.Signer() != n.from || c.Gives() || c.Cutoff > 0 })
+	fresh = slices.DeleteFunc(team.PlainRemovals(fresh), func(c *team.Change) bool { return c.Signer() != n.from })
 	byManager := h.open() && h.list.Manages(n.from) && !s.isContested(h, n, fresh)
 	n.pressing = byManager && slices.ContainsFunc(fresh, h.list.Dismisses)
 	s.setAside(h, n, early)

@@ -26,6 +26,8 @@ func (l *List) Team(name, heading string) (members []team.Member, err error) {
 	columns, err := l.teamColumns(heading)
 	if err == nil && columns == nil {
 		err = l.checkIsOneTeam(name)
+	} else if err == nil {
+		err = l.checkNotMerged(columns)
 	}
 	if err != nil {
 		return nil, err
@@ -62,7 +64,7 @@ func (l *List) Teams(heading string) (map[string]team.Update, error) {
 	if columns == nil {
 		return nil, fmt.Errorf(`no column is headed "team": give the heading of one of %q with --team-column`, l.Header)
 	}
-	var problems []error
+	problems := []error{l.checkNotMerged(columns)}
 	teams, spellings := make(map[string]team.Update), make(map[string]string)
 	for _, p := range l.People {
 		member, err := l.member(p)
@@ -170,5 +172,5 @@ func (l *List) FirstTeams(heading string) (map[string]string, error) {
 			teams[p.Name] = plainTeam(names[0])
 		}
 	}
-	return teams, nil
+	return teams, l.checkNotMerged(columns)
 }

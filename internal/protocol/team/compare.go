@@ -115,3 +115,19 @@ func (l *List) WithLatestPhone(phone *card.Card) *List {
 	}
 	return Merge(l.ID, changes...)
 }
+
+// PlainRemovals picks the changes that only take rights away by name, and of which none of the others gives anything back.
+func PlainRemovals(changes []*Change) (removals []*Change) {
+	given := make(map[string]bool)
+	for _, c := range changes {
+		for _, e := range c.Edits {
+			given[e.Name] = given[e.Name] || e.Verb >= Add
+		}
+	}
+	for _, c := range changes {
+		if c.Cutoff == 0 && c.Takes() && !slices.ContainsFunc(c.Edits, func(e Edit) bool { return given[e.Name] }) {
+			removals = append(removals, c)
+		}
+	}
+	return removals
+}

@@ -15,7 +15,9 @@ import { words } from "./words.js";
 /** @param {Team} [team] with its members, or none for a new one */
 export function editTeam(team) {
   const name = element("input", { id: "team-name", required: true, value: team?.name ?? "", readOnly: !!team, autocapitalize: "none", autocomplete: "off" });
-  const members = new Map(team?.members?.map((member) => [member.name, { ...member }]));
+  const unlisted = team?.unlisted_manager ? [{ name: team.manager, display_name: "" }] : [];
+  const present = [...(team?.members ?? []), ...unlisted];
+  const members = new Map(present.map((member) => [member.name, { ...member }]));
   const managers = new Set(team?.managers ?? [status.name]);
   const posters = element("select", { id: "team-posters" }, element("option", {}, words.allMembers), element("option", { selected: !!team?.announcements }, words.onlyManagers));
   const list = box("members");
@@ -26,7 +28,7 @@ export function editTeam(team) {
       key: [member.name, fromFiles],
       make: () => memberEditor(member, managers, () => members.delete(member.name) && draw()),
     })));
-    const gone = team?.members?.filter((member) => !members.has(member.name)).map((member) => member.name) ?? [];
+    const gone = present.filter((member) => !members.has(member.name)).map((member) => member.name);
     dropped.textContent = gone.length ? fill(words.willRemove, { name: gone.join(", ") }) : "";
   };
   const put = async (/** @type {string} */ body) => {
@@ -44,7 +46,7 @@ export function editTeam(team) {
     if (!name.reportValidity()) throw new Error(name.validationMessage);
     /** @type {Member[]} */
     const listed = await call(address(`${teamPath(team?.id ?? name.value.trim())}/preview`, { format: "csv" }), { method: "POST", body: file });
-    for (const present of members.keys()) if (!managers.has(present)) members.delete(present);
+    for (const shown of members.keys()) if (!managers.has(shown)) members.delete(shown);
     for (const member of listed) members.set(member.name, member);
     fromFiles++;
     draw();
@@ -61,12 +63,12 @@ export function editTeam(team) {
     if (typed && !person) throw new Error(fill(words.pickOrClear, { name: typed }));
     if (person) addPerson(person);
     if (!members.size) throw new Error(words.needsMember);
-    const listed = team?.managers.filter((manager) => team.members?.some((member) => member.name === manager)) ?? [];
+    const staysUnlisted = (/** @type {Member} */ member) => member.name === unlisted[0]?.name && managers.has(member.name) && !member.display_name;
     await put(JSON.stringify({
-      members: [...members.values()],
-      appoint: [...managers].filter((manager) => members.has(manager)),
+      members: [...members.values()].filter((member) => members.size === 1 || !staysUnlisted(member)),
+      appoint: [...managers].filter((manager) => members.has(manager) && !team?.managers.includes(manager)),
       demote: team?.managers.filter((manager) => members.has(manager) && !managers.has(manager)),
-      remove: listed.filter((manager) => !members.has(manager)), // a list that lacks a manager does not remove her
+      remove: team?.managers.filter((manager) => !members.has(manager)), // a list that lacks a manager does not remove her
       announcements: posters.selectedIndex === 1,
     }));
   };
