@@ -176,7 +176,7 @@ func tryRead[T any](d *Device, get func() (T, error)) (T, error) {
 // A Selection chooses rows of a table. The zero value chooses all.
 type Selection struct {
 	States        []PersonState
-	Match         string // part of a name
+	Match         string // part of a name or a display name
 	Offset, Limit int
 }
 
@@ -187,14 +187,16 @@ func (r RollCalls) People(id string, chosen Selection) (people []Person, err err
 		return nil, err
 	}
 	if query := text.NewQuery(chosen.Match); len(query) > 0 {
-		names = slices.DeleteFunc(names, func(name string) bool { return !query.Matches(name) })
+		names, err = r.matching(query, names)
+		if err != nil {
+			return nil, err
+		}
 	}
 	names = names[min(max(chosen.Offset, 0), len(names)):]
 	if chosen.Limit > 0 {
 		names = names[:min(chosen.Limit, len(names))]
 	}
-	const atOnce = 256 // answers go on coming in between
-	for some := range slices.Chunk(names, atOnce) {
+	for some := range slices.Chunk(names, peopleAtOnce) {
 		rows, err := tryRead(r.d, func() ([]Person, error) {
 			rows, err := r.d.rollCalls.People(id, some)
 			for i, row := range rows {
@@ -211,6 +213,25 @@ func (r RollCalls) People(id string, chosen Selection) (people []Person, err err
 	people = slices.DeleteFunc(people, func(p Person) bool { return len(chosen.States) > 0 && !slices.Contains(chosen.States, p.State) })
 	slices.SortStableFunc(people, func(a, b Person) int { return cmp.Compare(a.State, b.State) })
 	return people, nil
+}
+
+// peopleAtOnce are read in one turn of the loop. Answers go on coming in between.
+const peopleAtOnce = 256
+
+func (r RollCalls) matching(query text.Query, names []string) (found []string, err error) {
+	for some := range slices.Chunk(names, peopleAtOnce) {
+		some, err = read(r.d, func() []string {
+			return slices.DeleteFunc(some, func(name string) bool {
+				contact, _ := r.d.core.Contact(name)
+				return !query.Matches(name + " " + contact.DisplayName)
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, some...)
+	}
+	return found, nil
 }
 
 // then adds to a write the reading of the roll call that it has changed.

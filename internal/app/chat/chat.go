@@ -22,6 +22,7 @@ func Handler(d *device.Device) http.Handler {
 	gate := newLock(d)
 	mux.Handle("/v1/", gate.guard(localapi.Handler(d)))
 	mux.HandleFunc("POST /lock", gate.lock)
+	mux.HandleFunc("GET /waiting", gate.waiting)
 	mux.HandleFunc("POST /unlock", gate.unlock)
 	return mux
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"tideline.example/driftwood/device"
@@ -73,6 +74,13 @@ func (l *lock) unlock(w http.ResponseWriter, r *http.Request) {
 	if l.unlocked.Err() != nil {
 		l.unlocked, l.end = context.WithCancel(context.Background())
 	}
+}
+
+// waiting tells a locked page one thing: whether its user owes a roll call an answer.
+func (l *lock) waiting(w http.ResponseWriter, _ *http.Request) {
+	calls, _ := l.device.RollCalls().List()
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	json.NewEncoder(w).Encode(map[string]bool{"rollcall": slices.ContainsFunc(calls, func(c device.RollCall) bool { return c.Owed })})
 }
 
 func refuse(w http.ResponseWriter, status int, code, message string) {

@@ -101,6 +101,8 @@ var knownErrors = []struct {
 	{device.ErrBadID, "bad_request", http.StatusBadRequest},
 	{device.ErrBadLocation, "bad_request", http.StatusBadRequest},
 	{device.ErrBadLife, "bad_request", http.StatusBadRequest},
+	{device.ErrKeyChanged, "key_changed", http.StatusConflict},
+	{device.ErrNotAKey, "not_a_key", http.StatusConflict},
 	{device.ErrOtherKey, "other_key", http.StatusConflict},
 	{device.ErrNotJoined, "not_joined", http.StatusConflict},
 	{device.ErrPouchFile, CodePouchFile, http.StatusUnprocessableEntity},

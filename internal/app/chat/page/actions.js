@@ -12,7 +12,7 @@ import { words } from "./words.js";
 /** @import {Message} from "./api.js" */
 /** @import {Sender, Written} from "./sender.js" */
 /**
- * @typedef {{sender: Sender, reply: (message: Message) => void,
+ * @typedef {{sender: Sender, canReply: () => boolean, reply: (message: Message) => void,
  *   takeBack: (written: Written, lostFiles: number) => Promise<void>}} Context
  */
 
@@ -35,7 +35,7 @@ export function openActions(message, context) {
   const { dialog } = sheet(words.message,
     expires && element("p", { className: "hint" }, fill(words.disappears, { when: moment(Date.parse(expires)) })),
     choices(
-      ["reply", words.reply, () => context.reply(message)],
+      context.canReply() && ["reply", words.reply, () => context.reply(message)],
       (size > 0 || !!location) && ["copy", words.copy, () => attempt(() => copy(message))],
       message.post && ["team", words.whoHasIt, () => openPost(message)],
       canCancel(message) && ["cancelled", words.cancel, () => cancel(message)],

@@ -100,7 +100,11 @@ function verdicts(roll) {
 function addDetails(roll) {
   const note = element("textarea", { id: "help-note", rows: 3, dir: "auto" });
   const place = placeField(false);
-  formAbove(words.iNeedHelp, words.send, async () => answer(roll, "help", note.value.trim(), await place.read()),
+  // A place that cannot be read as one goes as words, so that it never holds back her text.
+  const send = () => place.read().then(
+    (location) => answer(roll, "help", note.value.trim(), location),
+    () => answer(roll, "help", `${note.value.trim()}\n${place.typed()}`.trim()));
+  formAbove(words.iNeedHelp, words.send, send,
     element("p", {}, words.helpDetails), field(words.whatHappened, note), ...place.parts);
   note.focus();
 }

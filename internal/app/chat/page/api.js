@@ -7,22 +7,23 @@
  * @typedef {{pos: number, id: string, sent: string, size: number, body?: string, expires?: string,
  *   conversation?: string, reply_to?: string, location?: Place, attachments?: Attachment[],
  *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
- * @typedef {Mail & {from: string, received?: string, late?: boolean, key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
+ * @typedef {Mail & {from: string, received?: string, late?: boolean, order_unknown?: boolean, may_repeat?: boolean,
+ *   key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
  *   rollcall?: {id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"]}}} Incoming
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string,
  *   where?: {place: "recipient" | "courier" | "relays", since: string}}} Outgoing
  * @typedef {{id: string, recipients: number} & Record<State, number>} Post
  * @typedef {{order: number, conversation: string, display_name?: string, desk_name?: string, excerpt?: string, incoming?: Incoming,
- *   outgoing?: Outgoing, post?: Post, quote?: {order: number, from: string, body: string}}} Message
+ *   outgoing?: Outgoing, post?: Post, quote?: {order: number, from: string, body: string, file_name?: string, file_type?: string, has_location?: boolean}}} Message
  * @typedef {{name: string, display_name: string}} Member
- * @typedef {Member & {teams: string[], key?: string}} Contact
+ * @typedef {Member & {desk_name?: string, teams: string[], key?: string}} Contact
  * @typedef {{id: string, name: string, manager: string, managers: string[], announcements: boolean, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
  *   state: "accepted" | "invited" | "left" | "removed" | "unknown", added_by?: string, doubts?: Doubt[]}} Team
  * @typedef {{id: number, from: string, add?: string[], remove?: string[], appoint?: string[], demote?: string[], announcements?: boolean}} Doubt
  * @typedef {{body: string, reply_to?: string, unkept?: number, id?: string, tag?: string}} Draft
  * @typedef {{id: string, body: string, written: string, reply_to?: string, location?: Place, expires_in?: string,
- *   attachments?: Attachment[], unkept?: number, reason?: string}} Unsent
+ *   attachments?: Attachment[], unkept?: number, reason?: string, key_changed?: boolean}} Unsent
  * @typedef {{id: string, order: number, name: string, display_name: string, desk_name?: string, team?: Team, unread: number,
  *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, last?: Message,
  *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string}}} Conversation
@@ -37,7 +38,7 @@
  * @typedef {"phone" | "arrival"} Clock
  * @typedef {{state: "safe" | "help", time?: string, time_by?: Clock, text?: string, location?: Place}} Answer
  * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
- *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving", revoked?: boolean, unasked?: boolean, reason?: string}} Person
+ *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting", revoked?: boolean, unasked?: boolean, reason?: string}} Person
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
  *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean,

@@ -17,13 +17,15 @@ export async function openCamp() {
     return;
   }
   const [[{ camp_code: code }], picture] = await Promise.all([call("v1/camp"), download("v1/camp/qr")]);
+  /** @type {HTMLElement} */
+  const copy = button(words.copy, () => navigator.clipboard.writeText(code).then(() => words.copied, () => words.notCopied).then((said) => (copy.textContent = said)));
   const src = URL.createObjectURL(picture);
   sheet(words.camp, note,
     element("img", { id: "camp-qr", alt: words.campQR, src, onload: () => URL.revokeObjectURL(src) }),
     element("p", { id: "camp-code", dir: "ltr" }, code),
     element("p", { className: "hint" }, words.campCodeNote),
     box("buttons",
-      button(words.copy, () => navigator.clipboard.writeText(code)),
+      copy,
       button(words.joinAnother, join),
       button(words.newCode, () => confirmSheet(words.newCode, words.newCodeNote, start)),
       button(words.leaveCamp, () => confirmSheet(words.leaveCamp, words.leaveCampNote, () => erase("v1/camp")))));

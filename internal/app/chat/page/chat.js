@@ -1,12 +1,11 @@
 // The chat page: puts its parts together, and has each read the device again when there is news.
 
-import { post } from "./api.js";
 import { membersNear } from "./camp.js";
 import { arrange, box, button, element, iconButton, setChildren, text } from "./dom.js";
 import { follow } from "./feed.js";
 import { number } from "./format.js";
 import { List } from "./list.js";
-import { isLocked, untilUnlocked } from "./lock.js";
+import { isLocked, lockProgram, untilUnlocked } from "./lock.js";
 import { notify, offerNotifications } from "./notify.js";
 import { paced } from "./pace.js";
 import { Pane } from "./pane.js";
@@ -16,7 +15,7 @@ import { route } from "./route.js";
 import { Search } from "./search.js";
 import { Sender } from "./sender.js";
 import { addBridges, allowDirect, importRoster, openSettings } from "./settings.js";
-import { attempt, closeSheet, sheets } from "./sheet.js";
+import { closeSheet, sheets } from "./sheet.js";
 import { readStatus, status } from "./status.js";
 import { editTeam } from "./teams.js";
 import { guardTouches } from "./touch.js";
@@ -45,7 +44,9 @@ const rollCalls = new RollCalls(() => [list.refresh(), pane?.thread.refresh()]);
 
 const link = element("span", { id: "link", className: "last", role: "status" });
 const banner = element("div", { id: "banner", role: "alert" });
-const lockButton = iconButton("lock", words.lock, () => attempt(lock));
+const padlocks = new BroadcastChannel(`${location.pathname} lock`);
+padlocks.onmessage = () => lock(true);
+const lockButton = iconButton("lock", words.lock, () => [padlocks.postMessage(""), lock(true)]);
 const main = element("main", {},
   element("nav", { ariaLabel: words.conversations },
     element("header", {},
@@ -57,6 +58,7 @@ const main = element("main", {},
   element("p", { id: "choose", className: "hint" }, words.choose));
 
 const refreshStatus = paced(async () => {
+  if (isShut) return;
   const overdue = setTimeout(() => showLost(words.notAnswering, words.notAnswered), answerMs);
   try {
     await readStatus();
@@ -64,11 +66,13 @@ const refreshStatus = paced(async () => {
     if (isLost) sender.stall("");
     isLost = false;
     pane?.thread.draw();
+    pane?.keepUp();
     if (mailHidden) list.refresh();
+    if (mailHidden) pane?.thread.refresh();
     rollCalls.refresh(); // no event marks the end of its time
     mailHidden = false;
   } catch (error) {
-    if (isLocked(error)) return forgetAll();
+    if (isLocked(error)) return void lock(false);
     showLost(words.stopped, words.notStored);
     if (!mailHidden) hideMail();
   } finally {
@@ -76,7 +80,7 @@ const refreshStatus = paced(async () => {
   }
 });
 
-let [isLost, mailHidden] = [false, false];
+let [isLost, mailHidden, isShut] = [false, false, false];
 
 /**
  * @param {string} warning for the banner
@@ -97,6 +101,7 @@ function hideMail() {
   list.hide();
   rollCalls.hide();
   pane?.thread.hide();
+  pane?.composer.draw();
   showUnread();
 }
 
@@ -140,26 +145,43 @@ function showUnread() {
   pane?.showUnread(unread(pane.id));
 }
 
-async function lock() {
-  await pane?.composer.draft.flush();
-  await post("lock");
-}
-
-/** A reload takes the mail out of the page's memory too. */
-function forgetAll() {
+/**
+ * Hides first, and asks the program afterwards. A reload then takes the mail out of the page's memory too, unless
+ * this tab has the only copy of something.
+ * @param {boolean} isAsked by the padlock, so that the program is not locked yet
+ */
+async function lock(isAsked) {
+  if (isShut) return;
+  isShut = true;
+  hideMail();
   document.body.replaceChildren();
+  const saving = pane?.composer.draft.save().catch(() => {});
+  pane?.thread.close();
+  pane?.view.remove();
+  pane = undefined;
   history.replaceState(null, "", location.pathname);
-  location.reload();
+  if (isAsked) await lockProgram(saving);
+  hideMail(); // whatever was read meanwhile
+  if (dispatchEvent(new Event("beforeunload", { cancelable: true }))) return location.reload();
+  await untilUnlocked();
+  isShut = false;
+  document.body.replaceChildren(banner, rollCalls.view, main);
+  open();
+  refreshStatus();
 }
 
 function open() {
+  if (isShut) return;
   const { id, order } = route();
   closeSheet();
-  if (id === pane?.id) return pane.jump(order);
-  pane?.close();
-  pane = id ? new Pane(id, order, sender, searchWithin) : undefined;
-  main.classList.toggle("open", !!pane);
-  if (pane) main.append(pane.view);
+  if (id === pane?.id) {
+    pane.jump(order);
+  } else {
+    pane?.close();
+    pane = id ? new Pane(id, order, sender, searchWithin) : undefined;
+    main.classList.toggle("open", !!pane);
+    if (pane) main.append(pane.view);
+  }
   if (!matchMedia("(pointer: coarse)").matches) pane?.composer.focus();
   list.draw();
   showUnread();

@@ -1,6 +1,6 @@
 // The message field, with what is to go with the text.
 
-import { address, call, conversationPath, mailOf } from "./api.js";
+import { address, call, conversationPath, isTeam, mailOf } from "./api.js";
 import { arrange, box, element, fileInput, icon, iconButton, text } from "./dom.js";
 import { DraftWriter, inTurn, merge } from "./draft.js";
 import { author, coordinates, count, duration, fill, gist, size } from "./format.js";
@@ -10,13 +10,16 @@ import { attempt, choices, formSheet, sheet, toast } from "./sheet.js";
 import { recordVoice } from "./voice.js";
 import { explain, words } from "./words.js";
 
-/** @import {Draft, Message} from "./api.js" */
+/** @import {Conversation, Draft, Message} from "./api.js" */
 /** @import {Child, Part} from "./dom.js" */
 /** @import {Choice} from "./sheet.js" */
 /** @import {Sender, Upload, Written} from "./sender.js" */
 
 /** The choices for the timer, as expires_in takes them. */
 const timers = ["300s", "3600s", "86400s", "604800s", "2419200s"];
+
+/** What the device takes in one message. */
+const [mostFiles, mostFileBytes] = [16, 100 << 20];
 
 /** @typedef {Upload & {id: string}} Staged */
 
@@ -60,6 +63,12 @@ class Composer {
   /** How many parts of the draft are in another tab, or went with one. */
   #missing = 0;
   timer = "";
+  /** That of a message which was taken back. The device applies the shorter of the two. */
+  #ownTimer = "";
+  /** @type {Conversation | undefined} */
+  #conversation;
+  /** Whether the user was shown the conversation's new key, or a team's lack of protection, before she began this message. */
+  #wasWarned = false;
   /** @type {{shown: () => Message[], sent: () => void}} */
   #pane = { shown: () => [], sent: () => {} };
 
@@ -71,6 +80,10 @@ class Composer {
     this.id = id;
     this.sender = sender;
     this.draft = new DraftWriter(id, (theirs, base) => this.#adopt(theirs, base));
+    this.#wasWarned = isTeam(id);
+    addEventListener("beforeunload", (event) => {
+      if (this.#held || this.draft.isAtRisk(!!sender.stalled)) event.preventDefault();
+    });
     this.view.onsubmit = (event) => {
       event.preventDefault();
       this.#submit();
@@ -96,18 +109,27 @@ class Composer {
     this.draw();
   }
 
+  /** @param {Conversation} conversation as the page now shows it */
+  follow(conversation) {
+    const isWarning = conversation.team ? !conversation.protected.sending : conversation.key_changed;
+    this.#wasWarned = isWarning && (this.#wasWarned || (!this.#typed && !this.#held));
+    this.#conversation = { ...conversation, last: undefined };
+    this.timer = conversation.timer ?? "";
+  }
+
   /**
    * Resolves once the device has the message as a draft, if it can keep one so long.
    * @param {Written} refused goes ahead of whatever has been typed since
    * @param {number} lostFiles
    */
-  async takeBack({ body, files, location = "", reply_to = "" }, lostFiles) {
+  async takeBack({ body, files, location = "", reply_to = "", expires_in = "" }, lostFiles) {
     const usable = files.filter(({ failure }) => !failure);
     this.#text.value = [body, this.#typed].filter(Boolean).join("\n");
     this.#uploads.push(...usable.map((upload) => Object.assign(upload, { id: crypto.randomUUID() })));
     this.#missing += lostFiles + files.length - usable.length;
     this.#location ||= location;
     this.#replyTo ||= reply_to;
+    if (shortest(expires_in, this.timer) !== this.timer) this.#ownTimer = shortest(expires_in, this.#ownTimer);
     this.#edited();
     this.focus();
     await this.draft.save();
@@ -125,7 +147,7 @@ class Composer {
   }
 
   #empty() {
-    this.#text.value = this.#location = this.#replyTo = "";
+    this.#text.value = this.#location = this.#replyTo = this.#ownTimer = "";
     this.#uploads = [];
     this.#missing = 0;
   }
@@ -141,7 +163,8 @@ class Composer {
   #adopt(theirs, base) {
     const { body = "", reply_to = "", unkept = 0 } = theirs ?? {};
     const isChanged = base !== undefined;
-    if (!theirs && !isChanged) this.#empty();
+    // Another tab cannot have sent what only this one holds, so that goes only with the whole conversation.
+    if (!theirs && !isChanged && !this.#conversation?.order) this.#empty();
     const typed = isChanged ? merge(base, this.#typed, body) : body;
     if (this.#typed !== typed) this.#text.value = typed;
     this.#replyTo = (isChanged && this.#replyTo) || reply_to;
@@ -161,12 +184,15 @@ class Composer {
    * @param {boolean} [asPhotos] by default, those that are
    */
   attach(files, asPhotos) {
+    const tooLarge = files.find((file) => file.size > mostFileBytes && !(asPhotos ?? isPhoto(file)));
+    if (tooLarge) return toast(fill(words.fileTooLarge, { name: tooLarge.name, n: mostFileBytes >> 20 }));
     for (const file of files) {
       /** @type {Staged} */
       const upload = { file, id: crypto.randomUUID() };
       if (asPhotos ?? isPhoto(file)) upload.ready = reducing = reducing.then(() => this.#reduce(upload));
       this.#uploads.push(upload);
     }
+    if (this.#uploads.length > mostFiles) toast(fill(words.tooManyFiles, { n: mostFiles }));
     this.#missing = Math.max(this.#missing - files.length, 0);
     this.#edited();
   }
@@ -206,7 +232,7 @@ class Composer {
 
   /** How many parts of the draft only this tab has. */
   get #held() {
-    return this.#uploads.length + Number(!!this.#location);
+    return this.#uploads.length + Number(!!this.#location) + Number(!!this.#ownTimer);
   }
 
   #edited() {
@@ -221,12 +247,13 @@ class Composer {
   #submit() {
     const body = this.#typed;
     if (this.#missing) return toast(count(words.missing, this.#missing));
-    if (!body && !this.#held) return;
+    if (this.#uploads.length > mostFiles) return toast(fill(words.tooManyFiles, { n: mostFiles }));
+    if (!body && !this.#uploads.length && !this.#location) return;
     // What this tab holds makes it another message than the one that other tabs see.
     if (this.#held || !this.draft.idOf(body)) this.#record();
     this.sender.add({
-      to: this.id, body, files: this.#uploads, location: this.#location, reply_to: this.#replyTo, expires_in: this.timer,
-      id: this.draft.idOf(body), drafts: this.draft.handOver(),
+      to: this.id, body, files: this.#uploads, location: this.#location, reply_to: this.#replyTo, expires_in: shortest(this.timer, this.#ownTimer),
+      wasWarned: this.#wasWarned, id: this.draft.idOf(body), drafts: this.draft.handOver(),
     });
     this.#empty();
     this.draw();
@@ -254,7 +281,9 @@ class Composer {
   #askLocation() {
     const place = placeField(true);
     const take = async () => {
-      this.#location = await place.read();
+      const read = await place.read();
+      if (!this.#location) this.#missing = Math.max(this.#missing - 1, 0);
+      this.#location = read;
       this.#edited();
     };
     formSheet(words.location, words.attach, take, ...place.parts);
@@ -269,6 +298,7 @@ class Composer {
     };
     arrange(this.#extras, [
       this.timer && this.#chip(["timer", this.timer], () => this.#setTimer(""), () => icon("timer"), fill(words.timerSet, { duration: duration(this.timer) })),
+      this.#ownTimer && this.#chip(["own", this.#ownTimer], editing(() => (this.#ownTimer = "")), () => icon("timer"), fill(words.timerSet, { duration: duration(this.#ownTimer) })),
       this.#replyTo && this.#chip(["reply", this.#replyTo, replying], editing(() => (this.#replyTo = "")), () => icon("reply"), replying, answered && gist(answered)),
       this.#location && this.#chip(["location", this.#location], editing(() => (this.#location = "")), () => icon("location"), words.location, this.#place),
       this.#missing > 0 && this.#chip(["missing", this.#missing], editing(() => (this.#missing = 0)), () => icon("file"), count(words.missing, this.#missing), words.missingNote),
@@ -295,6 +325,9 @@ class Composer {
     return { key, make: () => box("chip", symbol(), box("lines", text("who", title), detail && text("last", detail)), iconButton("close", words.remove, remove)) };
   }
 }
+
+/** @param {string[]} some timers, of which the empty ones are off */
+const shortest = (...some) => some.filter(Boolean).toSorted((a, b) => parseInt(a) - parseInt(b))[0] ?? "";
 
 /** @param {File} file */
 function thumbnail(file) {

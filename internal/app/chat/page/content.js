@@ -23,8 +23,15 @@ export function textBody(content) {
     setChildren(made, element("p", {}, content.slice(0, end)), content.length > chars && button(words.readMore, () => show(chars + moreChars)));
   };
   show(firstChars);
+  made.addEventListener("unfold", () => show(content.length));
   return made;
 }
+
+/**
+ * Shows all of the text in a message that was sought, since the hit may be anywhere in it.
+ * @param {Element | null} sought
+ */
+export const unfold = (sought) => sought?.querySelector(".body")?.dispatchEvent(new Event("unfold"));
 
 /**
  * Shows a body that is long or is not text, once it comes into view. Whatever is UTF-8 is text, even if it
@@ -43,6 +50,7 @@ export function fetchedBody(url) {
     if (!entries.some((entry) => entry.isIntersecting)) return;
     watcher.disconnect();
     made.replaceChildren(await load().catch(() => box("body absent", words.noCopy)));
+    unfold(made.closest(".sought"));
   });
   watcher.observe(made);
   return made;

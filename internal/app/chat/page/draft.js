@@ -64,6 +64,8 @@ export class DraftWriter {
   #edits = 0;
   #sends = 0;
   #tooLong = false;
+  /** Whether the last try to save has failed. */
+  hasFailed = false;
 
   /**
    * @param {string} id
@@ -72,9 +74,15 @@ export class DraftWriter {
   constructor(id, take) {
     this.id = id;
     this.take = take;
-    addEventListener("beforeunload", (event) => {
-      if (this.#tooLong || (this.#unsaved?.body.length ?? 0) >= keepaliveChars) event.preventDefault();
-    });
+  }
+
+  /**
+   * Says whether closing the page now could lose some of the text.
+   * @param {boolean} isStalled whether the device has ceased to answer
+   */
+  isAtRisk(isStalled) {
+    const unsaved = this.#unsaved?.body.length ?? 0;
+    return this.#tooLong || unsaved >= keepaliveChars || (unsaved > 0 && (isStalled || this.hasFailed));
   }
 
   /** @param {Draft} draft */
@@ -93,12 +101,14 @@ export class DraftWriter {
   save() {
     clearTimeout(this.#timer);
     this.#timer = undefined;
-    return inTurn(async () => {
+    const saved = inTurn(async () => {
       while (this.#unsaved && !(await this.#write(this.#unsaved))) {
         const [{ draft }] = await call(conversationPath(this.id));
         this.#learn(draft);
       }
     });
+    saved.then(() => (this.hasFailed = false), () => (this.hasFailed = true));
+    return saved;
   }
 
   async flush() {

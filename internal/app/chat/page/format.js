@@ -139,7 +139,26 @@ export function gist(message) {
   const { body = message.excerpt, location, attachments: [attachment] = [] } = mailOf(message);
   const { kind, state = "open" } = message.incoming?.rollcall ?? {};
   if (kind === "question" && state !== "open") return words.rollCallEnded[state];
-  if (body) return firstLine(body);
+  return body ? firstLine(inOwnWords(message, body)) : kindOf(attachment, !!location);
+}
+
+/**
+ * Translates the word with which an answer to a roll call begins. A sent message does not say whether it is one, but
+ * its own writer is not misled by a translation.
+ * @param {Message} message
+ * @param {string} body
+ */
+export function inOwnWords({ incoming }, body) {
+  const mayBeAnswer = !incoming || ["help", "safe"].includes(incoming.rollcall?.kind ?? "");
+  return mayBeAnswer ? body.replace(/^(HELP|SAFE)(?=: |$)/, (word) => (word === "HELP" ? words.helpWord : words.safeWord)) : body;
+}
+
+/**
+ * Names a message that has no text.
+ * @param {{name: string, type: string} | undefined} attachment its first
+ * @param {boolean | undefined} location
+ */
+export function kindOf(attachment, location) {
   if (attachment?.type.startsWith("audio/")) return words.voiceNote;
   if (attachment) return attachment.type.startsWith("image/") ? words.photo : attachment.name;
   return location ? words.location : words.message;

@@ -1,6 +1,6 @@
 // The lock screen. The program enforces the lock, so a reload or another tab does not get past it.
 
-import { Refusal, post } from "./api.js";
+import { Refusal, call, post } from "./api.js";
 import { element, icon } from "./dom.js";
 import { sleep } from "./pace.js";
 import { field } from "./sheet.js";
@@ -12,11 +12,30 @@ const pollMs = 1000;
 /** @param {unknown} error */
 export const isLocked = (error) => error instanceof Refusal && error.code === "locked";
 
+/** The longest that a draft's last write holds up the lock. */
+const draftMs = 2000;
+
+/**
+ * Takes all off the screen at once, and resolves when the program has locked itself or has refused to.
+ * @param {Promise<unknown> | undefined} saving a write that the lock would shut out
+ */
+export async function lockProgram(saving) {
+  const hint = element("p", { className: "hint" });
+  document.body.replaceChildren(element("div", { id: "locking" }, icon("lock"), element("h1", {}, words.locking), hint));
+  setTimeout(() => (hint.textContent = words.notAnswering), 2 * draftMs);
+  await Promise.race([saving, sleep(draftMs), new Promise((go) => addEventListener("pagehide", go, { once: true }))]);
+  while (!(await call("lock", { method: "POST", keepalive: true }).then(() => true, (error) => error instanceof Refusal))) {
+    hint.textContent = words.stopped;
+    await sleep(pollMs);
+  }
+}
+
 /** Resolves once the status has been read, which may take the passphrase in this tab or another. */
 export async function untilUnlocked() {
   /** @type {(value?: unknown) => void} */
   let unlocked = () => {};
-  const screen = lockScreen(() => unlocked());
+  const waiting = element("p", { className: "reason", role: "alert" });
+  const screen = lockScreen(() => unlocked(), waiting);
   for (;;) {
     try {
       await readStatus();
@@ -25,17 +44,22 @@ export async function untilUnlocked() {
       if (!isLocked(error)) document.body.replaceChildren(element("p", { id: "banner", role: "alert" }, words.stopped));
       else if (!screen.isConnected) document.body.replaceChildren(screen);
       screen.querySelector("input")?.focus();
+      const [{ rollcall }] = await call("waiting").catch(() => [{}]);
+      if (!!rollcall !== !!waiting.textContent) waiting.textContent = rollcall ? words.rollCallWaits : "";
     }
     await Promise.race([sleep(pollMs), new Promise((wake) => (unlocked = wake))]);
   }
 }
 
-/** @param {() => void} unlocked */
-function lockScreen(unlocked) {
+/**
+ * @param {() => void} unlocked
+ * @param {HTMLElement} waiting
+ */
+function lockScreen(unlocked, waiting) {
   const passphrase = element("input", { id: "passphrase", type: "password", required: true, autocomplete: "off" });
   const problem = element("p", { className: "problem", role: "alert" });
   const form = element("form", { id: "locked" }, icon("lock"), element("h1", {}, words.locked), element("p", { className: "hint" }, words.lockedNote),
-    field(words.passphrase, passphrase), problem, element("button", { className: "solid" }, words.unlock));
+    waiting, field(words.passphrase, passphrase), problem, element("button", { className: "solid" }, words.unlock));
   form.onsubmit = (event) => {
     event.preventDefault();
     post("unlock", passphrase.value).then(unlocked, (error) => (problem.textContent = explain(error)));

@@ -6,7 +6,7 @@ import { mailOf, mailPath } from "./api.js";
 import { nearbyNote, whereabouts } from "./camp.js";
 import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.js";
 import { arrange, box, button, element, icon, iconButton, text } from "./dom.js";
-import { clock, fill, moment, timeOf } from "./format.js";
+import { clock, fill, inOwnWords, kindOf, moment, timeOf } from "./format.js";
 import { tinted, who } from "./names.js";
 import { openPost } from "./post.js";
 import { go } from "./route.js";
@@ -84,14 +84,15 @@ function body(message) {
   const { incoming } = message;
   if (incoming?.unreadable) return box("body absent", words.unreadable[incoming.unreadable]);
   const content = mailOf(message).body;
-  return content === undefined ? fetchedBody(`${mailPath(message)}/body`) : textBody(content);
+  return content === undefined ? fetchedBody(`${mailPath(message)}/body`) : textBody(inOwnWords(message, content));
 }
 
 /** @param {Message} message */
 function quotation({ conversation, quote }) {
   if (!quote) return box("quote absent", words.quoteGone);
   const name = quote.from === status.name ? words.you : quote.from;
-  return element("button", { className: "quote", onclick: () => go(conversation, quote.order) }, text("who", name), text("last", quote.body || words.message));
+  const file = quote.file_name ? { name: quote.file_name, type: quote.file_type ?? "" } : undefined;
+  return element("button", { className: "quote", onclick: () => go(conversation, quote.order) }, text("who", name), text("last", quote.body || kindOf(file, quote.has_location)));
 }
 
 /**

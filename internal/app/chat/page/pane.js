@@ -1,5 +1,6 @@
 // The open conversation: its heading, its messages and the message field.
 
+import { conversationPath, post } from "./api.js";
 import { composerFor } from "./composer.js";
 import { canWrite, notice, openDetails } from "./details.js";
 import { arrange, box, element, icon, iconButton, text } from "./dom.js";
@@ -15,7 +16,11 @@ import { words } from "./words.js";
 /** @import {Conversation} from "./api.js" */
 /** @import {Sender} from "./sender.js" */
 
+/** How often the relays are asked whether "Protected" is still about the right phone, for each of its people. */
+const recheckMs = 60_000;
+
 export class Pane {
+  #nextCheck = 0;
   #badge = element("span", { className: "unread", hidden: true });
   #heading = element("button", { id: "peer", className: "row", title: words.details, onclick: () => this.#openDetails() });
   /** Says whom the field writes to, even if the device never answers. */
@@ -56,14 +61,18 @@ export class Pane {
     const context = {
       sender: this.sender,
       takeBack: (written, lostFiles) => this.composer.takeBack(written, lostFiles),
+      canReply: () => !this.composer.view.hidden,
       reply: (message) => this.composer.reply(message),
     };
     const thread = new Thread(this.id, order, context, async (read) => {
       await draftsWritten();
       const noteDraft = this.composer.draft.watch();
       const conversation = await read();
-      if (conversation) noteDraft(conversation.draft);
-      if (conversation) this.#draw(conversation);
+      if (!conversation) return;
+      this.composer.follow(conversation);
+      noteDraft(conversation.draft);
+      this.#draw(conversation);
+      this.#checkKeys();
     });
     thread.refresh();
     return thread;
@@ -75,6 +84,19 @@ export class Pane {
     this.thread = this.#newThread(order);
     old.view.replaceWith(this.thread.view);
     old.close();
+  }
+
+  /** Follows each sign that the program answers. */
+  keepUp() {
+    this.#checkKeys();
+    if (this.composer.draft.hasFailed) this.composer.draft.save().catch(() => {});
+  }
+
+  #checkKeys() {
+    const { protected: claimed, team } = this.thread.timeline.conversation ?? {};
+    if (!(claimed?.sending || claimed?.receiving) || document.hidden || performance.now() < this.#nextCheck) return;
+    this.#nextCheck = performance.now() + recheckMs * (team?.size ?? 1);
+    post(`${conversationPath(this.id)}/check`).then(() => this.thread.refresh(), () => {});
   }
 
   close() {
@@ -100,7 +122,6 @@ export class Pane {
     ]);
     arrange(this.#notice, [{ key: [name, team?.state, team?.doubts?.[0].id, key_changed, canWrite(conversation), !canWrite(conversation) && draft], make: () => notice(conversation, () => this.composer.clear()) }]);
     this.composer.view.hidden = !canWrite(conversation);
-    this.composer.timer = conversation.timer ?? "";
     this.composer.draw();
   }
 

@@ -25,8 +25,9 @@ export function placeField(required) {
   const read = async () => {
     if (!required && !input.value.trim()) return "";
     /** @type {Place[]} */
-    const [place] = await call(address("v1/location", { location: input.value.trim() }));
+    const [place] = await call(address("v1/location", { location: input.value.trim() }))
+      .catch((error) => Promise.reject(error.code === "bad_request" ? new Error(words.badPlace) : error));
     return asLocation(place);
   };
-  return { parts: [field(words.coordinates, input), button(words.myPosition, locate), note], read };
+  return { parts: [field(words.coordinates, input), button(words.myPosition, locate), note], read, typed: () => input.value.trim() };
 }

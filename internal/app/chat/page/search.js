@@ -94,7 +94,8 @@ export class Search {
   async #findPeople(typed, signal) {
     const found = await findPeople(typed, signal, true);
     signal.throwIfAborted();
-    setChildren(this.#people, found.length > 0 && element("h3", {}, words.people), ...found.map((person) => personRow(person, () => this.#open(person.id))));
+    setChildren(this.#people, found.length > 0 && element("h3", {}, words.people), ...found.map((person) => personRow(person, () => this.#open(person.id))),
+      found.every(({ isNew }) => isNew) && element("p", { className: "hint" }, words.strangerNote));
   }
 
   /**

@@ -2,7 +2,7 @@
 // files, and then sends it. Each step is safe to repeat. So this tab has the only copy just while the
 // device does not answer, and whatever goes wrong later leaves the message unsent where every tab shows it.
 
-import { Refusal, address, call, conversationPath, erase, post, unsentPath } from "./api.js";
+import { Refusal, address, call, conversationPath, erase, isTeam, post, unsentPath } from "./api.js";
 import { inTurn } from "./draft.js";
 import { fill } from "./format.js";
 import { sleep } from "./pace.js";
@@ -13,7 +13,8 @@ import { explain, words } from "./words.js";
 /**
  * @typedef {{file: File, preview?: string, ready?: Promise<unknown>, failure?: string}} Upload ready ends its reduction
  * @typedef {{to: string, body: string, files: Upload[], location?: string, reply_to?: string, expires_in?: string,
- *   id?: string, drafts?: string[]}} Written drafts has the ids and tags of those that it was written in
+ *   id?: string, drafts?: string[], wasWarned?: boolean}} Written drafts has the ids and tags of those that it was written in.
+ *   Unless its writer wasWarned of a new key, the device looks for one first
  * @typedef {Written & {id: string, unkept: number, keptAt?: number, isDone?: boolean, failure?: string}} Handover a message that this
  *   tab is handing over. It has keptAt once the device has it, and a failure once the tab has given up
  * @typedef {{to: string, id: string, kept?: Unsent, handover?: Handover}} Waiting an unsent message, as the device and this tab have it
@@ -62,7 +63,8 @@ export class Sender {
   /** @param {Waiting} waiting */
   retry({ to, id, kept, handover }) {
     this.#handovers = this.#handovers.filter((other) => other !== handover);
-    this.#send(handover ? { ...handover, failure: undefined } : { to, id, body: kept?.body ?? "", files: [], unkept: 0, keptAt: 0 });
+    const wasWarned = kept?.key_changed || (handover?.wasWarned ?? isTeam(to));
+    this.#send(handover ? { ...handover, failure: undefined, wasWarned } : { to, id, body: kept?.body ?? "", files: [], unkept: 0, keptAt: 0, wasWarned });
   }
 
   /** @param {Waiting} waiting */
@@ -232,6 +234,6 @@ async function uploadFile(upload) {
  * Tells the device to send a message. The device notes a refusal itself, so the tab is then done with it too.
  * @param {Handover} message
  */
-async function release({ id, to }) {
-  await post(`${unsentPath(to, id)}/send`).catch((error) => (error instanceof Refusal && error.final) || Promise.reject(error));
+async function release({ id, to, wasWarned }) {
+  await post(`${unsentPath(to, id)}${wasWarned ? "" : "/checked"}/send`).catch((error) => (error instanceof Refusal && error.final) || Promise.reject(error));
 }

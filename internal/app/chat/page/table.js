@@ -25,9 +25,12 @@ let refreshOpenTable;
 /** Brings the table up to date, if one is open. */
 export const refreshTable = () => refreshOpenTable?.();
 
+/** @param {Team} team */
+const mayAsk = ({ state, announcements, managers }) => state === "accepted" && (!announcements || managers.includes(status.name));
+
 export async function startRollCall() {
   /** @type {Team[]} */
-  const teams = (await call("v1/teams")).filter(({ state }) => state === "accepted");
+  const teams = (await call("v1/teams")).filter(mayAsk);
   if (!teams.length) throw new Error(words.needsTeam);
   // With several teams none is chosen in advance, so that the wrong one is not alarmed by haste.
   const team = element("select", { id: "roll-team", required: true },
@@ -54,11 +57,14 @@ export function summary({ counts, asked }) {
   return [help > 0 && text("state help", fill(words.needHelp, { n: help })), text("last", fill(words.safeOf, { n: safe, all: asked }))];
 }
 
-/** @param {string} id */
-export function openTable(id) {
+/**
+ * @param {string} id
+ * @param {string} [done] what the user has just done
+ */
+export function openTable(id, done) {
   const [top, filters, rows, actions] = [box("about"), box("counts"), box("people"), box("buttons")];
   const match = element("input", { id: "roll-match", type: "search", dir: "auto", placeholder: words.findName, ariaLabel: words.findName, autocomplete: "off" });
-  const { dialog } = sheet(words.rollCall, top, filters, actions, match, rows);
+  const { dialog } = sheet(words.rollCall, top, filters, actions, done && element("p", { className: "hint", role: "status" }, done), match, rows);
   dialog.classList.add("table");
   /** @type {PersonState | ""} */
   let only = "";
@@ -103,6 +109,7 @@ export function openTable(id) {
     ]);
     arrange(rows, [
       ...people.slice(0, limit).map((person) => ({ key: [person, new Date().toDateString()], make: () => row(person) })),
+      !people.length && { key: ["nobody"], make: () => element("p", { className: "hint" }, words.nobodyMatches) },
       people.length > limit && { key: ["more"], make: () => button(words.showMore, showMore) },
     ]);
   };
@@ -124,7 +131,7 @@ function remind(roll) {
   const isOpen = roll.state === "open";
   const whole = isOpen && roll.text_cut ? element("textarea", { rows: 4, dir: "auto", required: true, value: roll.text.slice(0, -1) }) : undefined;
   const url = address(`${rollCallPath(roll.id)}/remind`, { id: crypto.randomUUID() });
-  const send = () => post(url, JSON.stringify({ team: teamToAdd(roll), text: whole?.value })).then(() => openTable(roll.id));
+  const send = () => post(url, JSON.stringify({ team: teamToAdd(roll), text: whole?.value })).then(() => openTable(roll.id, words.reminderStored));
   formSheet(words.remind, words.remind, send, element("p", {}, isOpen ? words.remindNote : words.tellUnknownNote), whole && field(words.completeQuestion, whole));
 }
 

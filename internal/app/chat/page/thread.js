@@ -1,6 +1,7 @@
 // The messages of the open conversation: scrolling through them, and marking them as read.
 
 import { address, conversationPath, post } from "./api.js";
+import { unfold } from "./content.js";
 import { arrange, box, element, iconButton } from "./dom.js";
 import { count, day, fill, followZone, timeOf } from "./format.js";
 import { messagePart } from "./message.js";
@@ -109,6 +110,7 @@ export class Thread {
     const target = this.#target && this.#list.querySelector(this.#target);
     const anchor = anchors.find(({ item }) => item.isConnected);
     if (target) {
+      unfold(target);
       target.scrollIntoView({ block: target.matches(".divider") ? "start" : "center" });
       target.classList.add("sought");
       this.#following = false;

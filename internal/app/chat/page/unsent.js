@@ -25,6 +25,7 @@ function refusalOf(waiting) {
   const { kept, handover } = waiting;
   if (handover) return handover.failure;
   if (lostFiles(waiting)) return words.filesLost;
+  if (kept?.key_changed) return words.wouldGoToNewKey;
   return kept?.reason ? fromDevice(kept.reason) : words.unfinished;
 }
 
@@ -71,7 +72,7 @@ export function unsentPart(waiting, { sender, takeBack }) {
     body && textBody(body),
     refusal && box("stuck", box("reason refused", fill(words.notSent, { reason: refusal })),
       box("buttons",
-        !lostFiles(waiting) && button(words.tryAgain, once(async () => sender.retry(waiting))),
+        !lostFiles(waiting) && button(kept?.key_changed ? words.sendAnyway : words.tryAgain, once(async () => sender.retry(waiting))),
         button(words.edit, once(edit)), button(words.delete, once(() => sender.discard(waiting))))),
     refusal && when && box("meta", fill(words.writtenAt, { when })),
     stalled && box("stuck", box("reason refused", fill(words.unconfirmed, { reason: stalled })),

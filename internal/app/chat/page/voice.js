@@ -2,7 +2,7 @@
 
 import { box, element } from "./dom.js";
 import { amount } from "./format.js";
-import { formSheet } from "./sheet.js";
+import { attempt, formSheet } from "./sheet.js";
 import { words } from "./words.js";
 
 /** With its container, speech then takes about 2 kB a second. */
@@ -36,14 +36,19 @@ export async function recordVoice(take) {
     recorder.stop();
     for (const track of microphone.getTracks()) track.stop();
   };
+  let isSettled = false;
   const attach = async () => {
+    isSettled = true;
     stop();
     const whole = await sound;
     if (!whole.size) throw new Error(words.nothingRecorded);
     take(new File([whole], `voice.${ending}`, { type: mimeType.split(";")[0] }));
   };
   recorder.start();
-  formSheet(words.voiceNote, words.attach, attach, clock).dialog.addEventListener("close", stop);
+  const { dialog } = formSheet(words.voiceNote, words.attach, attach, clock);
+  // Only its own Close button throws a recording away. A lock or another dialog leaves it with the draft.
+  dialog.querySelector("header button")?.addEventListener("click", () => (isSettled = true));
+  dialog.addEventListener("close", () => (isSettled ? stop() : attempt(attach)));
 }
 
 /**

@@ -8,7 +8,9 @@ import en from "./languages/en.js";
 export const languages = { en, ar };
 
 const base = (/** @type {string} */ tag) => tag.split("-")[0];
-const wanted = [localStorage.getItem("language") ?? "", ...navigator.languages];
+// The page's port changes at each start, and only a cookie outlasts that. Earlier releases used the local storage.
+const chosen = document.cookie.match(/(?:^|; )chat-language=([a-z]+)/)?.[1];
+const wanted = [chosen ?? localStorage.getItem("language") ?? "", ...navigator.languages];
 
 /** The user's locale, such as ar-SY, which also sets how dates and numbers are written. */
 export const locale = wanted.find((tag) => Object.hasOwn(languages, base(tag))) ?? "en";
@@ -16,7 +18,7 @@ export const words = languages[base(locale)];
 
 /** @param {string} tag */
 export function setLanguage(tag) {
-  localStorage.setItem("language", tag);
+  document.cookie = `chat-language=${tag}; path=/; max-age=34560000; samesite=strict`;
   location.reload();
 }
 
