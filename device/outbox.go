@@ -145,6 +145,19 @@ func (d *Device) Cancel(ctx context.Context, pos uint64) (Outgoing, error) {
 	return cancelled, nil
 }
 
+// GiveUp is Cancel, but it also ends a long text that has partly left and is not saved, which frees the mail behind it.
+// That text is then Abandoned, and may still arrive.
+func (d *Device) GiveUp(ctx context.Context, pos uint64) (Outgoing, error) {
+	var ended Outgoing
+	err := d.awaitDisk(ctx, func(done func(error)) {
+		d.core.GiveUp(pos, func(o Outgoing, err error) { ended = o; done(err) })
+	})
+	if err != nil {
+		return Outgoing{}, err
+	}
+	return ended, nil
+}
+
 // Saving reports whether any message is not saved yet, leaving out those that have a Reason to
 // wait, such as an unknown name or a full mailbox. A roll call's look-ups that are due count too, since one may call for a message.
 func (d *Device) Saving() (bool, error) {

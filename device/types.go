@@ -105,7 +105,7 @@ var (
 	// ErrBadCursor reports text that is not a message's Cursor.
 	ErrBadCursor = report.ErrBadCursor
 	ErrCancelled = errors.New("the message was cancelled")
-	ErrAbandoned = errors.New("this device's copy of the message was damaged, so it may or may not arrive")
+	ErrAbandoned = errors.New("the message was given up, or this device's copy of it was damaged, so it may or may not arrive")
 	ErrNoDevice  = errors.New("no device holds the recipient's name, so the message waits in the outbox until one does")
 	ErrLagged    = errors.New("events were not read fast enough: read the inbox and the outbox, and watch again")
 )

@@ -162,3 +162,10 @@ its clock shows the next day. For the same reason the simulation does not requir
 | `TestASeizedFolderGivesAwayNothingDeletedOrExpired` | Its limit against a hang starts again with each send. |
 | `TestAnOfflinePersonIsStillKnownAfterANewCellTakesHerMailbox` | It requires the same sighting, [worded as the former relays'](bugs/console-showed-guesses-as-facts.md). |
 | `TestThePagePutsBlockedBridgesFirst` | It was fed verdicts. `TestTheOnlyBridgeOfAGateIsSeenToBeBlockedEvenOnAPhone` requires the same order of real gates. |
+
+## Camps
+
+| Test | Change |
+| --- | --- |
+| `TestPouchesLeaveATextThatIsTooLongFreeToCancelAndSayWhatWaits` | It required [the wait for a link](bugs/a-long-text-never-crossed-by-pouch.md). `TestATextThatGoesInPartsSaysSoAndIsFreeToCancel` has the same steps, with texts of 4 MiB and the new reason. |
+| The simulation's audit of blobs | Like that of letters, it rests while `Skip` has every machine asleep. A trip of five days took 40 s without that. |

@@ -104,6 +104,11 @@ func (d *Device) Cancel(pos int64) (*Outgoing, error) {
 	return outgoing(d.device.Cancel(context.Background(), uint64(pos)))
 }
 
+// GiveUp is Cancel, but it also abandons a long text that has partly left, which frees the mail behind it.
+func (d *Device) GiveUp(pos int64) (*Outgoing, error) {
+	return outgoing(d.device.GiveUp(context.Background(), uint64(pos)))
+}
+
 // CanResume reports whether an app may go on from the last message that it handled. It is false
 // if that could skip mail, as after a restore: read from 0 then, and skip the ids that you have handled.
 func (d *Device) CanResume(pos int64, messageID string) (bool, error) {

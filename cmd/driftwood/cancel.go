@@ -15,8 +15,9 @@ import (
 type cancelCommand struct {
 	folder
 	format
-	Pos  uint64 `arg:"" optional:"" help:"The message's position, which 'driftwood outbox' prints after a #."`
-	Post string `placeholder:"ID" help:"Take back each message of this post that has not left, and print how many that was."`
+	Pos    uint64 `arg:"" optional:"" help:"The message's position, which 'driftwood outbox' prints after a #."`
+	Post   string `placeholder:"ID" help:"Take back each message of this post that has not left, and print how many that was."`
+	GiveUp bool   `help:"If it is a long text that has partly left, abandon it, so that later mail can go. It may still arrive."`
 }
 
 func (cancelCommand) Help() string {
@@ -27,12 +28,19 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 	if (c.Pos == 0) == (c.Post == "") {
 		return cli.Usagef("give a position, or --post")
 	}
+	if c.Post != "" && c.GiveUp {
+		return cli.Usagef("--give-up takes a position")
+	}
 	if c.Post != "" {
 		return c.cancelPost(ctx)
 	}
+	verb := "cancel"
+	if c.GiveUp {
+		verb = "give-up"
+	}
 	var cancelled localapi.Outgoing
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
-		cancelled, err = localapi.One[localapi.Outgoing](ctx, client, http.MethodPost, fmt.Sprintf("/v1/outbox/%d/cancel", c.Pos), nil)
+		cancelled, err = localapi.One[localapi.Outgoing](ctx, client, http.MethodPost, fmt.Sprintf("/v1/outbox/%d/%s", c.Pos, verb), nil)
 		return err
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -91,4 +92,18 @@ func TestASwapSaysThatItFoundNoFile(t *testing.T) {
 	if said := amina.run(0, "pouches", "swap", stick).remarks; strings.Contains(said, "mounted") {
 		t.Errorf("with the file there, it says %q", said)
 	}
+}
+
+func TestALongTextThatIsOnAStickCanBeGivenUpAndNotCancelled(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina, _ := user{t, n.Folder("amina")}, n.Folder("bilal")
+	amina.run(0, "send", "bilal", "leaving now")
+	inCamp := dt.Open(t, amina.dir, device.Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no uplink") }})
+	sent := dt.Must(inCamp.Send(dt.Context(t), "bilal", bytes.Repeat([]byte("water "), 5000), ""))
+	dt.Must(inCamp.SwapPouchFile(dt.Context(t), file(t, nil)))
+	dt.Check(inCamp.Close())
+	amina.run(1, "cancel", fmt.Sprint(sent.Pos))
+	expect(t, amina.run(0, "cancel", "--give-up", "--json", fmt.Sprint(sent.Pos)).column("state"), "abandoned")
+	amina.run(1, "cancel", "--give-up", "1")
 }

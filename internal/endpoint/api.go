@@ -34,6 +34,9 @@ func (e *Endpoint) SendWith(to string, body []byte, terms report.Terms, done fun
 // Cancel takes back a message that has not left the device, and calls done once that is on disk.
 func (e *Endpoint) Cancel(pos uint64, done func(report.Outgoing, error)) { e.outbox.Cancel(pos, done) }
 
+// GiveUp is Cancel, but it also abandons a long text that has partly left.
+func (e *Endpoint) GiveUp(pos uint64, done func(report.Outgoing, error)) { e.outbox.GiveUp(pos, done) }
+
 // Saving reports whether any message is not saved yet, and has no known reason to wait.
 func (e *Endpoint) Saving() bool { return e.outbox.Saving() }
 

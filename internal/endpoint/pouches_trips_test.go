@@ -367,3 +367,22 @@ func TestAFormerCourierWarnsOfMailThatItHasNotPosted(t *testing.T) {
 		t.Errorf("it says %q", warning)
 	}
 }
+
+func TestGivingUpATextThatHasPartlyLeftFreesTheMailBehindIt(t *testing.T) {
+	v := newValley(t, sim.Config{})
+	v.member.Rate = 10_000
+	long := v.member.Send(v.town, 8<<20)
+	v.cut.Heal()
+	v.Await("its letter to go up the link", 3*minute, func() bool { return v.town.Home()[0].Holds(long) })
+	v.Run(10 * second)
+	v.camp.Isolate()
+	behind := v.member.Send(v.town, 100)
+	v.Run(2 * minute)
+	v.trips(v.member, 0, 0)
+	long.GiveUp()
+	if state := long.Outgoing().State; state != report.Abandoned {
+		t.Errorf("it is shown as %v", state)
+	}
+	v.trips(v.member, 1, 0)
+	v.AwaitReceived(2*minute, behind)
+}

@@ -10,6 +10,9 @@ not be cancelled either.
 **Fix.** A text crosses in parts. Outwards, the home relays sync and keep the parts for 60 days, and the letter rides with the last. Inwards, each
 pouch asks for the next pages.
 
+`cancel --give-up` abandons a text that has partly left. It is a flag, since a plain `cancel` that succeeds must go on meaning that nothing will arrive.
+`TestGivingUpATextThatHasPartlyLeftFreesTheMailBehindIt` shows it.
+
 **Cost.** About 1 MB a trip outwards, and 768 KiB inwards. The home relays must be upgraded: those of 3.0.0 ignore the parts, and the text then waits
 as before.
 

@@ -244,8 +244,7 @@ func (s *server) setFetchLimit(c *call) error {
 	if err != nil || !c.query.Has("bytes") {
 		return badRequest("bytes must be the size of the largest attachment to fetch unasked, or 0 for any")
 	}
-	s.device.Attachments().SetFetchLimit(int64(min(bytes, device.MaxAttachment)))
-	return nil
+	return s.device.Attachments().SetFetchLimit(int64(min(bytes, device.MaxAttachment)))
 }
 
 // transfer is the event for an attachment's progress. It leaves out the body.

@@ -78,16 +78,19 @@ func (s *server) store(ctx context.Context, to string, body []byte, t terms) (de
 	return s.device.SendWith(context.WithoutCancel(ctx), to, body, t.Terms)
 }
 
-func (s *server) cancel(c *call) error {
-	pos, err := c.number("pos", 0)
-	if err != nil {
-		return err
+// takeBack serves a call that ends the message at a position.
+func takeBack(end func(context.Context, uint64) (device.Outgoing, error)) func(*call) error {
+	return func(c *call) error {
+		pos, err := c.number("pos", 0)
+		if err != nil {
+			return err
+		}
+		ended, err := end(c.Context(), pos)
+		if err != nil {
+			return err
+		}
+		return c.line(outgoing(ended))
 	}
-	cancelled, err := s.device.Cancel(c.Context(), pos)
-	if err != nil {
-		return err
-	}
-	return c.line(outgoing(cancelled))
 }
 
 // Not every client can pass over an interim answer, so only one that sends this header gets it.

@@ -34,9 +34,22 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 	})
 }
 
+// GiveUp is Cancel, but it also ends a long text that has partly left, so that later mail need not wait for the rest.
+// Such a text is abandoned and not cancelled, since relays may have had all of it unseen.
+func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
+	if m := o.waiting[pos]; m != nil && pos <= o.synced && m.left && m.stage < acknowledged && m.holdsBack() {
+		o.endAsAbandoned(m)
+	}
+	o.Cancel(pos, done)
+}
+
 // abandon gives up a message that damage has made impossible to send.
 func (o *Outbox) abandon(m *message) {
 	o.env.Log.Warn("a damaged message is given up", "to", m.row.Peer, "position", m.pos)
+	o.endAsAbandoned(m)
+}
+
+func (o *Outbox) endAsAbandoned(m *message) {
 	o.withdraw(m)
 	row := m.row
 	row.Cancelled, row.Lost = true, true

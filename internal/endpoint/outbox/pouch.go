@@ -7,7 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-const textInParts = "a long text goes by courier in parts, of up to 1 MB a trip, and the mail behind it waits, unless that text is cancelled"
+const textInParts = "a long text goes by courier in parts, of up to 1 MB a trip, and the mail behind it waits, unless that text is cancelled or given up"
 
 // SealForPouch is SealToCarry, but it stops at a text that needs more than this pouch, and returns that. Its letter would
 // hold up all later mail at the recipient, and could no longer be cancelled.

@@ -45,8 +45,16 @@ type Message struct {
 	filesHad           []fileAt // that were shown complete, or declined
 	filesDeclined      []fileAt
 	cancelled          bool
+	givenUp            bool // by its sender, after part of it had left
 	damaged            bool // its letter was, on its sender's disk, which may then take back "saved"
 	handled            bool // by its recipient's script
+}
+
+// GiveUp has the sender give up a long text that has partly left.
+func (m *Message) GiveUp() {
+	d := m.From
+	m.givenUp = true
+	d.Net.On(d, func() { d.Endpoint.GiveUp(m.Outgoing().Pos, func(_ report.Outgoing, err error) { d.Net.Must(err) }) })
 }
 
 func (m *Message) String() string { return fmt.Sprintf("m%d(%s>%s)", m.Number, m.From, m.To) }
@@ -168,7 +176,7 @@ func (d *Device) read(in report.Incoming) {
 		}
 	}
 	before := m.after
-	for before != nil && before.cancelled {
+	for before != nil && (before.cancelled || (before.givenUp && !before.Received)) {
 		before = before.after
 	}
 	if m.cancelled {

@@ -14,5 +14,6 @@ export async function openCourier() {
   formSheet(words.carry, courier ? words.stopCarrying : words.startCarrying, () => call("v1/courier", { method: courier ? "DELETE" : "PUT" }),
     element("p", { className: "hint" }, words.carryNote),
     courier && fact(words.carryingFor, number(carrying)),
-    courier && fact(words.stillToPost, number(unposted)));
+    courier && fact(words.stillToPost, number(unposted)),
+    courier && unposted > 0 && element("p", { className: "hint" }, words.unpostedNote));
 }

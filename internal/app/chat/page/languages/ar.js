@@ -154,7 +154,7 @@ export default {
     saved: "محفوظة على خادمين: ستصل حتى لو فُقد هذا الجهاز",
     delivered: "على جهاز المستلم",
     cancelled: "لم تغادر هذا الجهاز",
-    abandoned: "تلفت على هذا الجهاز: قد تصل وقد لا تصل",
+    abandoned: "تُخلّي عنها أو تلفت على هذا الجهاز: قد تصل وقد لا تصل",
   },
   waitsForLink: "تعذر الوصول إلى أي خادم",
   waiting: "في الانتظار: {reason}",
@@ -266,17 +266,18 @@ export default {
   joinOrStartCamp: "الانضمام إلى مخيم أو إنشاؤه",
   showCampCode: "عرض رمز المخيم",
   lend: "إعارة اتصالي بالإنترنت للمخيم",
-  lendNote: "يرسل الأعضاء الذين لا إنترنت لديهم ويستقبلون عبر هذا الجهاز إلى أن يُعاد تشغيله. تكلفة البيانات عليك، ولا يمكنك قراءة رسائلهم.",
+  lendNote: "يرسل الأعضاء الذين لا إنترنت لديهم ويستقبلون عبر هذا الجهاز إلى أن توقف ذلك أو تغادر المخيم. تكلفة البيانات عليك، ولا يمكنك قراءة رسائلهم.",
   lendNothing: "بلا إعارة",
   dailyLimit: "الحد اليومي",
   setLimit: "تعيين الحد",
   usedToday: "المستهلك اليوم",
   carry: "حمل بريد المخيم",
-  carryNote: "حين يكون هذا الجهاز ساعيًا يجمع رسائل الأعضاء في المخيم، ويرسلها عند اتصاله بالإنترنت، ويعود بالردود. لا يمكنك قراءتها. فعّل هذا من جديد بعد كل إعادة تشغيل.",
+  carryNote: "حين يكون هذا الجهاز ساعيًا يجمع رسائل الأعضاء في المخيم، ويرسلها عند اتصاله بالإنترنت، ويعود بالردود. لا يمكنك قراءتها. يستمر هذا إلى أن توقفه أو تغادر المخيم.",
   startCarrying: "العمل ساعيًا",
   stopCarrying: "التوقف عن العمل ساعيًا",
   carryingFor: "الأعضاء الذين تحمل بريدهم",
   stillToPost: "منهم مَن لم يُرسل بريده بعد",
+  unpostedNote: "إذا توقفت الآن فسينتظر البريد الذي لم يُرسل بعد ساعيًا آخر.",
   newCamp: "إنشاء مخيم",
   joinCamp: "الانضمام إلى مخيم",
   joinAnother: "الانضمام إلى مخيم آخر",
@@ -408,6 +409,8 @@ export default {
       "تنتظر رسالة في الخوادم حتى يتوفر في هذا الجهاز {n} ميغابايت: أفرغ بعض المساحة، أو احذف بعض الرسائل.",
     "This device's pouch came back without replies from two of its relays, so mail may be waiting: the next trip takes it all again, and another courier may do better.":
       "عاد الساعي بلا ردّ من خادمين من خوادم هذا الجهاز، فقد تكون هناك رسائل تنتظر: ستُحمل كلها من جديد في الرحلة التالية، وقد ينجح ساعٍ آخر.",
+    "This device has members' mail that it has not posted, and is no longer a courier: make it one again, or their mail waits for another.":
+      "لدى هذا الجهاز بريد للأعضاء لم يرسله، ولم يعد ساعيًا: اجعله ساعيًا من جديد، وإلا انتظر بريدهم ساعيًا آخر.",
     "The courier has no room for this device's pouch, so its mail waits: use another courier, or a stick.":
       "لا مكان لدى الساعي لرسائل هذا الجهاز، لذا تنتظر: استعن بساعٍ آخر أو بذاكرة USB.",
     "Relays refused the messages in this device's pouch, because its roster had expired: they go again under a newer one.":
