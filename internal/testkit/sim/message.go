@@ -171,7 +171,7 @@ func (d *Device) read(in report.Incoming) {
 	}
 	for _, earlier := range d.Inbox {
 		// A replacement can't always tell what a restored sender had given to the device before it.
-		if repeat := m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
