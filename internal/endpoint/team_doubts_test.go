@@ -96,6 +96,19 @@ func TestARemovalThatComesWithItsUndoingDoesNotCountAlone(t *testing.T) {
 	w.Never("the member to be out", sim.Soon, func() bool { return !w.includes(w.b, w.c) })
 }
 
+func TestALateRemovalDoesNotCountBecauseItsSignerIsAppointedAgain(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	late := w.signAfter(w.list(w.a).Heads(), w.a, team.Remove, w.manager, w.c)
+	w.save(w.manager, team.Update{Demote: just(w.a)})
+	w.Run(sim.Soon)
+	w.offer(w.a, w.b, late)
+	w.awaitDoubt(w.b)
+	w.save(w.manager, team.Update{Appoint: just(w.a)})
+	w.Run(sim.Soon)
+	w.offer(w.a, w.c, late)
+	w.Never("a removal", spread, func() bool { return !w.includes(w.b, w.manager) || !w.includes(w.c, w.c) })
+}
+
 func TestARevokedKeyRemovesNobodyThroughAMembersPhone(t *testing.T) {
 	w := startCrewOfTwoManagers(t)
 	w.manager.Destroy()

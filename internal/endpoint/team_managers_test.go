@@ -284,7 +284,7 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 	}
 }
 
-// isWarranted reports whether a doubt has a change whose phone is gone, or whose signer is no manager by all that the device has been sent.
+// isWarranted reports whether a doubt has a change whose phone is gone, or whose signer was no manager by all that the device has been sent.
 func (r *teamRun) isWarranted(d *sim.Device, doubt report.Doubt) bool {
 	doubted, all := d.Endpoint.TeamNews(doubt.ID)
 	list := r.list(d)
@@ -293,7 +293,7 @@ func (r *teamRun) isWarranted(d *sim.Device, doubt report.Doubt) bool {
 		dismisses := func(other *team.Change) bool {
 			return !list.Holds(other.Hash()) && slices.ContainsFunc(other.Edits, func(e team.Edit) bool { return e.Verb <= team.Demote && e.Name == c.Signer() })
 		}
-		return !isLiving || !list.Manages(c.Signer()) || slices.ContainsFunc(all, dismisses)
+		return !isLiving || !list.Manages(c.Signer()) || slices.ContainsFunc(all, dismisses) || list.With(doubted...).Crosses(list.Changes, []*team.Change{c})
 	})
 }
 

@@ -235,3 +235,22 @@ func TestAChangeGoesToEveryMemberOrIsRefusedHoweverLittleRoomIsLeft(t *testing.T
 	disk.Capacity = sound
 	w.expectOut(w.c, w.a, w.b)
 }
+
+func TestAFarewellThatOvertakesItsSignersAppointmentCountsOnlyIfItIsSigned(t *testing.T) {
+	for _, isSigned := range []bool{true, false} {
+		for _, hasList := range []bool{true, false} {
+			w := startCrew(t)
+			d := map[bool]*sim.Device{true: w.c, false: w.outsider}[hasList]
+			list := w.list(w.a).With(w.signAfter(w.list(w.a).Heads(), w.manager, team.Appoint, w.a, w.outsider))
+			removal := w.signAfter(list.Heads(), w.a, team.Remove, d)
+			if !isSigned {
+				removal.Signature[0]++
+			}
+			w.inject(w.b, d, team.Batch{Changes: []*team.Change{removal}}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: list.ID}))
+			w.offer(w.manager, d, list.Changes...)
+			if state := w.team(d).State; (state == report.Removed) != isSigned {
+				t.Errorf("signed %v, with a list %v: her team is %v", isSigned, hasList, state)
+			}
+		}
+	}
+}

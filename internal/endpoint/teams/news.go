@@ -52,7 +52,6 @@ type news struct {
 
 	cameAt   time.Duration
 	backlog  bool // it came before the mailbox had been read
-	verified bool // its signatures are good
 	needs    needs
 	removals []*team.Change // see ownRemovals
 }

@@ -21,15 +21,17 @@ func (s *Set) judge(n *news) (work int) {
 	}
 	work = toUnpack + team.Work(batch.Changes)
 	fresh := h.list.Unknown(slices.Concat(s.doubtedBefore(n, batch), batch.Changes))
-	if !n.verified && slices.ContainsFunc(fresh, func(c *team.Change) bool { return !c.Signed(s.env.Roster().Network) }) {
+	if slices.ContainsFunc(fresh, func(c *team.Change) bool { return !c.Signed(s.env.Roster().Network) }) {
 		s.drop(n)
 		return work
 	}
-	n.verified, n.needs = true, s.needsOf(h, n, fresh)
+	n.needs = s.needsOf(h, n, fresh)
 	if s.waits(n) {
 		return work
 	}
 	fresh = slices.DeleteFunc(fresh, s.unproven(h))
+	// A farewell may come ahead of its signer's appointment.
+	byUnknownManager := func(c *team.Change) bool { return !h.list.Holds(c.Hash()) && c.Takes() }
 	switch lacked := h.list.Lacked(slices.Concat(fresh, batch.Changes)); {
 	case batch.Partial && lacked != nil:
 		s.awaitParents(h, n, fresh)
@@ -39,6 +41,8 @@ func (s *Set) judge(n *news) (work int) {
 	case n.withdraws(h.list, batch.Changes, s.sourceOf(n)):
 		s.save(report.UnknownTeam, team.Merge(n.ref.ID))
 		s.drop(n)
+	case n.ref.Version == 0 && len(fresh) == 0 && slices.ContainsFunc(batch.Changes, byUnknownManager):
+		s.setAside(h, n, early)
 	case slices.ContainsFunc(fresh, (*team.Change).IsLegacyFarewell):
 		if h.list.Manages(n.from) && !slices.ContainsFunc(h.list.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
 			s.save(report.Removed, team.Merge(n.ref.ID))

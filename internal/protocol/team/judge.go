@@ -18,7 +18,7 @@ const (
 type Source struct {
 	Name  string
 	Ended bool // it has been revoked or replaced
-	// Former says that it is not the phone of a manager who has its name.
+	// Former says that it does not speak as the manager who now has its name.
 	Former bool
 }
 
@@ -36,6 +36,7 @@ const mostJudging = 4 * maxSteps
 // on the word of one of its own managers: she has sent it, or has signed for it with a good key. If her phone has ended
 // since it sent a removal, that still counts, since relays take no mail from an ended phone.
 func (l *List) Judge(merged *List, self string, from Source, isEnded func(*Change) bool) Verdict {
+	from.Former = from.Former || l.lateSigners(merged)[from.Name]
 	sure, believed := l.believes(merged, from, isEnded)
 	switch {
 	case believed:
@@ -48,6 +49,23 @@ func (l *List) Judge(merged *List, self string, from Source, isEnded func(*Chang
 
 func (s Source) manages(l *List) bool { return !s.Former && l.Manages(s.Name) }
 
+// lateSigners finds who has signed a new change that takes something away, and that crosses her own dismissal on this list. Her word
+// does not stand for it even if she has been appointed again, since whoever did that did not ask for it.
+func (l *List) lateSigners(merged *List) map[string]bool {
+	late, crossed := make(map[string]bool), make(map[string][]bool)
+	for at, c := range merged.Changes {
+		if l.Holds(c.Hash()) || !c.Takes() {
+			continue
+		}
+		if crossed[c.Signer()] == nil {
+			known := slices.DeleteFunc(merged.dismissals(c.Signer()), func(at int) bool { return !l.Holds(merged.Changes[at].Hash()) })
+			crossed[c.Signer()] = merged.concurrentWithAny(known)
+		}
+		late[c.Signer()] = late[c.Signer()] || crossed[c.Signer()][at]
+	}
+	return late
+}
+
 // believes goes towards a merged list by what the managers have signed for, and then by what their appointees have. It returns how far it came.
 func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) (sure *List, believed bool) {
 	if known := isEnded; from.Ended {
@@ -56,6 +74,8 @@ func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) (
 	if !l.Has(from.Name) && !merged.Has(from.Name) {
 		return l, false
 	}
+	late := l.lateSigners(merged)
+	isUnheard := func(c *Change) bool { return late[c.Signer()] || isEnded(c) }
 	sure = l
 	isDoubtful := func(c *Change) bool { return !sure.Holds(c.Hash()) && isEnded(c) }
 	work := 0
@@ -66,7 +86,7 @@ func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) (
 		case !gives && !sure.Exceeds(merged) && !slices.ContainsFunc(merged.Changes, isDoubtful):
 			return sure, true
 		}
-		more := sure.signedFor(merged, isEnded)
+		more := sure.signedFor(merged, isUnheard)
 		if more == nil || work > mostJudging {
 			break
 		}
@@ -79,6 +99,7 @@ func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) (
 // Certain returns the list with as much of a doubted one as needs no asking: what managers have signed for, and what a manager's
 // phone took away before it ended. Without the rest, a dismissal can void what its subject gave. It then waits too.
 func (l *List) Certain(merged *List, from Source, isEnded func(*Change) bool) *List {
+	from.Former = from.Former || l.lateSigners(merged)[from.Name]
 	sure, _ := l.believes(merged, from, isEnded)
 	var removals []*Change
 	if from.manages(sure) {
