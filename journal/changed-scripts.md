@@ -169,3 +169,9 @@ its clock shows the next day. For the same reason the simulation does not requir
 | --- | --- |
 | `TestPouchesLeaveATextThatIsTooLongFreeToCancelAndSayWhatWaits` | It required [the wait for a link](bugs/a-long-text-never-crossed-by-pouch.md). `TestATextThatGoesInPartsSaysSoAndIsFreeToCancel` has the same steps, with texts of 4 MiB and the new reason. |
 | The simulation's audit of blobs | Like that of letters, it rests while `Skip` has every machine asleep. A trip of five days took 40 s without that. |
+
+## Tests of teams
+
+- In the random tests, a user now answers each [change in doubt](team-evidence.md) before the lists must agree. A doubt fails the run unless one of its changes has a lost key or a dismissed signer. The model has that answer as a step.
+- A restored manager's `team set` is now refused without the present list. The tests that set one at once require that refusal, and then accept the old list (`acceptOldList`).
+- `TestAReplacedMemberGetsTheListsOfAllItsTeams` counts one more team, which now comes without a post. The page's test of a staff list now presses "Save".

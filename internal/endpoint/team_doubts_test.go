@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -186,28 +187,50 @@ func TestALiarWhoHidesARevocationAddsNobody(t *testing.T) {
 	w.Never("the thief's addition", spread, func() bool { return w.includes(w.a, w.outsider) })
 }
 
-func TestWhomAStolenPhoneAddedInSecretBeforeItResignedIsTakenBack(t *testing.T) {
+// addInSecret has the founder's stolen phone show only b that it adds the outsider and resigns. It is then revoked.
+func addInSecret(t *testing.T) *crew {
 	w := startCrewOfTwoManagers(t)
 	added := w.signAfter(w.list(w.b).Heads(), w.manager, team.Add, w.outsider)
 	w.offer(w.manager, w.b, added, w.signAfter([]*team.Change{added}, w.manager, team.Remove, w.manager))
 	w.manager.Destroy()
 	w.PublishCards(w.manager.Revoke())
 	w.Run(sim.Soon)
+	return w
+}
+
+func TestWhomAStolenPhoneAddedInSecretBeforeItResignedIsTakenBack(t *testing.T) {
+	w := addInSecret(t)
 	w.post(w.a, "Hello")
 	w.Run(spread)
 	w.expectOut(w.outsider, w.a, w.b)
 }
 
+func TestKnownWhomAStolenPhoneAddedInSecretGetsNoPostAfterItsRevocation(t *testing.T) {
+	known.Bug(t, "Someone whom a stolen phone added can get a member's next posts", "a post to the thief's newcomer")
+	w := addInSecret(t)
+	w.post(w.b, "Gate code")
+	w.Never("a post to the thief's newcomer", spread, func() bool { _, count := received(w.outsider, "Gate code"); return count > 0 })
+}
+
 // Besides all that happens in the other random tests, former managers and thieves backdate the removal of someone whom no true change removes.
 func TestRandomForgeriesRemoveNobodyFromATeam(t *testing.T) {
+	sent := 0
 	eachTeamRun(t, func(r *teamRun) {
 		f := &remover{forger: &forger{teamRun: r, accomplice: r.Devices[5]}, shown: make(map[*sim.Device]report.Team), misled: make(map[string]bool)}
+		phone := r.NewDevice(bystander, 1)
+		phone.Unwatched = true
+		r.PublishCards(phone.Card)
+		phone.Start()
 		r.Must(r.update(r.manager, team.Update{Add: append(membersOf(f.accomplice), team.Member{Name: bystander})}))
 		r.awaitList(r.manager, r.a, r.b, r.c, f.accomplice)
 		r.run(f.step, f.succeeded)
 		r.Skip(time.Hour)
 		r.settle(f.succeeded)
+		sent += len(f.sent)
 	})
+	if sent == 0 {
+		t.Error("no forgery was sent")
+	}
 }
 
 const bystander = "bystander"
@@ -227,7 +250,8 @@ func (f *remover) step() {
 		f.kept = append(f.kept, forgery{Change: c, phone: d, after: list})
 	}
 	// A removal is late only once the dismissal has been saved.
-	if !slices.ContainsFunc(f.people, func(d *sim.Device) bool { return d.Status().Unsaved > 0 }) {
+	if f.heals == nil {
+		f.Never("a forged removal", 5*second, f.succeeded)
 		f.kept = slices.DeleteFunc(f.kept, f.release)
 	}
 }

@@ -1,6 +1,6 @@
 # Each member judged a team's change by what it happened to know
 
-LD3, K11, K66, SH1, K43, K44, T11. Found by an independent test of a device's mail (LD3), by the random tests of teams, by scripting their faults (SH1), and by an audit of loosened checks (T11).
+LD3, K11, K66, SH1, K44, T11. Found by an independent test of a device's mail (LD3), by the random tests of teams, by scripting their faults (SH1), and by an audit of loosened checks (T11).
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -8,9 +8,8 @@ LD3, K11, K66, SH1, K43, K44, T11. Found by an independent test of a device's ma
 | Lists differed for good after a manager's phone was replaced (K11, K66: seeds 532, 535 and 543). | The last change had an ended key, and no manager was left to pass it on. It was dropped in silence. | It is kept, and shown to the user. |
 | A member whom nobody had removed showed `removed` (SH1). | An ended phone's resignation was taken without the appointment before it, which voided all that she had given. | No part of a change is taken if it drops someone whom the whole keeps. |
 | A liar that hid a revocation had a thief's addition count (K44). | The sender's key was not looked up. | An addition that a relay brings waits for two relays' word, for up to a minute, or until the user posts. |
-| A thief's newcomer stayed after the stolen phone resigned (K43). | Nobody had dismissed her. | A manager takes back what a doubted change gives, without waiting for her user. |
 
-**Left.** An addition that a stolen phone makes in office, and that reaches the managers before its revocation, is like any true one. They see it on the list.
+**A wrong guess.** The random test of backdated removals at first sent none, since it waited for mail to a name without a phone. Running it on the old code showed that.
 
 **Cost.** One look-up at each member for each addition. Agreement can now need a user's answer.
 

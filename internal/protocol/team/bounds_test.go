@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/testkit/known"
 )
 
 var odd = ID{Name: "odd", Founder: "thief"}
@@ -70,5 +71,13 @@ func TestTheLongestTrueHistoriesFit(t *testing.T) {
 		if l := Merge(odd, changes...); !l.Fits() || len(l.Members) != size[1] || l.steps > 2*size[0]*size[1] {
 			t.Errorf("%d changes of %d names took %d steps, and give %d members", size[0], size[1], l.steps, len(l.Members))
 		}
+	}
+}
+
+func TestKnownATeamWithALongHistoryTakesANewMember(t *testing.T) {
+	known.Bug(t, "A team with a long history can add nobody", "changed so often")
+	changes := history(maxChanges/2, func(i int, c *Change) { c.Edits = editsOf([]Verb{Remove, Add}[i%2], 1) })
+	if _, err := Merge(odd, changes...).Plan(Update{Add: []Member{{Name: "dara"}}}, changes[0].Card, 1, 0); err != nil {
+		t.Error(err)
 	}
 }
