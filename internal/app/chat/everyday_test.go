@@ -178,3 +178,11 @@ func TestCopyingACampsCodeGivesASign(t *testing.T) {
 	p.choose("Copy")
 	p.shows("dialog button", "Copied")
 }
+
+func TestAMistypedMemberIsPointedOut(t *testing.T) {
+	_, _, _, p := pair(t)
+	p.shows("#link", "Connected")
+	p.click("nav button", "New team")
+	p.press("dialog .picker", "bilall\r")
+	p.shows("#mistyped", "No device is enrolled as bilall")
+}

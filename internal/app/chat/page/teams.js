@@ -5,7 +5,7 @@ import { arrange, box, button, element, fileInput, iconButton } from "./dom.js";
 import { fill } from "./format.js";
 import { asName, findExactly, picker } from "./people.js";
 import { go } from "./route.js";
-import { field, formSheet, sheet } from "./sheet.js";
+import { field, formSheet, sheet, toast } from "./sheet.js";
 import { status } from "./status.js";
 import { words } from "./words.js";
 
@@ -22,8 +22,13 @@ export function editTeam(team) {
   const posters = element("select", { id: "team-posters" }, element("option", {}, words.allMembers), element("option", { selected: !!team?.announcements }, words.onlyManagers));
   const list = box("members");
   const dropped = element("p", { id: "dropped", role: "status" });
+  const mistyped = element("p", { id: "mistyped", className: "reason", role: "status" });
+  /** @type {Set<string>} the added names that no device has */
+  const unknown = new Set();
   /** @type {() => void} */
   const draw = () => {
+    const strangers = [...unknown].filter((each) => members.has(each));
+    mistyped.textContent = strangers.length ? fill(words.noSuchDevice, { name: strangers.join(", ") }) : "";
     arrange(list, [...members.values()].map((member) => ({
       key: [member.name, fromFiles],
       make: () => memberEditor(member, managers, () => members.delete(member.name) && draw()),
@@ -55,6 +60,12 @@ export function editTeam(team) {
   const addPerson = (/** @type {Person} */ person) => {
     if (!members.has(person.id)) members.set(person.id, { name: person.id, display_name: person.name });
     draw();
+    if (person.isNew) post(`v1/contacts/${person.id}/lookup`).catch((error) => error.code === "unknown_name" && warnOf(person.id));
+  };
+  const warnOf = (/** @type {string} */ stranger) => {
+    unknown.add(stranger);
+    draw();
+    if (!mistyped.isConnected && mistyped.textContent) toast(mistyped.textContent);
   };
   const add = picker(words.addMember, addPerson);
   const save = async () => {
@@ -73,7 +84,7 @@ export function editTeam(team) {
     }));
   };
   const { attempt } = formSheet(team ? words.editTeam : words.newTeam, words.save, save,
-    field(words.teamName, name), field(words.whoPosts, posters), add, list, button(words.fromStaffList, () => staffList.click()), staffList, dropped);
+    field(words.teamName, name), field(words.whoPosts, posters), add, list, button(words.fromStaffList, () => staffList.click()), staffList, mistyped, dropped);
   draw();
 }
 
