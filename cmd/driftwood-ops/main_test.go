@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -41,9 +42,11 @@ func TestScripts(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(strings.TrimSuffix(filepath.Base(script), ".txtar"), func(t *testing.T) {
 			t.Parallel()
-			n := opstest.New(t, 2)
-			second := rostertest.NewKey(rand.Reader)
-			testscript.Run(t, testscript.Params{Files: []string{script}, Cmds: scriptCommands(t, n, second), Setup: func(env *testscript.Env) error {
+			commands := make(map[string]func(*testscript.TestScript, bool, []string))
+			testscript.Run(t, testscript.Params{Files: []string{script}, Cmds: commands, Setup: func(env *testscript.Env) error {
+				// A script waits for its turn before Setup. Started any sooner, all the scripts' relays would run at once.
+				n, second := opstest.New(t, 2), rostertest.NewKey(rand.Reader)
+				maps.Copy(commands, scriptCommands(t, n, second))
 				env.Setenv("XDG_CONFIG_HOME", filepath.Join(env.WorkDir, "config"))
 				env.Setenv("DRIFTWOOD_PATIENCE", opstest.Patience.String())
 				env.Setenv("GORACE", "atexit_sleep_ms=0")

@@ -5,7 +5,7 @@
 | Id | Test | Cause | Fix, and evidence |
 | --- | --- | --- | --- |
 | K61 | `TestAnUpgradeFindsMailWhereverAnOlderReleaseKeptIt` | Two relays can deliver all the mail while the third still converts its store. | It waits until all three answer (2e1c6dd8). |
-| K62 | `TestMailCrossesSoonAfterALinkReturns` | A connection that resumed only downwards kept the lead. | 38f5436f knocks again. We did not trace it anew: seeds 501 to 535 pass, where 3 of 12 failed. |
+| K62 | `TestMailCrossesSoonAfterALinkReturns` | A connection that resumed only downwards kept the lead. | 38f5436f knocks again. We did not trace it anew: seeds 501 to 560 pass, where 3 of 12 failed. |
 | K63 | `TestAnOverloadedCellRationsChunksAndSaysWhenToReturn` | We replayed seed 608 before 584fc081. Requests had waited 1.9 s for the disks, and the line then emptied at once. Half a second later the relay ceased to count as overloaded, and passed 399 frames while its disk was still behind. | 8a9d9381 rations while the disk is behind. That change alone makes the seed pass at the old commit. With a sound disk [the fault remains](a-relay-without-a-line-does-not-ration.md). |
 | K64 | `TestAFloodedCellKeepsItsRateAndServesQuietSenders` | Seed 106 at b16613c6 was [wasted offers](flooded-cell-missed-its-time.md). | Fixed in 3745882a. Another cause is open: see below. |
 | K65 | `TestAWithholderCostsNoRoundTripWhileDisksStall` | A relay whose disk stalled dropped copies. | A few copies now pass a pressed window. Seeds 7001 to 7100 pass at 71fd767b. Not traced anew. |
@@ -13,7 +13,9 @@
 | K67 | `TestASeizedFolderGivesAwayNothingDeletedOrExpired` | One limit of 5 minutes covered 150 sends. Under the race detector on two busy cores they took up to 116 s. | The limit starts again with each send. |
 | K67 | `TestSharesMakeOneRunThoughTheirMachinesLosePower` | Not found. One run of six took two minutes longer than the rest, which is how long a share without devices waits if it has seen none. | None. |
 
-None of K67's three failed when we ran them together under the race detector on two cores. So the two causes above are possible, and not proved to be those of the failures seen.
+We ran K67's three together under the race detector on two cores. The lab's test passed six times, and the folder's five. Four rounds of the scripts reported no failure, but had not ended after 15 minutes.
+We saw no hang in their stacks in a later run. All 47 scripts started their networks before any ran, which is 282 relays at once, so each now starts its own when its turn comes. We measured no gain in time from that.
+So these causes are possible, and not proved to be those of the failures seen.
 
 ## Open: a flood that crowds through one relay
 
