@@ -10,6 +10,6 @@ U1, U2, U12. Found by an independent test of a fortnight's use.
 
 A full hash of the list was rejected, since a seized phone could then name the others on a short list. A flag for "new to me" would not come back from phones of 3.0.0, so the mark is a millisecond in the header, which they repeat.
 
-**Cost.** About five bytes in each note. Phones of 3.0.0 keep no sum, so a table that is recovered from those alone waits for each missing phone's word. Someone who has a new phone too can be counted twice, if the list has also changed. A restored caller that adds more people than its lost store had, before any phone has replied, can still miss those.
+**Cost.** About five bytes in each note. Phones of 3.0.0 keep no sum, so a table that is recovered from those alone waits for each missing phone's word. Someone who has a new phone too can be counted twice, if the list has also changed. A restored caller that adds more people than its lost store had, before any phone has replied, could still miss those: see `a-standby-added-people-and-lost-count.md`.
 
 **Tests.** `TestANewcomerStandsForNobodyWhoIsMissing`, `TestTheEndReachesThoseWhoHadNoRow`, `TestAStandDownFailsUntilEveryoneIsKnown`, `TestNobodyIsAddedWithHalfAQuestion`.

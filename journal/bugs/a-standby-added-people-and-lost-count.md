@@ -6,8 +6,8 @@ Found by a review of the fixes to roll calls.
 
 **Cause.** The standby's census grew past the lost one, and both ends keep only the larger.
 
-**Fix.** A restored caller's census stays as it is until one of its witnesses has written. People who are added meanwhile are asked at once, and counted then.
+**Fix.** A restored caller's census stays as it is until one of its witnesses has replied. A first try took any note for a reply, also one that was written before she heard of the addition. People who are added meanwhile are asked at once, and counted then.
 
-**Cost.** Three flags. A witness's note that was written before it heard of the lost store's addition also ends the wait, so a narrow race is left.
+**Cost.** A few flags. Phones of 3.0.0 mark no replies, so any note of theirs ends the wait.
 
 **Test.** `TestThoseWhomAStandbyAddsHideNobodyWhomItsLostStoreAdded`.

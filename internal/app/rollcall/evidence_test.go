@@ -111,15 +111,29 @@ func TestSheIsNotSafeWhileHerMailWaitsAtTheCaller(t *testing.T) {
 }
 
 func TestThoseWhomAStandbyAddsHideNobodyWhomItsLostStoreAdded(t *testing.T) {
-	s := newScene(t)
+	t.Run("her phone has heard", func(t *testing.T) { addAtBothStores(newScene(t), false) })
+	t.Run("her older answer comes first", func(t *testing.T) { addAtBothStores(newScene(t), true) })
+}
+
+func addAtBothStores(s *scene, answersUnaware bool) {
+	t := s.T
 	s.startAndAnswer(0, rollcall.Safe)
 	backup := sim.BackUpAndRestart(s.caller)
 	remind := func(names ...string) {
 		s.On(s.caller, func() { s.Must(s.caller.RollCalls.Remind(s.id, names)) })
 		s.Run(30 * time.Second)
 	}
-	remind("lost")
-	s.her.CutPower()
+	if answersUnaware {
+		away := s.cutOff(s.her)
+		s.answer(rollcall.Safe)
+		s.Run(time.Second)
+		s.her.CutPower()
+		away.Heal()
+		remind("lost")
+	} else {
+		remind("lost")
+		s.her.CutPower()
+	}
 	s.ByCommand = true
 	s.caller.Restore(backup)
 	s.Run(5 * time.Second)

@@ -82,6 +82,7 @@ type note struct {
 	answer    answer // without its text and place
 	seen      bool   // its user has been shown the question
 	current   bool   // its device is sure that its user has given no later one
+	replies   bool   // it was written after a note that asked for it again
 	overtaken bool   // its device has a later one
 }
 
@@ -93,7 +94,7 @@ func (n *note) Code(c *wire.Coder) {
 		return
 	}
 	n.header.Code(c)
-	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken)
+	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken, &n.replies)
 	codeIDs(c, &n.helps)
 	if n.kind == answerNote {
 		n.answer.codeGiven(c)

@@ -106,6 +106,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 		p.unsure = slices.ContainsFunc(p.helps, func(help answerID) bool { return !slices.Contains(latest.follows, help) })
 		news = news || p.unsure
 	}
+	p.askedAgain = p.askedAgain || n.again
 	s.savePeer(c, p)
 	if n.again {
 		s.oweSparingly(duty{c.id, p.name})
@@ -141,7 +142,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	}
 	s.followCard(c, p)
 	inTurn := by == p.key && !m.Late
-	if c.uncounted && p.witness && inTurn {
+	if c.uncounted && p.witness && inTurn && (n.replies || n.census.count == 0) { // release 3.0.0 has neither
 		defer s.placeByWitness(c) // once her own row is saved
 	}
 	if by == p.key {

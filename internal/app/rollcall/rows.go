@@ -99,7 +99,8 @@ type peer struct {
 	copies    []uint64 // those of the quiet notes that were queued behind it
 
 	// At an answerer:
-	helps []answerID // hers that stood at the caller, when it last said
+	askedAgain bool       // and this device has yet to reply
+	helps      []answerID // hers that stood at the caller, when it last said
 
 	// These are not stored.
 	name   string
@@ -111,7 +112,7 @@ func (p *peer) Code(c *wire.Coder) {
 	c.Uint(&p.pos)
 	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
 	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.delivered, &p.cancelled, &p.withdrawn,
-		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited)
+		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited, &p.askedAgain)
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)

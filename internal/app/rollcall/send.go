@@ -232,7 +232,7 @@ const mostCopies = 16
 
 // tellAnswerer says nothing to someone whose question was cancelled, since every note has its words. Only a reminder asks her anew.
 func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
-	n, body := &note{kind: questionNote, again: p.unsure, helps: p.answers.unsettled()}, c.question
+	n, body := &note{kind: questionNote, again: p.unsure || (c.uncounted && p.witness), helps: p.answers.unsettled()}, c.question
 	switch {
 	case c.closedMs != 0:
 		n.kind, body, v = closeNote, c.closingText, min(v, aloudIf(c.closingText != ""))
@@ -270,11 +270,12 @@ func (s *Set) tellCaller(c *call, p *peer) {
 	repeated := p.answers.repeated()
 	for i, a := range slices.Backward(repeated) { // so that no corrected one counts, even for a moment
 		latest := i == len(repeated)-1
-		s.tell(c, p, &note{kind: answerNote, answer: a, current: latest && !p.unsure, overtaken: !latest}, a.body(), quietly)
+		s.tell(c, p, &note{kind: answerNote, answer: a, current: latest && !p.unsure, overtaken: !latest, replies: p.askedAgain}, a.body(), quietly)
 	}
 	if len(repeated) == 0 {
-		s.tell(c, p, &note{kind: silenceNote, seen: p.seen, current: !p.unsure}, "", quietly)
+		s.tell(c, p, &note{kind: silenceNote, seen: p.seen, current: !p.unsure, replies: p.askedAgain}, "", quietly)
 	}
+	p.askedAgain = false
 }
 
 // tell sends a peer a note, with all that every note says of its call.
