@@ -148,3 +148,19 @@ func addAtBothStores(s *scene, answersUnaware bool) {
 		t.Errorf("with the lost list too, the call is %+v", call)
 	}
 }
+
+func TestAnUpgradedTableCountsAsItsRowsRead(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Help)
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	s.PublishCards(s.her.Revoke())
+	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+	s.On(s.caller, func() { s.caller.RollCalls.StoreAsRelease3(s.id, s.her.Identity.Name, rollcall.Revoked) })
+	s.Run(time.Second)
+	s.cutOff(s.caller)
+	s.Run(time.Second)
+	if counts := s.at(s.caller).Counts; counts[rollcall.Help] != 1 || counts[rollcall.Revoked] != 0 {
+		t.Errorf("her row is %v, and the counts are %v", s.row().State, counts)
+	}
+}

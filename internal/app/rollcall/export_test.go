@@ -1,5 +1,10 @@
 package rollcall
 
+import (
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
 // AskNaming sends a question that names so many calls for help, as an altered program may.
 func (s *Set) AskNaming(to string, helps int) {
 	n := &note{kind: questionNote, header: header{startMs: 1, asked: 1}}
@@ -14,4 +19,21 @@ func (s *Set) AnswerUnasked(to, question string) {
 	n := &note{kind: answerNote, header: header{startMs: 1, asked: 1, topic: question}, current: true}
 	n.salt = n.boundSalt()
 	s.send(to, n, wordFor(false), quietly)
+}
+
+type release3Call struct{ *call }
+
+func (c *release3Call) Code(w *wire.Coder) { c.codeStart(w) }
+
+// StoreAsRelease3 writes a call of one person as release 3.0.0 did, with the state that it gave her.
+func (s *Set) StoreAsRelease3(typed, name string, state State) {
+	c, _ := s.find(typed)
+	p := s.peer(c, name)
+	c.counts[p.state]--
+	c.counts[state]++
+	p.state = state
+	record.Put(s.Env.Store, peerKey(c.id, name), p)
+	record.Put(s.Env.Store, callKey(c.id), &release3Call{c})
+	c.watch.alarm.Stop() // it would store the call anew
+	s.Env.Store.Sync(func() {})
 }

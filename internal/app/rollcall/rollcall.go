@@ -69,6 +69,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 	}
 	slices.SortStableFunc(s.calls, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) })
 	s.loadDuties()
+	s.judgeOldRows()
 	s.WatchWaits(s.followWaits)
 }
 

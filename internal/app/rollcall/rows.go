@@ -40,12 +40,14 @@ type call struct {
 	// These are not stored.
 	id        id
 	mine      bool
+	oldRules  bool               // release 3.0.0 gave its rows their states
 	listing   []listed           // in order of name; nil until it is needed
 	hindrance endpoint.Hindrance // as last announced
 	expiring  host.Alarm
 }
 
-func (c *call) Code(w *wire.Coder) {
+// codeStart lists what release 3.0.0 stored.
+func (c *call) codeStart(w *wire.Coder) {
 	c.header.Code(w)
 	w.Name(&c.caller)
 	w.Name(&c.source)
@@ -57,7 +59,12 @@ func (c *call) Code(w *wire.Coder) {
 	for state := range c.counts {
 		wire.Int(w, &c.counts[state], math.MaxInt32)
 	}
-	if !w.More() { // release 3.0.0
+}
+
+func (c *call) Code(w *wire.Coder) {
+	c.codeStart(w)
+	if !w.More() {
+		c.oldRules = true
 		c.census.count, c.began.wallMs, c.guessed = c.asked, c.startMs, c.undated
 		return
 	}
@@ -230,6 +237,20 @@ func (s *Set) savePeer(c *call, p *peer) {
 	}
 	record.Put(s.Env.Store, peerKey(c.id, p.name), p)
 	s.save(c)
+}
+
+// judgeOldRows makes the stored states and counts agree with today's rules.
+func (s *Set) judgeOldRows() {
+	for _, c := range s.calls {
+		if !c.mine || !c.oldRules {
+			continue
+		}
+		for _, p := range slices.Collect(s.peers(c, "")) {
+			if p.state != p.judge() {
+				s.savePeer(c, p)
+			}
+		}
+	}
 }
 
 func (s *Set) save(c *call) {
