@@ -108,6 +108,11 @@ func (m *Mailbox) locate() {
 	m.home = m.store.node.Roster().Home(m.address.Name)
 	v := m.store.cards.View(m.address.Name)
 	m.revoked, m.gone = v.Excludes(m.address.Key), v.Gone(m.address.Key)
+	if m.revoked && !m.gone {
+		// The card that gave a lost phone its name may be void. One that adoption has signed for its mail shows that there was one.
+		proof := m.store.cards.Bearing(m.address.Name, m.address.Key)
+		m.gone = proof != nil && proof.Serial == 0
+	}
 	if v.Holds(m.address.Key) || m.gone {
 		m.doubts = 0
 	}
