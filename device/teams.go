@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/teams"
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
@@ -91,7 +92,12 @@ func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, er
 // who were removed are told so. If another manager removes someone at the same time, the removal stands.
 // It first waits a little for the changes that the relays hold. After a restore, Replace needs the present list, as Post does.
 func (t Teams) Update(ctx context.Context, name string, u TeamUpdate) (Team, error) {
-	return t.update(ctx, name, func() (Team, error) { return t.d.core.Teams().Update(name, u) })
+	shown, _ := read(t.d, t.d.core.Teams().Shown)
+	return t.updateFrom(ctx, shown, name, u)
+}
+
+func (t Teams) updateFrom(ctx context.Context, shown teams.Shown, name string, u TeamUpdate) (Team, error) {
+	return t.update(ctx, name, func() (Team, error) { return t.d.core.Teams().UpdateFrom(shown, name, u) })
 }
 
 func (t Teams) update(ctx context.Context, name string, write func() (Team, error)) (Team, error) {
@@ -113,6 +119,7 @@ func (t Teams) update(ctx context.Context, name string, write func() (Team, erro
 // UpdateAll is Update for several teams, by name. It checks them all before it changes any.
 func (t Teams) UpdateAll(ctx context.Context, updates map[string]TeamUpdate) (updated []Team, err error) {
 	names := slices.Sorted(maps.Keys(updates))
+	shown, _ := read(t.d, t.d.core.Teams().Shown)
 	for _, name := range names {
 		refusal, stopped := read(t.d, func() error { return t.d.core.Teams().Check(name, updates[name]) })
 		if err := errors.Join(refusal, stopped); err != nil {
@@ -120,7 +127,7 @@ func (t Teams) UpdateAll(ctx context.Context, updates map[string]TeamUpdate) (up
 		}
 	}
 	for _, name := range names {
-		one, err := t.Update(ctx, name, updates[name])
+		one, err := t.updateFrom(ctx, shown, name, updates[name])
 		if err != nil {
 			return updated, fmt.Errorf("%q, after %d other teams were set: %w", name, len(updated), err)
 		}

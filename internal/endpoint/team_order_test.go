@@ -254,3 +254,16 @@ func TestAFarewellThatOvertakesItsSignersAppointmentCountsOnlyIfItIsSigned(t *te
 		}
 	}
 }
+
+func TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.Run(sim.Soon)
+	w.manager.Kill()
+	w.save(w.a, team.Update{Remove: just(w.c), Add: membersOf(w.outsider)})
+	w.manager.Start()
+	w.Await("the change to come", minute, func() bool { return w.manager.Endpoint.Teams().Busy() })
+	w.Must(w.update(w.manager, only(w.a, w.b, w.c)))
+	if w.Run(spread); w.includes(w.b, w.c) || !w.includes(w.b, w.outsider) {
+		t.Errorf("the members are %v", w.team(w.b).Members)
+	}
+}

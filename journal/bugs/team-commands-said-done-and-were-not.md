@@ -11,4 +11,6 @@ CLI6, CLI10, L12, R7. Found by an independent test of the commands, an audit of 
 
 **Cost.** A repeated `team remove` adds a change to the history. A restored manager with no answer needs `team accept` before `team set`.
 
-**A failed attempt.** Refusing any team of one row with a blank below it also refused an ordinary list.
+**Failed attempts.** Reading the mailbox first at first let `team set` bring back someone whose removal its user had never seen. Seed 7045 of the random test found that
+(`TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee`).
+Refusing any team of one row with a blank below it also refused an ordinary list.

@@ -1,6 +1,7 @@
 package teams
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,13 +16,35 @@ const lostClockLead = 24 * time.Hour
 // Update changes a team that this device manages, and tells the members. One that replaces the members may also
 // make a team or, with no members, end it. A Sync must follow.
 func (s *Set) Update(typed string, u team.Update) (report.Team, error) {
+	return s.UpdateFrom(s.Shown(), typed, u)
+}
+
+// Shown is the lists that the user could see at some moment.
+type Shown map[team.ID]*team.List
+
+// Shown returns them as they are now.
+func (s *Set) Shown() Shown {
+	shown := make(Shown)
+	for id, h := range s.load() {
+		if h.open() {
+			shown[id] = h.list
+		}
+	}
+	return shown
+}
+
+// UpdateFrom is Update for one that was asked for at an earlier moment. It undoes nothing that other managers have done since.
+func (s *Set) UpdateFrom(shown Shown, typed string, u team.Update) (report.Team, error) {
 	s.hurry(typed)
 	h, err := s.findToUpdate(typed, u)
 	if err != nil {
 		return report.Team{}, err
 	}
-	if ends(u) {
+	seen, isEnd := cmp.Or(shown[h.ref.ID], h.list), ends(u)
+	if isEnd {
 		u.Remove = h.list.Others(s.self())
+	} else {
+		u = h.list.Sparing(u, seen, s.self())
 	}
 	var cutoff uint64
 	if restored := h.unsure || h.forgetful; u.Replace && (restored || h.list.Changes == nil) {
@@ -33,14 +56,16 @@ func (s *Set) Update(typed string, u team.Update) (report.Team, error) {
 	}
 	h = s.get(h.ref.ID)
 	switch {
-	case ends(u):
+	case isEnd:
 		s.save(report.Removed, h.list)
 	case u.Replace && h.open():
 		h.unsure, h.forgetful, h.justSet = false, false, true
 		s.store(h)
 	}
 	updated := s.describe(h)
-	updated.Dropped = slices.DeleteFunc(before.Others(s.self()), func(name string) bool {
+	listed := slices.Concat(before.Others(s.self()), seen.Others(s.self()))
+	slices.Sort(listed)
+	updated.Dropped = slices.DeleteFunc(slices.Compact(listed), func(name string) bool {
 		return h.list.Has(name) || (h.list.Changes == nil && !slices.Contains(u.Remove, name))
 	})
 	return updated, nil

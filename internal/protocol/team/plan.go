@@ -111,6 +111,23 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 	return changes, nil
 }
 
+// Sparing fits to this list an update that a manager chose from an earlier one. What has been taken away since stays so, and those whom others
+// have added stay, just as if she had signed it then. Otherwise it would undo changes that she has never seen.
+func (l *List) Sparing(u Update, earlier *List, manager string) Update {
+	isGone := func(name string) bool { return earlier.Has(name) && !l.Has(name) }
+	u.Add = slices.DeleteFunc(slices.Clone(u.Add), func(m Member) bool { return isGone(m.Name) })
+	u.Appoint = slices.DeleteFunc(slices.Clone(u.Appoint), func(name string) bool { return isGone(name) || (earlier.Manages(name) && !l.Manages(name)) })
+	if u.Posters == AllMembers && !earlier.Announcements {
+		u.Posters = SamePosters
+	}
+	for _, m := range l.Members {
+		if u.Replace && !earlier.Has(m.Name) && l.AddedBy(m.Name) != manager && !slices.Contains(u.Remove, m.Name) {
+			u.Add = append(u.Add, m)
+		}
+	}
+	return u
+}
+
 // bearingOn returns the changes of which it matters whether a new one has seen them: what was taken from those
 // to whom it gives, and what was given by those whom it dismisses or cuts off.
 func (l *List) bearingOn(c *Change) (changes []*Change) {
