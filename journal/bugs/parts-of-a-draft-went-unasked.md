@@ -8,6 +8,6 @@ P18, P23, P24, P26, K81. Found by an independent test of the pages; K81 was know
 
 **Fix.** A tab asks before it closes with anything that only it has, and tries a failed write again. A timer and a place count as such parts. A lock, another dialog or another tab drops none.
 
-**Cost.** None. Files are still not stored with the draft, so they go if she agrees to leave, or if another tab empties the draft of a conversation that has nothing else.
+**Cost.** None. Files are still not stored with the draft, so they go if she agrees to leave.
 
-**Tests.** `TestAnEditedMessageKeepsItsTimer`, `TestALockAsksNothingAndKeepsWhatOnlyTheTabHas`, `TestAnotherTabsSendLeavesThisTabsFile`, `TestATabThatHasLostItsProgramQuotesNothingAndWarnsOfItsText`, `TestADraftWhoseWritesFailIsNotLeftUnaskedAndIsSavedLater`, `TestAPlaceThatIsAttachedAgainCompletesItsDraftAndIsQuotedAsOne`.
+**Tests.** `TestAnEditedMessageKeepsItsTimer`, `TestALockAsksNothingAndKeepsWhatOnlyTheTabHas`, `TestAnotherTabsSendLeavesThisTabsFile`, `TestAFirstMessagesFileStaysWhenAnotherTabEmptiesItsDraft`, `TestATabThatHasLostItsProgramQuotesNothingAndWarnsOfItsText`, `TestADraftWhoseWritesFailIsNotLeftUnaskedAndIsSavedLater`, `TestAPlaceThatIsAttachedAgainCompletesItsDraftAndIsQuotedAsOne`.

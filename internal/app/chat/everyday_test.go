@@ -186,3 +186,16 @@ func TestAMistypedMemberIsPointedOut(t *testing.T) {
 	p.press("dialog .picker", "bilall\r")
 	p.shows("#mistyped", "No device is enrolled as bilall")
 }
+
+func TestAFirstMessagesFileStaysWhenAnotherTabEmptiesItsDraft(t *testing.T) {
+	_, amina, _, p := pair(t)
+	p.upload("files", "map.pdf", []byte("the route"))
+	p.shows("#extras", "map.pdf")
+	p.typeAtOnce("Two trucks")
+	draftOf(t, amina, "Two trucks")
+	other, _ := p.another("#bilal")
+	other.shows("#extras", "not in this tab")
+	other.run(`find("#text").value = ""; find("#extras .chip button").click()`)
+	p.draftIs("")
+	p.run(`if (!find("#extras", "map.pdf")) throw new Error("the file is gone")`)
+}

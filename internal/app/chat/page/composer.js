@@ -65,8 +65,8 @@ class Composer {
   timer = "";
   /** That of a message which was taken back. The device applies the shorter of the two. */
   #ownTimer = "";
-  /** @type {Conversation | undefined} */
-  #conversation;
+  /** @type {"none" | "some" | "deleted"} the conversation's mail, when it was last read */
+  #mail = "none";
   /** Whether the user was shown the conversation's new key, or a team's lack of protection, before she began this message. */
   #wasWarned = false;
   /** @type {{shown: () => Message[], sent: () => void}} */
@@ -113,7 +113,8 @@ class Composer {
   follow(conversation) {
     const isWarning = conversation.team ? !conversation.protected.sending : conversation.key_changed;
     this.#wasWarned = isWarning && (this.#wasWarned || (!this.#typed && !this.#held));
-    this.#conversation = { ...conversation, last: undefined };
+    const isDeleted = this.#mail === "some" && !conversation.order;
+    this.#mail = conversation.last ? "some" : isDeleted ? "deleted" : "none";
     this.timer = conversation.timer ?? "";
   }
 
@@ -164,7 +165,7 @@ class Composer {
     const { body = "", reply_to = "", unkept = 0 } = theirs ?? {};
     const isChanged = base !== undefined;
     // Another tab cannot have sent what only this one holds, so that goes only with the whole conversation.
-    if (!theirs && !isChanged && !this.#conversation?.order) this.#empty();
+    if (!theirs && !isChanged && this.#mail === "deleted") this.#empty();
     const typed = isChanged ? merge(base, this.#typed, body) : body;
     if (this.#typed !== typed) this.#text.value = typed;
     this.#replyTo = (isChanged && this.#replyTo) || reply_to;
