@@ -1,6 +1,6 @@
 # A declined change counts once its signer is appointed again
 
-Found by an independent test of teams. Open.
+Found by an independent test of teams. It is [fixed](stored-team-changes-were-judged-wrongly.md).
 
 A dismissed manager, who has not heard of that, ends the team. Every device doubts the change, and the other manager declines it.
 When he later appoints her again, every member takes the change and shows `removed`, while he still lists them all. If her change
