@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -88,6 +89,21 @@ func (o *Outbox) PathsLost(lost []*links.Path) {
 		}
 	}
 	o.claimer.pathsLost(lost)
+	if !o.parts.Links.Connected() {
+		lostAt := o.env.Now()
+		o.env.After(&o.nextPolls, timers.ReconnectPoll+time.Second, func() { o.repeatPollsUpTo(lostAt) })
+	}
+}
+
+// repeatPollsUpTo is for the polls that were too fresh to repeat when all links were lost. A phone that wakes sends
+// them into dead links, and acks would then have no way to it until the next, which may be hours away.
+func (o *Outbox) repeatPollsUpTo(lostAt time.Duration) {
+	for _, s := range o.active {
+		if s.phase() == awaitingAck && s.wait.latest.at <= lostAt {
+			o.transmitter.hurry(s)
+		}
+	}
+	o.claimer.hurry(func(c *claim) bool { return c.isPolled() && c.offeredAt <= lostAt })
 }
 
 // Demoted moves what is on its way through a relay that has lost its place to the next.

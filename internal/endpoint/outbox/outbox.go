@@ -25,6 +25,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -90,6 +91,8 @@ type Outbox struct {
 	loaded  uint64 // the last position at the start
 	run     uint64 // see turns.go
 	stopped bool
+
+	nextPolls host.Alarm // see repeatPollsUpTo
 }
 
 // New returns an Outbox. Load must be called before anything else but Salvage.
