@@ -53,6 +53,7 @@ type Budget struct {
 
 	accounts    [classes]pace.Account
 	latest      turn
+	measureDue  time.Duration // when even the thinnest link would have finished its first handshake
 	shortUntil  time.Duration // see TwoWays
 	sinceLoss   int           // texts, on this network
 	heldUntil   time.Duration // by overloaded relays
@@ -70,7 +71,7 @@ func New(now func() time.Duration, retime func()) *Budget { return &Budget{now: 
 // Forget is for a change of network.
 func (b *Budget) Forget() {
 	b.latest, b.roundTrip, b.shortUntil, b.sinceLoss, b.trips = turn{}, 0, 0, 0, [2]time.Duration{}
-	b.up, b.down, b.jammedUntil = pace.Rate{}, pace.Rate{}, 0
+	b.up, b.down, b.jammedUntil, b.measureDue = pace.Rate{}, pace.Rate{}, 0, 0
 }
 
 // Hold stops copies and background traffic until a time, since the relays are overloaded.
@@ -168,7 +169,9 @@ func (b *Budget) Backlog() time.Duration {
 
 // Thin reports whether the link is so slow that a handshake takes it for seconds. It then has no
 // room for guesses: whatever is sent on top of a queue only makes the timeouts that follow.
-func (b *Budget) Thin() bool { return b.TurnLength() > b.thinTurn() }
+func (b *Budget) Thin() bool {
+	return b.TurnLength() > b.thinTurn() && (b.Jammed() || !b.filtered())
+}
 
 // NeedRush says whether only a rush could keep P3, because a thin link has no time for so many relays.
 func (b *Budget) NeedRush(needed bool) { b.needsRush = needed }

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -26,7 +27,18 @@ type turn struct {
 }
 
 // BeginTurn notes that a handshake begins, with a home relay or with a guest.
-func (b *Budget) BeginTurn(atHome bool) { b.latest = turn{at: b.now(), taken: true, atHome: atHome} }
+func (b *Budget) BeginTurn(atHome bool) {
+	b.latest = turn{at: b.now(), taken: true, atHome: atHome}
+	if b.measureDue == 0 {
+		b.measureDue = b.now() + 4*pace.Transfer(handshakeBytes, pace.LeastRate)
+	}
+}
+
+// filtered reports whether connections open, but no handshake has been answered in the time that any link would need.
+// The rate is then only a floor that nothing will raise, so it must not make the link count as thin.
+func (b *Budget) filtered() bool {
+	return b.measureDue != 0 && b.now() >= b.measureDue
+}
 
 // EndTurn notes that the latest handshake has ended, in a Welcome or a failure.
 func (b *Budget) EndTurn() { b.latest.over = true }
@@ -55,7 +67,7 @@ func (b *Budget) measuredTurn() time.Duration {
 }
 
 // MeasuredThin is Thin by the link's latest times alone.
-func (b *Budget) MeasuredThin() bool { return b.measuredTurn() > b.thinTurn() }
+func (b *Budget) MeasuredThin() bool { return b.measuredTurn() > b.thinTurn() && !b.filtered() }
 
 // GuestTurn is when a guest's handshake may begin. A sweep may use all of the link.
 func (b *Budget) GuestTurn() time.Duration {
@@ -118,6 +130,7 @@ func (b *Budget) HandshakeEnd() time.Duration {
 
 // ObserveHandshake takes the time of a direct handshake's first round trip.
 func (b *Budget) ObserveHandshake(took time.Duration) {
+	b.measureDue = math.MaxInt64
 	b.observeBytes(&b.up, firstTripBytes, took, timers.RelaysWork)
 	b.observeBytes(&b.down, firstTripBytes, took, timers.RelaysWork)
 }

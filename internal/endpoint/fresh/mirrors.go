@@ -47,10 +47,11 @@ const (
 	relayBytes = 70
 )
 
-func (w *mirrors) followBundle() {
+// followBundle reports whether there is a new one.
+func (w *mirrors) followBundle() (added bool) {
 	held, known := w.env.Keeper.Bundle(), w.all
 	if held == w.bundle {
-		return
+		return false
 	}
 	w.bundle, w.all = held, nil
 	urls := slices.Concat(w.env.Keeper.Roster().Mirrors, held.Head().Recovery)
@@ -59,9 +60,12 @@ func (w *mirrors) followBundle() {
 		m := &mirror{url: url}
 		if at := slices.IndexFunc(known, func(m *mirror) bool { return m.url == url }); at >= 0 {
 			m = known[at]
+		} else {
+			added = true
 		}
 		w.all = append(w.all, m)
 	}
+	return added
 }
 
 // state does not await a mirror beyond timers.LongestSilence, since a silent one always has a poll open.

@@ -183,17 +183,25 @@ func (s *search) step() {
 	s.links.Dialer().Review()
 }
 
+// followRoster has the relays tried anew. A silent mirror's time runs on, since rosters may come faster than that.
 func (s *search) followRoster() {
-	s.mirrors.followBundle()
+	newMirrors := s.mirrors.followBundle()
 	if s.sweep.version == s.env.Roster().Version {
 		return
 	}
 	s.clearUntil = 0 // its new relays may have a newer one still
-	if !s.steady() {
-		s.noteBreak()
-	}
 	s.sweep.followRoster()
 	s.roll.followRoster()
+	switch trying := s.phase >= firstTry && s.phase < complete; {
+	case s.steady():
+	case newMirrors || !trying:
+		s.noteBreak()
+	default:
+		renewedAt := s.mirrors.renewedAt
+		s.brokenAt = s.env.Now()
+		s.beginTries()
+		s.mirrors.renewedAt = renewedAt
+	}
 }
 
 // followLink begins the first tries once there is a link on which they count, and voids them when it is lost.
@@ -205,15 +213,19 @@ func (s *search) followLink() {
 	case !s.monitor.welcomed() || s.monitor.lapsed():
 		s.enter(awaitingLink)
 	case s.phase == awaitingLink:
-		s.triedAt = s.env.Now()
-		s.since = max(s.since, s.triedAt-timers.SearchLife)
 		if !s.brief { // a command counts from its start, so as to end within its usual minute
 			s.wokeAt = s.env.Now()
 		}
-		s.try(firstTry)
-		s.sweep.awaitRoll()
-		s.roll.hurry()
+		s.beginTries()
 	}
+}
+
+func (s *search) beginTries() {
+	s.triedAt = s.env.Now()
+	s.since = max(s.since, s.triedAt-timers.SearchLife)
+	s.try(firstTry)
+	s.sweep.awaitRoll()
+	s.roll.hurry()
 }
 
 // try has everybody who has not answered tried anew.

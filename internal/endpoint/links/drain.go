@@ -15,22 +15,34 @@ func (l *Set) AskLead() func() (over, answered bool) {
 	return func() (bool, bool) { return p.closed || p.checkedAt != asked, p.checkedAt != asked }
 }
 
-// Passed reports whether all that the device sent up to some time has left its link's queue: a relay has answered
-// something later. If not, it sends each path a check, and calls then at the next answer. Only the latest caller is told.
+// Passed reports whether all that the device sent up to some time has left its link's queue: relays have answered
+// something later. A liar can answer a check that has not reached it, so it takes two, unless one could then hold the device
+// up by its silence. If not, it sends each path a check, and calls then at the next answer. Only the latest caller is told.
 func (l *Set) Passed(sentAt time.Duration, then func()) bool {
-	if sentAt <= l.passedAt {
+	var welcomed, answered int
+	for _, p := range l.ranked {
+		if p.Welcomed() {
+			welcomed++
+		}
+		if p.passedAt >= sentAt {
+			answered++
+		}
+	}
+	if answered >= 2 || answered == 1 && welcomed < 3 {
 		return true
 	}
 	l.afterPassing = then
 	for _, p := range l.ranked {
-		p.ask()
+		if p.passedAt < sentAt {
+			p.ask()
+		}
 	}
 	return false
 }
 
 // notePassed follows the answer to a Hello that left at some time.
-func (l *Set) notePassed(sentAt time.Duration) {
-	l.passedAt = max(l.passedAt, sentAt)
+func (l *Set) notePassed(p *Path, sentAt time.Duration) {
+	p.passedAt = max(p.passedAt, sentAt)
 	if l.afterPassing != nil {
 		l.env.Host.After(0, l.afterPassing)
 		l.afterPassing = nil

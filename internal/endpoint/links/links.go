@@ -63,7 +63,6 @@ type Set struct {
 	replacedAt      time.Duration // when a silent path was last replaced
 	suspiciousUntil time.Duration
 
-	passedAt     time.Duration // see Passed
 	afterPassing func()
 
 	tending    host.Alarm
@@ -172,10 +171,10 @@ func (l *Set) Opened(p *Path) {
 func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 	first := !p.Welcomed()
 	if first {
-		l.notePassed(p.since)
+		l.notePassed(p, p.since)
 		p.observeWelcome()
 	} else if p.checkedAt != 0 {
-		l.notePassed(p.checkedAt)
+		l.notePassed(p, p.checkedAt)
 		p.observeCheck()
 	}
 	if f.Refused != wire.None {

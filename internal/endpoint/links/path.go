@@ -33,6 +33,7 @@ type Path struct {
 	heardAt   time.Duration
 	beatDue   time.Duration // by then the relay must have spoken again
 	checkedAt time.Duration // when it was asked for one, until that has come
+	passedAt  time.Duration // when the latest Hello that the relay has answered left
 	silence   host.Alarm
 	overdue   bool // it has not answered in time, and nor has any other
 

@@ -78,6 +78,14 @@ func (l *Set) TryAgain() {
 		}
 		l.Close(silent...)
 	}
+	for _, s := range l.seats {
+		// A way that stalls each link after its handshake would keep this relay from the other ways for half a minute.
+		for _, p := range []*Path{s.direct.path, s.tunnel.path} {
+			if p != nil && p.Opened() && !p.Welcomed() && p.TakesWorseWay() {
+				l.Close(p)
+			}
+		}
+	}
 	l.RetryHome()
 }
 

@@ -19,6 +19,8 @@ type Set struct {
 	env        *env.Env
 	neighbours []*neighbour
 	visitors   []host.Link // that dialled this device, the oldest first
+	passers    []host.Link // the same, but there was no place for them, so they stay only to swap rosters
+	evictions  pace.Ration
 
 	formerSum [32]byte    // of the roster before the one held
 	offers    pace.Ration // that are taken
@@ -36,12 +38,19 @@ type neighbour struct {
 	link     host.Link
 	patient  host.Link // an earlier dial, kept beside link until either connects
 	open     bool
-	failures int
+	openedAt time.Duration
+	failures int // dials that have failed, and links that did not last, in a row
 	alarm    host.Alarm
 	offering
 }
 
-const mostVisitors = 64
+const (
+	mostVisitors = 64
+	// passingVisit is how long a visitor without a place may stay, and how long it then stays away. Both fit into P3's minute.
+	passingVisit = 20 * time.Second
+	// evictEvery lets the places go round, since their holders may be dead or hostile, but too slowly to feed on itself.
+	evictEvery = time.Minute
+)
 
 // Replace sets the addresses that the device keeps a link to.
 func (s *Set) Replace(addresses []string) {
@@ -122,20 +131,37 @@ func (s *Set) Opened(link host.Link) {
 	s.env.Keeper.Greet(link)
 	if n := s.neighbourOn(link); n != nil {
 		n.keepOnly(link)
-		n.open, n.failures = true, 0
+		n.open, n.openedAt = true, s.env.Now()
 		s.ping(n)
 		return
 	}
-	s.visitors = append(s.visitors, link)
-	if len(s.visitors) > mostVisitors {
-		oldest := s.visitors[0]
-		oldest.Close()
-		s.Closed(oldest)
+	if len(s.visitors) == mostVisitors && s.evictions.Take(s.env.Now(), evictEvery, 1) {
+		s.dismiss(s.visitors[0])
 	}
+	if len(s.visitors) < mostVisitors {
+		s.visitors = append(s.visitors, link)
+		return
+	}
+	if len(s.passers) == mostVisitors {
+		s.dismiss(s.passers[0])
+	}
+	s.passers = append(s.passers, link)
+	s.env.Host.After(passingVisit, func() {
+		if slices.Contains(s.passers, link) {
+			s.dismiss(link)
+		}
+	})
+}
+
+func (s *Set) dismiss(visitor host.Link) {
+	visitor.Close()
+	s.Closed(visitor)
 }
 
 // Release gives up a visitor's link to another part, and leaves it open.
-func (s *Set) Release(link host.Link) { s.visitors = lists.Without(s.visitors, link) }
+func (s *Set) Release(link host.Link) {
+	s.visitors, s.passers = lists.Without(s.visitors, link), lists.Without(s.passers, link)
+}
 
 // ping has an alarm of its own for a device that has no relay, and so no keep-alive.
 func (s *Set) ping(n *neighbour) {
@@ -155,15 +181,21 @@ func (s *Set) Ping() {
 // Closed takes the end of a link that was not to a relay.
 func (s *Set) Closed(link host.Link) {
 	s.env.Keeper.Forget(link)
-	s.visitors = lists.Without(s.visitors, link)
+	s.Release(link)
 	n := s.neighbourOn(link)
 	switch {
 	case n == nil:
 	case n.patient == link:
 		n.patient = nil
 	default:
+		longest := timers.NeighbourRedial
+		if n.open && s.env.Now() > n.openedAt+2*passingVisit {
+			n.failures = 0
+		} else if n.open {
+			longest = passingVisit
+		}
 		n.link, n.open = nil, false
-		s.env.After(&n.alarm, s.env.Chance.Jitter(pace.Backoff(time.Second, n.failures, timers.NeighbourRedial)), func() { s.dial(n) })
+		s.env.After(&n.alarm, s.env.Chance.Jitter(pace.Backoff(time.Second, n.failures, longest)), func() { s.dial(n) })
 		n.failures++
 	}
 }

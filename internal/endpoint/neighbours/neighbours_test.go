@@ -109,3 +109,27 @@ func TestEveryNeighbourThatIsNamedIsDialled(t *testing.T) {
 	New(r.Env).Replace(addresses)
 	r.Expect(len(r.Dials) == len(addresses), "%d dials", len(r.Dials))
 }
+
+func TestACrowdOfVisitorsDoesNotThrowOutThoseWhoHaveAPlace(t *testing.T) {
+	r, s := start(t)
+	var visitors []*envtest.Link
+	for range mostVisitors + 16 {
+		visitors = append(visitors, new(envtest.Link))
+		s.Opened(visitors[len(visitors)-1])
+	}
+	last := visitors[len(visitors)-1]
+	r.Expect(!visitors[1].Closed && !last.Closed, "a second lost its place, or the last had no time to swap rosters")
+	r.Run(time.Minute)
+	r.Expect(!visitors[1].Closed && last.Closed, "the last has stayed")
+}
+
+func TestANeighbourThatKeepsHangingUpIsCalledLessOften(t *testing.T) {
+	r, s := start(t)
+	for answered := 0; r.Host.Now() < 5*time.Minute; r.Run(100 * time.Millisecond) {
+		for ; answered < len(r.Dials); answered++ {
+			s.Opened(r.Dials[answered])
+			s.Closed(r.Dials[answered])
+		}
+	}
+	r.Expect(len(r.Dials) >= 10 && len(r.Dials) <= 30, "%d dials", len(r.Dials))
+}

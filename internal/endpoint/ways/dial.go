@@ -127,15 +127,13 @@ func (s *Set) Timing(link host.Link, took time.Duration) (connecting, trip time.
 	return took, took
 }
 
-// Demoted reports whether a link has got through by the way that has just failed its trial.
+// Demoted reports whether a link has got through by a way that has just failed its trial. Several may fail together.
 func (s *Set) Demoted(link host.Link) bool {
 	d, ours := link.(*dial)
 	last := s.order[len(s.order)-1]
-	if !ours || !last.demoted || len(s.order) == 1 {
-		return false
-	}
-	t := d.tryBy(last)
-	return t != nil && t.stage > calling && t.stage < failed
+	return ours && last.demoted && len(s.order) > 1 && slices.ContainsFunc(d.tries, func(t *try) bool {
+		return t.way.demoted && t.way.demotedAt == last.demotedAt && t.stage > calling && t.stage < failed
+	})
 }
 
 // Close implements host.Link.

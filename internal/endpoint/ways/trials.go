@@ -12,6 +12,7 @@ import (
 type trial struct {
 	beganAt, length time.Duration // the length is zero unless a trial is on
 	demoted         bool          // it has failed one in this shortage
+	demotedAt       time.Duration
 }
 
 // A shortage says how far the device is from having enough relays.
@@ -78,7 +79,7 @@ func (s *Set) awaitWord() {
 
 func (s *Set) demote(failed *way) {
 	s.env.Log.Debug("a way has left this device short", "way", s.describe(failed).String())
-	failed.trial = trial{demoted: true}
+	failed.trial = trial{demoted: true, demotedAt: s.Now()}
 	s.putLast(func(w *way) bool { return w == failed })
 	s.planReturn(timers.WayReturn)
 	s.tryAgain()

@@ -127,6 +127,16 @@ func (d *Device) takeDeal() {
 	})
 }
 
+// allowDirect has the user of a restored device say that she was never told to use only bridges.
+func (d *Device) allowDirect() {
+	d.Do(func() {
+		if d.Status().Ways.Cautious {
+			d.Net.Logf("the user of %s allows direct calls", d)
+			d.Endpoint.AllowDirect(func(error) {})
+		}
+	})
+}
+
 // wasDealt reports whether the device's present store has ever had a deal. One that it has lost since excuses nothing.
 func (d *Device) wasDealt() bool {
 	return d.Net.dealtTo[d.Disk] || d.Disk.Table()[string([]byte{rows.DealTable})] != nil

@@ -343,6 +343,7 @@ func (s *storm) exile() {
 		return
 	}
 	s.Logf("%s reaches only %s, for good", d, gate)
+	d.allowDirect()
 	// A thief's roster may still be on its way, and lists no honest relay. Only a recovery address helps while it is held.
 	open := func(node *world.Node) bool { return node == gate.Node || node == s.Recovery && s.stolen[d.Version()] }
 	s.Blocked = func(from, to *world.Node) bool {

@@ -1,0 +1,114 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// Each false claim takes a question and a piece to refute: 335 bytes up, so 76 s for 57 at 250 bytes a second.
+func TestKnownAThinLinkAmongLiarsGetsTheRosterInAMinute(t *testing.T) {
+	known.Bug(t, "Many liars on a thin link can cost the minute", "in vain for the roster")
+	play(t, sim.Config{Cells: 20}, func(s *stage) {
+		d, honest := s.from, s.foreign(s.from)[4]
+		s.put(thinnest, d)
+		s.Confine(d, sim.Parties(s.Seated())...)
+		for _, r := range s.Seated() {
+			if r != honest {
+				r.Turn("freeze", "forge")
+			}
+		}
+		s.Burn(d.Home()[0])
+		s.Publish(honest)
+		s.Await("the roster", minute, d.Current)
+	})
+}
+
+// A handshake is 1,150 bytes up, so 57 of them take over four minutes.
+func TestKnownAThinLinkWithoutDatagramsFindsTheOneHonestRelayInAMinute(t *testing.T) {
+	known.Bug(t, "A thin link without UDP can miss the minute", "in vain for the roster")
+	for _, place := range []int{4, 24, 44} {
+		play(t, sim.Config{Cells: 20}, func(s *stage) {
+			s.from.NoDatagrams = true
+			s.put(thinnest, s.from)
+			s.publishToOne(s.from, s.foreign(s.from)[place])
+			change(s, s.from.Home(), func(*wire.Roll) bool { return false })
+			s.Await("the roster", minute, s.from.Current)
+		})
+	}
+}
+
+// A pass over 60 relays takes 12 s at 2 kbit/s.
+func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
+	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the roster")
+	for _, place := range []int{4, 24, 44} {
+		play(t, sim.Config{Cells: 20}, func(s *stage) {
+			d, honest, toLose := s.from, s.foreign(s.from)[place], 0
+			d.Layer = filteredHost{
+				blocksDial: func(string) bool { return false },
+				answer:     func(string) (time.Duration, bool) { toLose--; return 0, toLose >= 0 },
+			}.layer
+			s.put(thinnest, d)
+			s.publishToOne(d, honest)
+			s.Confine(d, honest)
+			toLose = 3
+			s.Await("the roster", minute, d.Current)
+		})
+	}
+}
+
+// The mail and its copies leave at the quick link's pace, and the simulation's link drops nothing.
+func TestKnownALinkThatSlowsUnderMailGetsTheRosterInAMinute(t *testing.T) {
+	known.Bug(t, "Mail sent just after a link slows can delay a burn", "in vain for the roster")
+	play(t, sim.Config{Cells: 3}, func(s *stage) {
+		s.put(lte, s.from)
+		s.from.Radio.Rate = thinnest.kbit * 125
+		for range 8 {
+			s.from.Send(s.to, 3000)
+		}
+		s.Run(2 * second)
+		s.hideAtOneRelay(s.from, s.foreign(s.from)[4])
+		s.Await("the roster", minute, s.from.Current)
+	})
+}
+
+func TestKnownALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
+	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the burn")
+	for run := range uint64(200) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, longAndSlow) })
+	}
+}
+
+func TestKnownTheOneHonestRelayOf300IsFoundOnASlowLink(t *testing.T) {
+	known.Bug(t, "A network of 300 relays needs faster links than its bytes explain", "in vain for the burn")
+	for run := range uint64(8) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{}.playOn(s, 100, link{2 * second, 16}) })
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{noDatagrams: true}.playOn(s, 100, link{100 * milli, 256}) })
+	}
+}
+
+func TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach(t *testing.T) {
+	known.Bug(t, "A link that slows during a block can miss the minute", "in vain for the roster")
+	for _, place := range []int{4, 24, 44} {
+		play(t, sim.Config{Cells: 20}, func(s *stage) {
+			d, honest := s.from, s.foreign(s.from)[place]
+			d.NoDatagrams = true
+			s.put(lte, d)
+			cut := s.Confine(d)
+			s.Run(3 * minute)
+			d.Delay, d.Radio.Rate = 3*second, longAndSlow.kbit*125
+			s.hideAtOneRelay(d, honest)
+			cut.Heal()
+			s.Confine(d, honest)
+			s.Await("the roster", minute, d.Current)
+		})
+	}
+}
+
+func TestKnownADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
+	known.Bug(t, "Restarts on a thin link can cost the minute", "in vain for the roster")
+	playRestarts(t, thinnest, false)
+}
