@@ -175,3 +175,11 @@ its clock shows the next day. For the same reason the simulation does not requir
 - In the random tests, a user now answers each [change in doubt](team-evidence.md) before the lists must agree. A doubt fails the run unless one of its changes has a lost key or a dismissed signer. The model has that answer as a step.
 - A restored manager's `team set` is now refused without the present list. The tests that set one at once require that refusal, and then accept the old list (`acceptOldList`).
 - `TestAReplacedMemberGetsTheListsOfAllItsTeams` counts one more team, which now comes without a post. The page's test of a staff list now presses "Save".
+
+## Bridges
+
+| Script or test | Change |
+| --- | --- |
+| `bug-known-restored-phone-is-cut-off-with-no-block` | Its opening asks for the user's answer at the marked line. The copy runs `driftwood bridge direct` there. |
+| `bug-ways-second-desks-pass-forgets-only` | It accepts a refusal only if `passes/amina.pass` is absent, but its own set-up leaves the first phone's pass there. The copy deletes that first. |
+| The simulation's `exile` | It cut a restored phone off from its bridges, and required it to call a relay, which [it must not do by itself](bugs/a-restored-phone-was-cut-off-with-no-block.md). The phone's user now allows that. |

@@ -82,7 +82,9 @@ func TestAFilterThatDropsHellosDoesNotMakeALinkSeemThin(t *testing.T) {
 			d.Kill()
 			open := s.foreign(d)[4+9*i]
 			d.NoDatagrams = true
-			d.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine { return start(helloFilter{h, open.Name}) }
+			d.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+				return start(helloFilter{h, open.Name})
+			}
 			s.Confine(d, sim.Parties(s.Seated())...)
 		}
 		s.Renew()
