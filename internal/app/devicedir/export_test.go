@@ -1,7 +1,11 @@
 package devicedir
 
 import (
+	"errors"
+
 	"tideline.example/driftwood/internal/platform/box"
+	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
 )
 
@@ -26,4 +30,19 @@ func (f Folder) Credentials() (*card.Identity, *card.Card, error) {
 	}
 	defer h.lock.Close()
 	return h.credentials()
+}
+
+// LoseRow leaves the store as a repair does when a page that held only this row was damaged.
+func (f Folder) LoseRow(key []byte) error {
+	h, err := f.unlocked(ErrNotJoined)
+	if err != nil {
+		return err
+	}
+	defer h.lock.Close()
+	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
+	if err != nil {
+		return err
+	}
+	mail.NoteLost([][]byte{key}, false)
+	return errors.Join(mail.Commit([]kv.Write{{Key: key}}), mail.Close())
 }
