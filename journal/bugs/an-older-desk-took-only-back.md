@@ -11,6 +11,7 @@ And `--direct` for a restored phone said "delivered", and sent nothing.
 
 - A deal without a mode leaves the phone's as it is. `Direct` has a signature of its own, in what 3.0.0 takes for padding. A signed flag would have made 3.0.0 refuse the whole deal.
   Only the deal that `--direct` makes has it, or a backup from after `--direct` would repeat it.
+  An independent test of this fix showed that a later deal could then overtake it, and leave the phone on its bridges. So later deals repeat it until one is delivered, unless the relays' note says `--only` again.
 - Before it deals with `--only`, a desk leaves a signed note among the name's records (`holder/mode.go`). Every desk reads that before a deal or a pass. One that cannot put bridges into the pass refuses
   before it cuts off the old phone. `enrol --direct` states the mode. A network without bridges has no note, and no new step.
 - A stated mode always makes a new deal.

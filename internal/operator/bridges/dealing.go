@@ -58,6 +58,8 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 			if w.Joining || next.Serial <= last.Serial {
 				next.Serial = last.Serial + 1
 			}
+			// This deal may overtake one that ends --only. The caller has read the relays' note of any --only since.
+			next.Direct = next.Direct || last.Direct && last.State != Delivered && last.Key == next.Key && !p.Only
 			d.count(last, -1)
 		}
 		d.count(next, +1)

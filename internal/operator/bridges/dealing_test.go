@@ -257,8 +257,18 @@ func TestOnlyAStatedModeIsDealtAsDirectAndItIsDealtEachTime(t *testing.T) {
 			t.Error("--direct made no deal that says so")
 		}
 	}
-	l.Retire([]*Bridge{l.Bridges[l.Knew("amina")[0]]})
-	if dealTo(t, l, Wish{Recipient: amina}) != 1 || l.People["amina"].Latest().Direct {
+	laterIsDirect := func() bool {
+		l.Retire([]*Bridge{l.Bridges[l.People["amina"].Latest().Hosts[0]]})
+		if dealTo(t, l, Wish{Recipient: amina}) != 1 {
+			t.Fatal("a retirement made no deal")
+		}
+		return l.People["amina"].Latest().Direct
+	}
+	if !laterIsDirect() {
+		t.Error("a deal that may overtake it leaves the phone on its bridges")
+	}
+	l.People["amina"].Latest().State = Delivered
+	if laterIsDirect() {
 		t.Error("a later deal says so again, though the ledger may be a backup")
 	}
 }
