@@ -51,7 +51,7 @@ func runAlone(t *testing.T, name string) (output string, failed bool, err error)
 	if err != nil {
 		return "", false, err
 	}
-	child := exec.CommandContext(t.Context(), program, "-test.run=^"+name+"$", "-test.v", "-test.timeout=10m")
+	child := exec.CommandContext(t.Context(), program, "-test.run=^"+name+"$", "-test.v", "-test.timeout=1h") // as long as the suite has under the race detector
 	child.Env = append(os.Environ(), showVariable+"=1")
 	said, err := child.CombinedOutput()
 	if _, exited := err.(*exec.ExitError); exited {
