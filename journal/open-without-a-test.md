@@ -1,0 +1,40 @@
+# Open faults that have no expected-to-fail test
+
+## Not yet tried
+
+| Id | What goes wrong |
+| --- | --- |
+| K22 | A folder of 2.x that was put back by hand gives positions a second time, if only one owner is in reach. |
+| K35 | On a copy-on-write file system, a device on a full disk may be unable to delete. |
+| K36 | After a cell has lost mail, a sender whose quota is full moves one letter every 4 s. |
+| K37 | A test that killed a device during a repair on a full disk once timed out. |
+| K38, K39 | Deleted messages can come back after two faults of the disk. One run under all faults reported the like, perhaps wrongly. |
+| K71, K72 | A device can warn of damage that it does not have, and cannot always name what damage has cost. |
+| K74 | A message with a file, from a backup of 2.x, can be shown again on a third phone. |
+| K75 | A roster that is dated far ahead keeps keys on a device until then. |
+| K76 | A device reaches no relay on some networks with only IPv6, or behind an `https://` proxy with a very wrong clock. |
+| K77 | A camp's member whose folder is put back by hand takes an old reply again. |
+| K78 | Relays forget that a device runs twice when they restart. |
+| K79, K80 | Quiet senders can wait behind busy ones in an overload, and a relay's memory may grow with acks of files. |
+| D10 | A repair in place has no bound on its memory. |
+| OP12 | After the upgrade from 2.1.0, a sender's waiting files count twice against its quota. |
+
+## With a file of their own
+
+- [A new cell that takes a backlog from 3.0.0 saves nothing meanwhile](bugs/move-from-old-relays-saves-nothing.md).
+- [Mail from before 3.0.0 waits 55 s for relays that are gone](bugs/old-mail-waits-for-relays-that-are-gone.md).
+- [The upgrade of a 2.0.0 folder needs more room than stated](bugs/upgrade-needs-more-than-the-stated-room.md).
+- [A flood can crowd through one relay](bugs/tests-that-failed-by-chance.md).
+
+Many other files in `bugs/` end with what their fix leaves.
+
+## Seeds that fail
+
+Each replays at its commit. At b4cf4746, 1,500 fresh seeds each of `Random`, `Harsh`, `Fickle` and `Moving` gave one failure, which 2fb2cc64 fixed.
+
+| Seed | Commit | What happens |
+| --- | --- | --- |
+| `Moving` 61000146 | f81e3639 | After many burns and a lost disk, every relay is settled, but a cell is never called safe to burn. Not traced. |
+| `Moving` 61000374 | f81e3639 | A saved file is on no honest disk. One holder had lost its disk, and the storm then turned both others hostile, which looks like more faults than the promise covers. |
+| `Harsh` 7400018 | 9a36ad60 | A new cell is called safe to burn while a saved file is still only in the old one. The storm's operator had just written that loss off, and the seed passes if she waits. |
+| `Random` 620081 | near 3a77827b | After a replacement and a move, a sender never gets a usable card. Not traced. |
