@@ -130,8 +130,8 @@ func (d *Dialer) toProxy(ctx context.Context, via *url.URL, ask func(context.Con
 		stop := context.AfterFunc(ctx, func() { tcp.Close() })
 		conn := tcp
 		if via.Scheme == "https" {
-			// A proxy gets a password and learns every address, so unlike a mirror's its certificate must be in date.
-			conn = Carried{tls.Client(tcp, &tls.Config{ServerName: via.Hostname(), RootCAs: d.config.Roots, CurvePreferences: Curves}), tcp}
+			// A proxy gets a password and learns every address, so unlike a mirror's its certificate must not have expired.
+			conn = Carried{tls.Client(tcp, d.webTLS(via.Hostname(), false)), tcp}
 		}
 		err := ask(ctx, conn)
 		if !stop() {

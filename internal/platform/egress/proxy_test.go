@@ -168,12 +168,10 @@ func TestASOCKSTunnelOutlivesItsDial(t *testing.T) {
 }
 
 func TestAProxyWithAnExpiredCertificateGetsNoPassword(t *testing.T) {
-	for _, expired := range []bool{false, true} {
+	for _, from := range []int{-1, -7, 5} { // years from now; the last is what a clock that is behind sees
+		expired := from == -7
 		public, private, _ := ed25519.GenerateKey(nil)
-		template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Now().AddDate(-6, 0, 0), NotAfter: time.Now().AddDate(1, 0, 0)}
-		if expired {
-			template.NotAfter = time.Now().AddDate(-5, 0, 0)
-		}
+		template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Now().AddDate(from, 0, 0), NotAfter: time.Now().AddDate(from+2, 0, 0)}
 		der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 		must(t, err)
 		certificate, err := x509.ParseCertificate(der)
