@@ -183,3 +183,5 @@ its clock shows the next day. For the same reason the simulation does not requir
 | `bug-known-restored-phone-is-cut-off-with-no-block` | Its opening asks for the user's answer at the marked line. The copy runs `driftwood bridge direct` there. |
 | `bug-ways-second-desks-pass-forgets-only` | It accepts a refusal only if `passes/amina.pass` is absent, but its own set-up leaves the first phone's pass there. The copy deletes that first. |
 | The simulation's `exile` | It cut a restored phone off from its bridges, and required it to call a relay, which [it must not do by itself](bugs/a-restored-phone-was-cut-off-with-no-block.md). The phone's user now allows that. |
+
+`TestRandomForgeriesRemoveNobodyFromATeam` is new, and does not check that nobody comes back: one doubt can hold a forged removal and a true one, and a manager who declines it restores both people. It sends forgeries only while no link is cut, since a removal that is saved before the dismissal rightly counts. The two older random tests keep that check, and forge under cuts too.

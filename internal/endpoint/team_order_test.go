@@ -267,3 +267,20 @@ func TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee(t *testing.T) {
 		t.Errorf("the members are %v", w.team(w.b).Members)
 	}
 }
+
+func TestChangesThatThreeManagersMadeInTurnRaiseNoDoubt(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.Must(w.update(w.manager, team.Update{Add: membersOf(w.outsider)}))
+	w.awaitList(w.manager, w.a, w.b, w.c, w.outsider)
+	w.b.Kill()
+	for i, u := range []team.Update{{Remove: just(w.outsider)}, {Appoint: just(w.c)}, {Demote: just(w.a)}, {Remove: just(w.a)}} {
+		w.save([]*sim.Device{w.a, w.a, w.c, w.manager}[i], u)
+		w.Run(sim.Soon)
+	}
+	last := w.team(w.manager).Version
+	for _, d := range []*sim.Device{w.manager, w.a, w.c} {
+		d.Kill()
+	}
+	w.b.Start()
+	w.Await("the last list", minute, func() bool { return w.team(w.b).Version == last })
+}

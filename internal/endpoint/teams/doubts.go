@@ -34,9 +34,12 @@ func (s *Set) isContested(h *held, n *news, fresh []*team.Change) bool {
 	if len(dismissals) == 0 {
 		return false
 	}
-	for _, other := range others {
-		if team.Work(waiting) < stepsATurn {
-			waiting = append(waiting, h.list.Unknown(other.changes())...)
+	// A dismissal may follow those changes by way of a manager whose appointment is still waiting too.
+	work := 0
+	for _, other := range s.newsOf(h.ref.ID) {
+		if other != n && work < stepsATurn {
+			changes := other.changes()
+			waiting, work = append(waiting, changes...), work+team.Work(changes)
 		}
 	}
 	return h.list.With(slices.Concat(waiting, dismissals, fresh)...).Crosses(dismissals, fresh)

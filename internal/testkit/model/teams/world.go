@@ -173,8 +173,7 @@ func (w *World) hear(s state, to, from int, sent acts, mayAsk bool) state {
 func (w *World) steps(s *state, next func(search.Step, *state, search.Fault)) {
 	for d := range devices {
 		for from := range devices {
-			next(search.Step{Format: "%d hears from %d", A: d, B: from}, new(w.hear(*s, d, from, s.has[from], false)), "")
-			next(search.Step{Format: "%d hears from %d, and asks its user", A: d, B: from}, new(w.hear(*s, d, from, s.has[from], true)), "")
+			next(search.Step{Format: "%d hears from %d", A: d, B: from}, new(w.hear(*s, d, from, s.has[from], true)), "")
 		}
 		for i := 0; i < int(s.count) && s.restores < w.Restores; i++ {
 			if to := *s; s.has[d].has(i) && !s.log[i].stolen {
