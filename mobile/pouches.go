@@ -8,6 +8,10 @@ type Swap struct {
 	Pouches  int64  // in the file now
 	Answered int64  // those of them that two relays have replied to
 	Replies  int64  // good ones, that the file held for this device
+	Posted   int64  // pouches that the device was online for
+	Unposted int64  // those of them that two relays have not replied to; if there are any, swap again before the stick leaves
+	Left     int64  // of this device's messages, that stay behind for a later trip
+	NewFile  bool   // there was no file to read, as when the stick is not mounted
 	Warning  string // about this device's own pouch; empty if all is well
 }
 
@@ -18,7 +22,7 @@ func (d *Device) SwapPouches(path string) (*Swap, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Swap{s.Online, int64(s.Pouches), int64(s.Answered), int64(s.Replies), s.Warning}, nil
+	return &Swap{s.Online, int64(s.Pouches), int64(s.Answered), int64(s.Replies), int64(s.Posted), int64(s.Unposted), int64(s.Left), s.NewFile, s.Warning}, nil
 }
 
 // SetCourier says whether the device carries the pouches of its camp, also after a restart.

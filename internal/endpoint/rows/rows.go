@@ -218,7 +218,7 @@ func (m *Message) Outgoing(pos uint64, state report.State) report.Outgoing {
 		sent.Team = ref.String()
 	}
 	if m.Lost {
-		sent.Reason = "this device's copy was damaged, so it sends no more of the message, which may or may not arrive"
+		sent.Reason = "you gave it up, or this device's copy was damaged, so no more of it is sent: it may or may not arrive"
 	}
 	return sent
 }
