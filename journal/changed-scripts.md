@@ -185,3 +185,8 @@ its clock shows the next day. For the same reason the simulation does not requir
 | The simulation's `exile` | It cut a restored phone off from its bridges, and required it to call a relay, which [it must not do by itself](bugs/a-restored-phone-was-cut-off-with-no-block.md). The phone's user now allows that. |
 
 `TestRandomForgeriesRemoveNobodyFromATeam` is new, and does not check that nobody comes back: one doubt can hold a forged removal and a true one, and a manager who declines it restores both people. It sends forgeries only while no link is cut, since a removal that is saved before the dismissal rightly counts. The two older random tests keep that check, and forge under cuts too.
+
+## A backup now hears of cancels
+
+Ten tests in `send_cancel_test.go` and `send_late_test.go` required a restored backup to send what its lost store had cancelled, which is [the fault L14](bugs/a-backup-sent-a-cancelled-message.md).
+That is still right when the relays have no mark of the cancel, so their relays now hide those (`hideCancels`). What they assert is unchanged.

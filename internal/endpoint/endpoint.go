@@ -244,6 +244,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants, Fresh: e.fresh,
 		Ended:        e.rollCalls.Ended,
 		MakeWay:      e.rollCalls.MakeWay,
+		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },
 		Moved:        func(name string) { e.nearby.FollowMail(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
 		InCamp:       func() bool { return !e.Camp().IsZero() },

@@ -23,11 +23,12 @@ func queueOffline(n *sim.Network, from, to *sim.Device) (texts []*sim.Message, b
 	return texts, sim.BackUpAndRestart(from), cut
 }
 
-// restoreForReplacement returns what the new phone gets. The simulation's checks don't know that a restore undoes a cancel.
+// restoreForReplacement returns what the new phone gets, from a backup that hears of no cancel. The simulation's checks don't know that this undoes one.
 func restoreForReplacement(t *testing.T, n *sim.Network, from, to *sim.Device, backup sim.Backup) (got []*sim.Message) {
 	from.Kill()
 	next := replace(n, to)
 	from.Unwatched, next.Unwatched = true, true
+	hideCancels(n)
 	from.Restore(backup)
 	n.Run(3 * minute)
 	for _, m := range next.Endpoint.Inbox(0, 999) {
@@ -301,6 +302,7 @@ func TestAMessageThatHasNotLeftCanBeCancelled(t *testing.T) {
 	}
 
 	to.Unwatched = true
+	hideCancels(n)
 	from.Restore(backup)
 	n.Run(sim.Soon)
 	if err := cancel(from, last); err != report.ErrLeft {

@@ -34,6 +34,7 @@ func TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate(t *testing.T) {
 
 				// The simulation's checks don't know that a restore undoes a cancel.
 				from.Unwatched, to.Unwatched = true, true
+				hideCancels(n)
 				from.Restore(backup)
 				fresh := from.Send(to, 100)
 				n.Run(3 * minute)

@@ -22,7 +22,8 @@ import (
 // Files is the inbox's side of attachments and large bodies.
 type Files struct {
 	*fetch.Fetcher
-	in *Inbox
+	in    *Inbox
+	shelf *shelf.Shelf
 	// WhyAwaited, if it is set, may know why a file does not come from the relays.
 	WhyAwaited func(wire.Blob) string
 	checks     map[roster.Key]*claimCheck // by owner
@@ -31,7 +32,7 @@ type Files struct {
 }
 
 func newFiles(in *Inbox, s *shelf.Shelf) *Files {
-	f := &Files{in: in, checks: make(map[roster.Key]*claimCheck), carriers: recent.New[string, []Way](1024)}
+	f := &Files{in: in, shelf: s, checks: make(map[roster.Key]*claimCheck), carriers: recent.New[string, []Way](1024)}
 	f.Fetcher = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
 		Changed: f.changed, Awaited: in.reviewLife, BodyMoved: f.bodyMoved,
 		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c.From, c.ID, kind, nil) },
@@ -186,6 +187,7 @@ func (f *Files) release(pos uint64, m *rows.Message) {
 	for i, a := range m.Fields.Attachments() {
 		if !m.Skips(i) {
 			f.Release(a.Blob, pos)
+			f.dropStandIn(pos, i)
 		}
 	}
 }
@@ -250,6 +252,7 @@ func (f *Files) Decline(pos uint64, index int) error {
 	m.Fields = m.Fields.WithoutKey(index)
 	record.Put(f.in.env.Store, rows.PositionKey(rows.InboxTable, pos), &m)
 	f.Release(a.Blob, pos)
+	f.dropStandIn(pos, index)
 	f.in.reviewLife(pos)
 	f.in.env.Store.Sync(func() { f.changed(pos) })
 	return nil
@@ -263,5 +266,8 @@ func (f *Files) Fetch(pos uint64, index int) error {
 		return report.ErrDeclined
 	}
 	f.Urge(a.Blob)
+	if standIns := f.standIns(pos); err == nil && standIns != nil {
+		f.Urge(standIns[index].Blob)
+	}
 	return err
 }

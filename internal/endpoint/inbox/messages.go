@@ -48,6 +48,7 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	pos = in.nextPosition(m)
 	in.index.Add(rows.InboxTable, pos, m)
 	in.files.hold(pos, m)
+	in.noteGist(gistKey(m), pos, firstSend{sentMs: m.SentMs})
 	in.planExpiry(pos, m)
 	in.env.Store.Put(rows.PositionKey(rows.InboxTable, pos), wire.Marshal(make([]byte, 0, len(m.Body)+128), m))
 	in.answers.tell(report.Event{Kind: report.Received, Incoming: in.describe(pos, m), Conversation: m.Conversation()})
@@ -154,6 +155,7 @@ func (in *Inbox) planExpiry(pos uint64, m *rows.Message) {
 
 // reviewLife follows an attachment that has ceased to be awaited, or is awaited again.
 func (in *Inbox) reviewLife(pos uint64) {
+	in.files.promoteStandIns(pos)
 	var m rows.Message
 	if !in.find(pos, &m) || m.Fields.Life() == 0 || (m.ExpiresMs == 0) == in.files.awaited(&m) {
 		return

@@ -180,7 +180,7 @@ func (in *Inbox) decide(q *queue, h *held, ungreeted bool) state {
 	if h.isLegacy {
 		return in.decideLegacy(q, h)
 	}
-	in.take(q, h, true)
+	in.take(q, h, !in.absorbResend(h))
 	return ready
 }
 

@@ -38,7 +38,7 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 		done(report.Outgoing{}, err)
 		return
 	}
-	m := o.enter(to, parcel{body: body, fields: fieldsOf(terms), post: post})
+	m := o.enter(to, parcel{body: body, fields: append(fieldsOf(terms), o.onceField(to, terms)...), post: post})
 	if terms.Key != "" {
 		o.remember(m.pos, &m.row, to, body, terms, keys...)
 	}
@@ -65,7 +65,7 @@ func (o *Outbox) mayAccept(body []byte, terms report.Terms, recipients int) erro
 	case terms.Location != nil && terms.Location.Check() != nil:
 		return label.ErrBadLocation
 	}
-	if err := o.bodies.mayAttach(terms.Attachments, fieldsOf(terms)); err != nil {
+	if err := o.bodies.mayAttach(terms.Attachments, append(fieldsOf(terms), o.onceField("", terms)...)); err != nil {
 		return err
 	}
 	if o.bodies.isSealed(body) {

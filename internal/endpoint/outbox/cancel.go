@@ -23,8 +23,8 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 		return
 	default:
 		row.Cancelled = true
-		o.withdraw(m)
-		o.end(m, row)
+		o.cancel(m)
+		o.parts.LeaveMark(cancelMark(m.ref.ID))
 	}
 	o.env.Store.Sync(func() {
 		if stored, found := o.rowAt(pos); found {
@@ -41,6 +41,13 @@ func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
 		o.endAsAbandoned(m)
 	}
 	o.Cancel(pos, done)
+}
+
+func (o *Outbox) cancel(m *message) {
+	row := m.row
+	row.Cancelled = true
+	o.withdraw(m)
+	o.end(m, row)
 }
 
 // abandon gives up a message that damage has made impossible to send.
@@ -109,16 +116,17 @@ func (o *Outbox) unsealUnsent() {
 	}
 }
 
-// WentBack follows the news that the store was restored or copied. What it held at the start may have left since. What
+// WentBack follows the news that the store was restored or copied. What it held at the start may have left since, or been cancelled. What
 // has yet to leave is sealed again, so that it tells its recipient of the break.
 func (o *Outbox) WentBack() {
 	o.unsealUnsent()
 	for _, s := range o.active {
 		for _, m := range s.between(0, o.loaded) {
-			if !m.left {
-				m.left = true
+			if !m.left || (s.via == nil && m.stage < vouchedFor && !m.saved && m.where.Place == report.NotCarried) {
+				m.left, m.mayBeCancelled = true, true
 				m.save(o.env.Store)
 			}
 		}
 	}
+	o.searchForMarks()
 }

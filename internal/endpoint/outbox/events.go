@@ -34,6 +34,7 @@ func (o *Outbox) eachActive(visit func(*stream)) {
 
 // Resume starts again after the links, the gate or the want of the time had stopped everything.
 func (o *Outbox) Resume() {
+	o.askForMarks()
 	x := o.transmitter
 	x.halted = o.dater.learntTime() || x.halted
 	if !x.halted || !x.mayUpload() {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -29,6 +31,21 @@ const erasedReason = "the message that was first sent under this id has been era
 func namedKey(key, name string) string { return key + "\x00" + name }
 
 func listKey(key string) string { return namedKey(key, "") }
+
+// onceField lets a recipient know a repeat that another copy of this device sends. Mail to itself has none, since
+// this device would then hold all that it takes to test a guess at a deleted text.
+func (o *Outbox) onceField(to string, terms report.Terms) label.Fields {
+	if terms.Key == "" || to == o.env.Identity.Name {
+		return nil
+	}
+	mac := hmac.New(sha256.New, o.env.Identity.Key.Seed())
+	mac.Write([]byte("driftwood/3 send tag\x00" + to + "\x00" + terms.Key))
+	var sums [][sha256.Size]byte
+	for _, file := range terms.Attachments {
+		sums = append(sums, file.Sum)
+	}
+	return label.Fields{label.SentOnce(label.SendTag(mac.Sum(nil)), sums)}
+}
 
 // A keyUse is what a key was first used for.
 type keyUse struct {

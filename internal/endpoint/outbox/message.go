@@ -58,11 +58,12 @@ type waitingRow struct {
 	writtenAt  wire.Date // or zero if it can't be told; see dates.go
 	byOwnClock bool      // that is not by the relays' time yet
 
-	left       bool // a letter of it may have left the device
-	saved      bool // its letter and all its claims have had receipts from one set of owners
-	spoilt     bool // a letter of it to this key was refused or damaged
-	lastChance bool // and not merely for want of its key, so the next such letter ends it
-	unspared   bool // its blobs no longer have spares on its account
+	left           bool // a letter of it may have left the device
+	saved          bool // its letter and all its claims have had receipts from one set of owners
+	spoilt         bool // a letter of it to this key was refused or damaged
+	lastChance     bool // and not merely for want of its key, so the next such letter ends it
+	mayBeCancelled bool // by another copy of the store; see cancelmarks.go
+	unspared       bool // its blobs no longer have spares on its account
 
 	after     wire.ID      // of the letter that its own names
 	beforeAck *wire.Answer // of that letter, for an owner that lacks it
@@ -79,7 +80,7 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled)
 	m.key.Code(c)
 	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])

@@ -55,6 +55,8 @@ type Parts struct {
 	Ended func(pos uint64, row *rows.Message)
 	// MakeWay comes before a user's message to a name, and enters what was accepted for that name earlier. It may be nil.
 	MakeWay func(name string) error
+	// LeaveMark has the device's own relays keep its ack of an id.
+	LeaveMark func(wire.ID)
 	// Moved follows any change to what waits for a name. It must not change the outbox.
 	Moved  func(name string)
 	InCamp func() bool
@@ -78,6 +80,7 @@ type Outbox struct {
 	inquirer    *inquirer
 	dater       dater
 	sealing     sealing
+	marks       markSearch
 	bodies      bodies
 	boxes       *recent.Map[string, *box] // by recipient
 
@@ -128,6 +131,7 @@ func (o *Outbox) Load() {
 		o.inherit(s)
 	}
 	o.loadKept()
+	o.searchForMarks()
 	for _, s := range o.active {
 		o.address(s)
 		for _, m := range s.enclosed {
@@ -203,6 +207,7 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 		o.takeAnswer(p, &f.Answer)
 	case *wire.Reply:
 		o.inquirer.takeReply(p, f)
+		o.takeMarks(p, f)
 	case *wire.ClaimStatus:
 		o.claimer.takeStatus(p, f)
 	case *wire.Staged:

@@ -37,6 +37,7 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 	}
 	// The letters share a salt, from which each member works out the same id for the post.
 	p := parcel{body: body, fields: append(fieldsOf(terms), label.TeamField(label.Post, ref)), salt: o.newSalt()}
+	p.fields = append(p.fields, o.onceField(ref.ID.String(), terms)...)
 	p.postID = label.NamePost(o.env.Identity.Name, proof.MessageID(p.salt[:]), p.fields, body)
 	p.post = p.postID.Short()
 	first := o.parts.Counts.Outbox() + 1

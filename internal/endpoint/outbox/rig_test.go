@@ -80,6 +80,7 @@ func connect(t *testing.T) *rig {
 		Links: set, Counts: counts, Shelf: shelved, Fresh: &r.gate, Breaks: func() uint64 { return r.breaks },
 		Grants:       grants.New(r.Env, set, nil, grants.Hooks{MayUpload: func() bool { return false }}),
 		Ended:        func(uint64, *rows.Message) {},
+		LeaveMark:    func(wire.ID) {},
 		Moved:        func(string) {},
 		InCamp:       func() bool { return false },
 		MembersClock: func() (wire.Date, bool) { return 0, false },

@@ -161,7 +161,9 @@ func (o *Outbox) sealSome(s *stream, room int, heldBack func(*message) bool, now
 	for ; room > 0; room-- {
 		m := s.after(s.sealed)
 		if m != nil && heldBack(m) {
-			o.claimer.makeWay(s.before(m.pos))
+			if before := s.before(m.pos); before != nil {
+				o.claimer.makeWay(before)
+			}
 			break
 		}
 		if m == nil || !o.seal(m, now, guessed) {

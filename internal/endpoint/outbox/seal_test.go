@@ -52,6 +52,10 @@ func TestABreakLastsUntilANewMessageIsAcknowledged(t *testing.T) {
 	r.breaks, r.gate.shut = 1, false
 	r.WentBack()
 	r.Resume()
+	noCancels := &wire.Reply{Question: r.marks.question.Question}
+	for _, p := range r.parts.Links.Ranked() {
+		r.Received(p, noCancels)
+	}
 	old := r.uploads()[0]
 	r.Expect(old.Letter.Break && old.Letter.Date.Time().Sub(r.Host.Clock().Wall) > 4*second, "the first letter after a break is %+v", old.Letter)
 	r.answer(r.bilal, wire.Acked, old) // the lost store's letter may have earned this

@@ -10,7 +10,7 @@ import (
 // keeps the others twice.
 func Expendable(key []byte) bool {
 	switch key[0] {
-	case InboxTable, PageTable, PartTable, SeenTable, DeletedTable, FateTable, SealedTable, CarriedTable:
+	case InboxTable, PageTable, PartTable, SeenTable, GistTable, DeletedTable, FateTable, SealedTable, CarriedTable:
 		return true
 	}
 	return false

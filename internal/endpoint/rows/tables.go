@@ -59,6 +59,8 @@ const (
 
 // The inbox's tables of what it has decided. Package inbox declares their rows.
 const (
+	GistTable          = 0x84 // hash of a sender's name and the gist of a message; see Trace
+	StandInTable       = 0x85 // position of a message whose files have been sent again
 	KnownTable         = 0x90 // keyed hash of a sender's name and the id of a message that has been taken
 	PassedOverTable    = 0x91 // name of a sender, and id of a message that later mail has ceased to wait for
 	RefusedTable       = 0x92 // name of a sender, and ref of a letter that does not open

@@ -40,6 +40,9 @@ func traceKey(table byte, of []byte) []byte {
 // SendKey names the trace of a send that was given a key.
 func SendKey(key string) []byte { return traceKey(SendKeysTable, []byte(key)) }
 
+// GistKey names the trace of a received message that was sent under a key.
+func GistKey(from string, gist []byte) []byte { return traceKey(GistTable, append(gist, from...)) }
+
 func dayOf(t time.Time) uint64 { return uint64(max(t.Unix(), 0) / (24 * 60 * 60)) }
 
 // Put stores a trace as made now. One in so many also drops those that follow it and were old at a time that has

@@ -84,10 +84,17 @@ func (f Fields) FitWith(body int) bool {
 	return body <= wire.MaxPart && body+len(wire.Marshal(nil, &f)) <= wire.MaxPart+MaxFieldBytes
 }
 
-// WithoutKey returns the fields with one attachment's key and preview erased.
+// WithoutKey returns the fields with one attachment's key, preview and hash erased.
 func (f Fields) WithoutKey(index int) Fields {
+	a := f.Attachments()[index]
+	a.Key, a.Preview = blob.Key{}, nil
+	return f.WithAttachment(index, a).withoutFileSum(index)
+}
+
+// WithAttachment returns the fields with another attachment in one's place.
+func (f Fields) WithAttachment(index int, a Attachment) Fields {
 	list, f := f.Attachments(), slices.Clone(f)
-	list[index].Key, list[index].Preview = blob.Key{}, nil
+	list[index] = a
 	f[slices.IndexFunc(f, func(field Field) bool { return field.Kind == Attachments })] = Attach(list)
 	return f
 }

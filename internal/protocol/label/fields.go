@@ -37,11 +37,13 @@ const (
 	RollCallNote Kind = 19
 	// Nameplate holds the sender's nameplate.Plate.
 	Nameplate Kind = 20
+	// Once holds a SendTag, and a keyed hash of each attachment.
+	Once Kind = 22
 	// Deal holds a deal.Sealed. The message enters no inbox.
 	Deal Kind = 25
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Deal}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Deal}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

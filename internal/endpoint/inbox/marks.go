@@ -1,0 +1,8 @@
+package inbox
+
+import "tideline.example/driftwood/internal/protocol/wire"
+
+// LeaveMark has the owners keep the device's ack of an id that names no message, for any later copy of the device to find.
+func (in *Inbox) LeaveMark(id wire.ID) {
+	in.unreported.add(subject{wire.Acked, in.env.Identity.Name, wire.Ref{ID: id}}, 0)
+}

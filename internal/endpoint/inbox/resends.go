@@ -1,0 +1,123 @@
+package inbox
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A restored sender does not know which keys its lost store had used, so a send that is repeated there is a message
+// with another id. The recipient knows such a resend by its gist, and acknowledges it without showing it.
+//
+// The first message's files may never have left the lost store. So those of a resend are fetched as its stand-ins,
+// and each takes the first one's place once it is whole and has the right hash.
+
+const (
+	// resendsWithin is less than the time for which a sender remembers a key. After that the key may serve again.
+	resendsWithin = 150 * 24 * time.Hour
+	// mostStandIns bounds how often a sender can have one message's files hashed.
+	mostStandIns = 4
+)
+
+// A firstSend is the note in a gist's trace.
+type firstSend struct {
+	sentMs   int64
+	standIns uint64
+}
+
+func (v *firstSend) Code(c *wire.Coder) { c.Count(&v.sentMs); c.Uint(&v.standIns) }
+
+// gistKey is nil for a message that cannot have a resend.
+func gistKey(m *rows.Message) []byte {
+	if gist := label.Gist(m.Fields, m.Body); gist != nil && readable(m) {
+		return rows.GistKey(m.Peer, gist)
+	}
+	return nil
+}
+
+func (in *Inbox) noteGist(key []byte, pos uint64, first firstSend) {
+	if key != nil {
+		in.env.PutTrace(key, rows.Trace{Positions: []uint64{pos}, Note: wire.Marshal(nil, &first)}, nil)
+	}
+}
+
+// absorbResend reports whether a whole message only repeats one that has been shown.
+func (in *Inbox) absorbResend(h *held) bool {
+	var trace rows.Trace
+	var note firstSend
+	m, key := &h.message, gistKey(&h.message)
+	if key == nil || !record.Get(in.env.Store, key, &trace) {
+		return false
+	}
+	if record.Read(trace.Note, &note); m.SentMs-note.sentMs > resendsWithin.Milliseconds() {
+		return false
+	}
+	var first rows.Message
+	pos, files := trace.Positions[0], m.Fields.Attachments()
+	if len(files) == 0 || !in.find(pos, &first) {
+		return true
+	}
+	if note.standIns++; note.standIns > mostStandIns || in.files.standIns(pos) != nil {
+		m.MayRepeat = true
+		return false
+	}
+	in.noteGist(key, pos, note)
+	for i, a := range files {
+		if first.Skips(i) {
+			files[i] = label.Attachment{}
+			continue
+		}
+		in.files.Named(h.from.Key, a.Blob)
+		in.files.Hold(a.Blob, m.Peer, pos)
+	}
+	in.files.putStandIns(pos, files)
+	in.reviewLife(pos)
+	return true
+}
+
+// standIns has one for each of a message's attachments, or is nil. One without a size stands for none.
+func (f *Files) standIns(pos uint64) []label.Attachment {
+	var fields label.Fields
+	record.Get(f.in.env.Store, rows.PositionKey(rows.StandInTable, pos), &fields)
+	return fields.Attachments()
+}
+
+func (f *Files) putStandIns(pos uint64, files []label.Attachment) {
+	if key, fields := rows.PositionKey(rows.StandInTable, pos), (label.Fields{label.Attach(files)}); len(fields.Blobs()) > 0 {
+		record.Put(f.in.env.Store, key, &fields)
+	} else {
+		f.in.env.Store.Delete(key)
+	}
+}
+
+// promoteStandIns gives a message those that have come.
+func (f *Files) promoteStandIns(pos uint64) {
+	var m rows.Message
+	standIns := f.standIns(pos)
+	if standIns == nil || !f.in.find(pos, &m) {
+		return
+	}
+	var replaced []wire.Blob
+	for i, a := range m.Fields.Attachments() {
+		if next := standIns[i]; next.Blob.Size > 0 && f.shelf.Whole(next.Blob) && m.Fields.IsFile(i, f.shelf.Read(next.Secret)) {
+			m.Fields, standIns[i], replaced = m.Fields.WithAttachment(i, next), label.Attachment{}, append(replaced, a.Blob)
+		}
+	}
+	record.Put(f.in.env.Store, rows.PositionKey(rows.InboxTable, pos), &m)
+	f.putStandIns(pos, standIns)
+	for _, b := range replaced {
+		f.Release(b, pos)
+	}
+}
+
+// dropStandIn follows an attachment that is declined or erased.
+func (f *Files) dropStandIn(pos uint64, index int) {
+	if standIns := f.standIns(pos); standIns != nil && standIns[index].Blob.Size > 0 {
+		f.Release(standIns[index].Blob, pos)
+		standIns[index] = label.Attachment{}
+		f.putStandIns(pos, standIns)
+	}
+}

@@ -1,0 +1,123 @@
+package outbox
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A backup may have a message as queued that was cancelled afterwards. So a cancel leaves a signed mark with the device's own
+// relays, and a store that went back asks for those before it uploads what it holds. A mark stops only a message that
+// this store has not sent, so it never recalls saved mail.
+
+// marksPatience is how long mail waits for relays that do not reply. It is then sent, since nothing says that it was cancelled.
+const marksPatience = 20 * time.Second
+
+func cancelMark(id wire.ID) wire.ID {
+	sum := sha256.Sum256(append([]byte("driftwood/3 cancelled\x00"), id[:]...))
+	return wire.MarkOf(wire.StartID(sum[:]))
+}
+
+// A markSearch goes through the messages that may have been cancelled, a few at a time.
+type markSearch struct {
+	left     []*message
+	question *wire.Ask     // about the first of those, or nil if there are none
+	askedAt  time.Duration // when that first left, or zero
+	replied  []roster.Key
+	found    []wire.ID
+	alarm    host.Alarm
+}
+
+// searchForMarks starts afresh.
+func (o *Outbox) searchForMarks() {
+	o.marks.left = nil
+	for _, m := range o.waiting {
+		if m.mayBeCancelled {
+			o.marks.left = append(o.marks.left, m)
+		}
+	}
+	slices.SortFunc(o.marks.left, byPosition)
+	o.nextMarks()
+}
+
+func (o *Outbox) nextMarks() {
+	search, own := &o.marks, o.env.Identity.Name
+	search.question, search.askedAt, search.replied, search.found = nil, 0, nil, nil
+	if len(search.left) == 0 {
+		search.alarm.Stop()
+		return
+	}
+	search.question = &wire.Ask{Question: o.env.Chance.Uint64(), From: own, To: own}
+	for _, m := range search.left[:min(len(search.left), idsInAQuestion)] {
+		search.question.IDs = append(search.question.IDs, cancelMark(m.ref.ID))
+	}
+	o.askForMarks()
+}
+
+// askForMarks asks the device's own relays that have yet to reply. It follows each new link too.
+func (o *Outbox) askForMarks() {
+	search, now := &o.marks, o.env.Now()
+	if search.question == nil || !o.parts.Links.Connected() {
+		search.askedAt = 0
+		return
+	}
+	timeout := 2*o.parts.Links.Budget().RetryTimeout() + time.Second
+	if search.askedAt = cmp.Or(search.askedAt, now); now > search.askedAt+marksPatience+timeout {
+		o.settleMarks(len(search.left))
+		return
+	}
+	for _, p := range o.parts.Links.Ranked() {
+		if p.AtHome() && !slices.Contains(search.replied, p.Relay().Key) {
+			p.Allow(replyBytes)
+			p.Send(search.question)
+		}
+	}
+	o.env.After(&search.alarm, timeout+now-search.askedAt, o.askForMarks)
+}
+
+// takeMarks takes a mark from any relay, since it proves itself. That there is none takes two that are sure.
+func (o *Outbox) takeMarks(p *links.Path, f *wire.Reply) {
+	search := &o.marks
+	if search.question == nil || f.Question != search.question.Question || !p.AtHome() || slices.Contains(search.replied, p.Relay().Key) {
+		return
+	}
+	for _, kept := range f.Answers {
+		a := &kept.Answer
+		if a.Kind == wire.Acked && a.From == search.question.From && slices.Contains(search.question.IDs, a.Ref.ID) && letter.AnswerSigned(o.key(), a) {
+			search.found = append(search.found, a.Ref.ID)
+		}
+	}
+	if !f.Unsure && !f.Partial {
+		search.replied = append(search.replied, p.Relay().Key)
+	}
+	if len(search.replied) == 2 {
+		o.settleMarks(len(search.question.IDs))
+	}
+}
+
+// settleMarks cancels or frees the search's first messages.
+func (o *Outbox) settleMarks(count int) {
+	settled, found := o.marks.left[:count], o.marks.found
+	o.marks.left = o.marks.left[count:]
+	o.nextMarks()
+	for _, m := range settled {
+		if !m.mayBeCancelled || !m.stream.has(m) {
+			continue
+		}
+		m.mayBeCancelled = false
+		atRelays := m.stage > sealed || m.receipts != receipts{}
+		if !atRelays && slices.Contains(found, cancelMark(m.ref.ID)) {
+			o.cancel(m)
+		} else {
+			m.save(o.env.Store)
+		}
+		o.transmitter.proceed(m.stream)
+	}
+}

@@ -1,0 +1,61 @@
+package endpoint_test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// hideCancels has the relays show no mark of a cancel, as when those have expired.
+func hideCancels(n *sim.Network) {
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if reply, ok := f.(*wire.Reply); ok {
+			reply.Answers = slices.DeleteFunc(reply.Answers, func(k wire.KeptAnswer) bool { return k.Answer.Ref.ID.IsMark() })
+		}
+		return 0
+	})
+}
+
+// cancelAfterBackup has one of 20 texts cancelled, and the others delivered. The backup has them all as queued.
+func cancelAfterBackup(t *testing.T) (n *sim.Network, from, to *sim.Device, backup sim.Backup, order *sim.Message) {
+	n, from, to = sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	_, _, heal := deliverOneAndQueueOne(n, from, to)
+	from.Start()
+	order = sim.SendSome(from, to, 20, 100)[18]
+	backup = sim.BackUpAndRestart(from)
+	n.Must(cancel(from, order))
+	heal()
+	n.Settle()
+	n.Run(minute)
+	return n, from, to, backup, order
+}
+
+func TestARestoredSenderDoesNotSendWhatItsLostStoreCancelled(t *testing.T) {
+	n, from, to, backup, order := cancelAfterBackup(t)
+	from.Restore(backup)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Settle()
+	if state := order.Outgoing().State; state != report.Cancelled || order.Received || len(from.Gaps())+len(to.Gaps()) > 0 {
+		t.Errorf("it is %v, and was received: %v. The gaps are %v and %v", state, order.Received, from.Gaps(), to.Gaps())
+	}
+}
+
+func TestARestoredSenderThatHearsNothingOfCancelsSendsItsQueue(t *testing.T) {
+	n, from, to, backup, order := cancelAfterBackup(t)
+	to.Kill()
+	for _, r := range n.Relays {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if _, isReply := f.(*wire.Reply); !isReply {
+				l.Send(f)
+			}
+		}
+	}
+	from.Restore(backup)
+	n.AwaitSaved(minute, order)
+}

@@ -1,0 +1,23 @@
+package label
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"testing"
+)
+
+func TestADeclinedFileLeavesNoHashToTestAGuessAgainst(t *testing.T) {
+	north, south := []byte("north"), []byte("south")
+	sent := Fields{Attach(make([]Attachment, 2)), SentOnce(SendTag{1}, [][32]byte{sha256.Sum256(north), sha256.Sum256(south)})}
+	left := sent.WithoutKey(0)
+	if !sent.IsFile(0, north) || left.IsFile(0, north) || !left.IsFile(1, south) || left.IsFile(2, nil) {
+		t.Errorf("%v has become %v", sent, left)
+	}
+}
+
+func TestAnotherTextUnderOneTagHasAnotherGist(t *testing.T) {
+	fields := Fields{SentOnce(SendTag{1}, nil)}
+	if bytes.Equal(Gist(fields, []byte("north")), Gist(fields, []byte("south"))) {
+		t.Error("a thief's text would pass for the true one")
+	}
+}
