@@ -190,3 +190,8 @@ its clock shows the next day. For the same reason the simulation does not requir
 
 Ten tests in `send_cancel_test.go` and `send_late_test.go` required a restored backup to send what its lost store had cancelled, which is [the fault L14](bugs/a-backup-sent-a-cancelled-message.md).
 That is still right when the relays have no mark of the cancel, so their relays now hide those (`hideCancels`). What they assert is unchanged.
+
+## Disks that stall together
+
+`TestACellKeepsItsRateWhenAllItsSyncsGetSlow` left stalls to chance, and so passed or failed by its seed once acks waited for a disk. It now has no disk stall, and then one all the time, under the same load and limit.
+Stalls of several disks at once are [an open bug](bugs/senders-pause-while-disks-stall.md), with a test that is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -199,12 +200,28 @@ func TestOneSlowDiskCostsNoMoreThanOneDeadRelay(t *testing.T) {
 
 // A sync takes as long for one letter as for thousands, so admitting fewer would not shorten it.
 func TestACellKeepsItsRateWhenAllItsSyncsGetSlow(t *testing.T) {
+	for name, stalling := range map[string]int{"no disk stalls": 0, "one keeps stalling": 1} {
+		t.Run(name, func(t *testing.T) { floodSlowDisks(t, stalling) })
+	}
+}
+
+// No ack passes before it is on a disk, so senders' windows fill while the disks stall.
+func TestKnownACellKeepsItsRateWhileItsDisksStallTogether(t *testing.T) {
+	known.Bug(t, "Busy senders pause while a cell's disks stall together", "the cell fell")
+	floodSlowDisks(t, 3)
+}
+
+func floodSlowDisks(t *testing.T, stalling int) {
 	n, _, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 80})
+	n.Steady = true
 	var flood []*sim.Message
 	for step := range 120 { // 2,000 texts a second
 		if step == 20 {
 			for _, r := range n.Relays {
 				r.Disk.Latency = 150 * time.Millisecond
+			}
+			for _, r := range n.Relays[:stalling] {
+				r.Disk.Latency *= 20
 			}
 		}
 		flood = append(flood, floodFrom(n.Devices[:40], n.Devices[40:], 1)...)
