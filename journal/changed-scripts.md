@@ -195,3 +195,9 @@ That is still right when the relays have no mark of the cancel, so their relays 
 
 `TestACellKeepsItsRateWhenAllItsSyncsGetSlow` left stalls to chance, and so passed or failed by its seed once acks waited for a disk. It now has no disk stall, and then one all the time, under the same load and limit.
 Stalls of several disks at once are [an open bug](bugs/senders-pause-while-disks-stall.md), with a test that is expected to fail.
+
+## Two tests of short wakes passed only by their seed
+
+`TestShortWakesOnAThinLinkShowSavedBesideASilentRelay` failed with 7 seeds of 10, and the wakes of 8 s in `TestALongTextKeepsItsPlaceOverShortWakesOnAThinLink` with 3.
+Ten more bytes in a letter left those odds about as they were, and moved their own seed among the failures. Both faults were already open for other links and wakes.
+So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCancelledTextFromBackup` now calls `hideCancels` too.

@@ -36,6 +36,20 @@ func TestKnownALongTextKeepsItsPlaceOverTheShortestWakes(t *testing.T) {
 	fetchOverWakes(t, 6*second)
 }
 
+func TestKnownALongTextKeepsItsPlaceOverWakesOfEightSeconds(t *testing.T) {
+	known.Bug(t, "Very short wakes can put a long text out of order", `the inbox of \w+ is \[m1\S+ m0`)
+	untilASeedFails(t, func() { fetchOverWakes(t, 8*second) })
+}
+
+// untilASeedFails is for a fault that only some seeds show.
+func untilASeedFails(t *testing.T, scenario func()) {
+	first := *sim.FirstSeed
+	defer func() { *sim.FirstSeed = first }()
+	for ; *sim.FirstSeed < first+60 && !t.Failed(); *sim.FirstSeed++ {
+		scenario()
+	}
+}
+
 func TestKnownAStandbyLeavesTheFileOfALaptopThatIsOff(t *testing.T) {
 	known.Bug(t, "Trying a standby can cost a file that the first device awaits", "the file is lost")
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})

@@ -11,7 +11,7 @@ import (
 )
 
 func TestALongTextKeepsItsPlaceOverShortWakesOnAThinLink(t *testing.T) {
-	fetchOverWakes(t, 8*second, 10*second)
+	fetchOverWakes(t, 10*second)
 }
 
 func fetchOverWakes(t *testing.T, lengths ...time.Duration) {

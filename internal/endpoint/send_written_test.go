@@ -35,6 +35,7 @@ func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack fu
 	n.Skip(2 * time.Hour)
 
 	from.Unwatched, to.Unwatched = true, true
+	hideCancels(n)
 	goBack(from, backup)
 	n.Run(3 * minute)
 	for _, m := range to.Endpoint.Inbox(0, 9) {

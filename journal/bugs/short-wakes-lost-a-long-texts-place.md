@@ -13,3 +13,5 @@
 **Open.** With wakes of 6 s the text is still overtaken. It seems to fall behind the pace of 1 kbit/s that bounds [a liar's trickle](a-liar-trickles-an-unsaved-body.md), but that was not traced.
 
 **Tests.** `TestALongTextKeepsItsPlaceOverShortWakesOnAThinLink`, and `TestKnownALongTextKeepsItsPlaceOverTheShortestWakes`.
+
+Wakes of 8 s still lose the order with about 3 seeds of 10: `TestKnownALongTextKeepsItsPlaceOverWakesOfEightSeconds`.

@@ -2,11 +2,11 @@
 
 **Open.** Id: T12. **Found by** an audit of loosened checks: 35a3fcc7 had lengthened a test's wakes from 28 s to 58 s.
 
-**How it shows.** With wakes of 28 s, nothing shows as `saved` beside a silent mirror at 4 or 8 kbit/s, or beside a silent relay at 4. Beside a silent relay at 8 kbit/s it does.
+**How it shows.** With wakes of 28 s, nothing shows as `saved` beside a silent mirror at 4 or 8 kbit/s, or beside a silent relay at 4. Beside a silent relay at 8 kbit/s, some wakes miss it with 7 seeds of 10.
 
 **Cause.** Each wake gives the silent their whole time, and waits no longer add up over wakes. That is the guard against [saving on burned relays](short-wakes-saved-on-burned-relays.md), which is the worse fault, so we left it.
 
-**Tests.** `TestKnownShortWakesShowSavedBesideTheSilent` and `TestShortWakesOnAThinLinkShowSavedBesideASilentRelay` are the old test, split by outcome.
+**Tests.** `TestKnownShortWakesShowSavedBesideTheSilent` and `TestKnownShortWakesOnAThinLinkShowSavedBesideASilentRelay` are the old test, split by outcome.
 
 **T12's other test** is left as it is. `TestMailCrossesSoonAfterALinkReturns` allows 4 slow returns of 32, where it allowed 1 of 8. That is the same share under the same limit, and the sharper test:
 if a quarter of all returns were slow, the old one would pass 37% of the time, and this one 7%. If a twentieth were, they would fail 6% and 2% of the time.
