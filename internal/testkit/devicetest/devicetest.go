@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -43,7 +44,20 @@ type Network struct {
 func Start(t testing.TB, cells int) *Network {
 	n := New(t, cells)
 	n.StartRelays()
+	n.AwaitReady()
 	return n
+}
+
+// AwaitReady returns once every relay takes mail, which none does until it knows who is revoked.
+func (n *Network) AwaitReady() {
+	refuses := func(r ops.RelayState) bool { return !r.Up || !r.Status.Ready || r.Status.LacksRecords }
+	client, ctx := ops.Client{Patience: Patience}, Context(n.t)
+	for cell := range n.Bundle.Roster.Cells {
+		for slices.ContainsFunc(client.Survey(ctx, n.Bundle).Seats(cell), refuses) {
+			Check(ctx.Err())
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
 }
 
 // New returns a network whose relays have not started. Their ports are taken but silent.
