@@ -201,3 +201,8 @@ Stalls of several disks at once are [an open bug](bugs/senders-pause-while-disks
 `TestShortWakesOnAThinLinkShowSavedBesideASilentRelay` failed with 7 seeds of 10, and the wakes of 8 s in `TestALongTextKeepsItsPlaceOverShortWakesOnAThinLink` with 3.
 Ten more bytes in a letter left those odds about as they were, and moved their own seed among the failures. Both faults were already open for other links and wakes.
 So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCancelledTextFromBackup` now calls `hideCancels` too.
+
+## Changes that nobody else has checked yet
+
+- The simulation's check of order skips a message that its sender gave up, and its audit of blobs rests during `Skip`.
+- The tests that 652472a2, 6ae5f026 and 2d0db6e3 changed. Two tests of short wakes, and the stall of several disks at once, became expected failures.
