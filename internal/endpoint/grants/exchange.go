@@ -20,6 +20,7 @@ type owedRow struct {
 	phone wire.KeyID
 	due   wire.Date // for an ask
 	asker []byte    // for a grant: the public key in its ask
+	again bool      // it has left once, as its device stopped
 }
 
 func (r *owedRow) Code(c *wire.Coder) {
@@ -27,6 +28,9 @@ func (r *owedRow) Code(c *wire.Coder) {
 	c.Fixed(r.phone[:])
 	r.due.Code(c)
 	c.Bytes(&r.asker)
+	if c.More() {
+		c.Flags(&r.again)
+	}
 }
 
 // Want plans an ask to a phone that has just taken some mail, unless the device has its grant or has lately asked.

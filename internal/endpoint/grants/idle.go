@@ -1,6 +1,7 @@
 package grants
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -14,6 +15,8 @@ const (
 	// unnoticed is a time on the link that is less than any sync, and so needs no quiet.
 	unnoticed = 2 * time.Millisecond
 	askBurst  = 4
+	// lastMoments is how long before a link closes that a letter may still be lost with it.
+	lastMoments = time.Second
 )
 
 // pacing is what the device has seen of its link, while an ask or a grant waits for it.
@@ -23,6 +26,13 @@ type pacing struct {
 	quietSince time.Duration
 	watching   bool // it has looked all the time since then
 	asks       pace.Ration
+	latest     []sentRow // within lastMoments of the last
+}
+
+type sentRow struct {
+	key  []byte
+	owed *owedRow
+	at   time.Duration
 }
 
 func (s *Set) lookIn(wait time.Duration) {
@@ -53,6 +63,7 @@ func (s *Set) look() {
 // Stop gives what is owed to a link that the device is done with, since a short command has no other idle time. It
 // waits for nothing, and a slow link gets nothing, since the next command may need that.
 func (s *Set) Stop() {
+	defer s.oweLatestAgain()
 	_, moving := s.hooks.Traffic()
 	for sent := 1; !moving && sent <= askBurst && time.Duration(sent)*s.timeOnLink() <= pace.KeyLetterBrief; sent++ {
 		key, owed := s.nextOwed()
@@ -61,6 +72,21 @@ func (s *Set) Stop() {
 		}
 		s.send(key, owed)
 	}
+}
+
+// oweLatestAgain has the next run send, once more, what has left just before the links close.
+func (s *Set) oweLatestAgain() {
+	for _, sent := range s.sentLately() {
+		if !sent.owed.again && s.env.Store.Get(sent.key) == nil && hasRoom(s.env) {
+			sent.owed.again = true
+			record.Put(s.env.Store, sent.key, sent.owed)
+		}
+	}
+}
+
+func (s *Set) sentLately() []sentRow {
+	s.pacing.latest = slices.DeleteFunc(s.pacing.latest, func(sent sentRow) bool { return s.env.Now() > sent.at+lastMoments })
+	return s.pacing.latest
 }
 
 func (s *Set) timeOnLink() time.Duration {
@@ -74,6 +100,7 @@ func (s *Set) send(key []byte, owed *owedRow) {
 		s.env.Log.Warn("keys cannot be swapped", "with", owed.to, "error", err)
 	case l != nil:
 		s.upload(l)
+		s.pacing.latest = append(s.sentLately(), sentRow{key, owed, s.env.Now()})
 	}
 }
 
