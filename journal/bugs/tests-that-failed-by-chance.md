@@ -24,3 +24,6 @@ senders change their lead at random. After that they excuse it, and stay. There 
 
 We tried twice to script that: with two relays further away, and by restarting two. The first second scattered the senders again each time, so it has no test that is expected to fail.
 It costs only time, and a fix would have to balance senders among overloaded relays. The limit is unchanged, and close: twelve seeds take 27 to 33 s at 17cefac5, and 29 to 35 s now.
+
+**K67, seen again.** `TestASeizedFolderGivesAwayNothingDeletedOrExpired` failed under the race detector, at the first call after its own examination of the folders.
+The timer that turns a hang into a failure had run through that work. It now rests meanwhile, and the race stage runs five packages at a time.

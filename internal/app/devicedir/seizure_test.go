@@ -101,6 +101,7 @@ func TestASeizedFolderGivesAwayNothingDeletedOrExpired(t *testing.T) {
 	dt.Check(amina.DeleteSent(ctx, deleted...))
 
 	// The phones are taken while they run, and have no chance to tidy up.
+	hang.Stop() // the examination is the test's own work, and waits for nothing
 	for _, f := range folders {
 		found := examine(t, f)
 		for i, body := range bodies {
@@ -115,6 +116,7 @@ func TestASeizedFolderGivesAwayNothingDeletedOrExpired(t *testing.T) {
 			t.Errorf("%s gives away plain text", f.Dir)
 		}
 	}
+	hang.Reset(dt.Patience)
 	file := dt.Must(amina.Attachments().Store(ctx, device.About{Name: "photo"}, strings.NewReader(fileOf(0))))
 	defer file.Close()
 	withFile := device.Terms{Key: "key 0", Attachments: []device.File{file.File}}
