@@ -28,7 +28,8 @@ type (
 	// that those are a TimeBy; its Phase, any ClosingText, how many were Asked, and any Hindrance to its answers.
 	//
 	// One that is Mine has Counts by PersonState, and how many more are Unknown because it was Recovered from its answers,
-	// perhaps with its TextCut. It says if LateHelp was asked for after its close. Any other has its caller's
+	// perhaps with its TextCut, or Unconfirmed because none of them has its caller's signature. It says if LateHelp was asked
+	// for after its close. Any other has its caller's
 	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
 	// has Seen it, her Answers, and the Delivery of the last.
 	RollCall = rollcall.Call
@@ -265,7 +266,7 @@ func (r RollCalls) Answer(ctx context.Context, id string, a Answer) (RollCall, e
 type Reminder struct {
 	To   []string
 	Team string
-	Text string // all of the question, which adding people needs if the roll call's is TextCut
+	Text string // all of the question, which adding people needs if the roll call is TextCut or Unconfirmed
 	Key  string // if it is not empty, a repeated call sends nothing new
 }
 

@@ -27,6 +27,7 @@ type RollCall struct {
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
 	LateHelp                                                bool // someone has called for help since it was closed
 	TextCut                                                 bool // Text is only the start of the question
+	Unconfirmed                                             bool // only other phones say that this device's name has asked it
 
 	// Otherwise:
 	DisplayName, DeskName string // the caller's
@@ -52,7 +53,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown), LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked,
 		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: delivery,
-		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
+		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed,
 	}, nil
 }
 
@@ -186,7 +187,7 @@ func (r *RollCalls) Remind(rollCallID, names string) (*RollCall, error) {
 	return rollCall(r.calls.Remind(context.Background(), rollCallID, strings.Fields(text.Name(names))...))
 }
 
-// RemindOf is Remind with all of the question, which adding people needs if the roll call's is TextCut.
+// RemindOf is Remind with all of the question, which adding people needs if the roll call is TextCut or Unconfirmed.
 func (r *RollCalls) RemindOf(rollCallID, question, names string) (*RollCall, error) {
 	return rollCall(r.calls.RemindWith(context.Background(), rollCallID, device.Reminder{Text: question, To: strings.Fields(text.Name(names))}))
 }

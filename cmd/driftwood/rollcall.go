@@ -238,7 +238,7 @@ type rollCallRemind struct {
 	rollCallChange
 	namedRollCall
 	audience
-	Question string `placeholder:"TEXT" help:"All of the question, if this device has recovered only its start."`
+	Question string `placeholder:"TEXT" help:"All of the question, if this device has recovered only its start, or shows it as unconfirmed."`
 }
 
 func (rollCallRemind) Help() string {

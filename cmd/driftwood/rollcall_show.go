@@ -66,8 +66,10 @@ func shownRollCall(r localapi.RollCall) string {
 		if r.LateHelp {
 			shown += "\n    someone has called for HELP since it was closed"
 		}
-		if r.Recovered {
-			shown += "\n    recovered from others' phones: if you never asked this, close it and remind nobody"
+		if r.Unconfirmed {
+			shown += "\n    UNCONFIRMED: only other phones say that you asked this. If you did, give it to 'driftwood rollcall remind' with --question"
+		} else if r.Recovered {
+			shown += "\n    recovered from others' phones"
 		}
 		if r.TextCut {
 			shown += "\n    this is only the start of the question: give 'driftwood rollcall remind' all of it with --question"

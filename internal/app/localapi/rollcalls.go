@@ -32,10 +32,11 @@ type RollCall struct {
 	Asked       int       `json:"asked"`
 	Hindrance   string    `json:"hindrance,omitempty"`
 
-	Counts    *Counts `json:"counts,omitempty"`
-	Recovered bool    `json:"recovered,omitempty"`
-	TextCut   bool    `json:"text_cut,omitempty"`
-	LateHelp  bool    `json:"late_help,omitempty"`
+	Counts      *Counts `json:"counts,omitempty"`
+	Recovered   bool    `json:"recovered,omitempty"`
+	TextCut     bool    `json:"text_cut,omitempty"`
+	Unconfirmed bool    `json:"unconfirmed,omitempty"`
+	LateHelp    bool    `json:"late_help,omitempty"`
 
 	Owed     bool     `json:"owed"`
 	Seen     bool     `json:"seen"`
@@ -111,7 +112,8 @@ func rollCallOf(r device.RollCall) RollCall {
 		ID: r.ID, Caller: r.Caller, Mine: r.Mine, Text: r.Text, Team: r.Team, Started: r.Started.UTC(), ValidUntil: r.ValidUntil.UTC(),
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
-		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
+		Unconfirmed: r.Unconfirmed,
+		Owed:        r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {
 		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}

@@ -28,7 +28,7 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	if err := checkText(text); err != nil {
 		return err
 	}
-	a := answer{help: help, text: text, follows: slices.Concat(p.helps[:min(len(p.helps), mostNamed)], p.answers.ids(func(answer) bool { return true }))}
+	a := answer{tag: s.tagging, help: help, text: text, follows: slices.Concat(p.helps[:min(len(p.helps), mostNamed)], p.answers.ids(func(answer) bool { return true }))}
 	if place != nil {
 		if err := place.Check(); err != nil {
 			return err

@@ -26,6 +26,7 @@ type answer struct {
 	atMs    int64
 	timed   bool // atMs is by the relays' time; otherwise the caller puts the time of arrival there
 
+	tag   tag
 	text  string
 	place label.Fields // empty, or a location
 
@@ -53,10 +54,14 @@ func (a *answer) Code(c *wire.Coder) {
 	a.place.Code(c)
 	c.Fixed(a.by[:])
 	extended := a.phoneMs != 0 || a.pos != 0 // it is in a list, so More cannot tell
-	c.Flags(&a.corrected, &extended)
+	tagged := a.tag != tag{}
+	c.Flags(&a.corrected, &extended, &tagged)
 	if extended {
 		wire.Int(c, &a.phoneMs, lastMs)
 		c.Uint(&a.pos)
+	}
+	if tagged {
+		c.Fixed(a.tag[:])
 	}
 }
 

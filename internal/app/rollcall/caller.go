@@ -28,7 +28,7 @@ func (s *Set) Start(q Question) (string, error) {
 			continue
 		}
 		if c.deleted {
-			return "", fmt.Errorf("%w, under a new id: the one with this id has been deleted", ErrEnded)
+			return "", errDeleted
 		}
 		added, _ := s.newcomers(c, q.To)
 		if c.question != q.Text || max(c.untilMs-c.startMs, 0) != q.ValidFor.Milliseconds() || c.team != q.Team || (q.Team == "" && len(added) > 0) {
@@ -50,11 +50,30 @@ func (s *Set) Start(q Question) (string, error) {
 	if err := s.Outbox.MayAccept(len(q.Text), len(names)); err != nil {
 		return "", err
 	}
-	s.Env.Host.Random(c.salt[:])
-	c.salt = c.boundSalt()
+	c.salt = s.saltFor(c.header, q)
+	if recovered := s.callWith(c.caller, c.salt); recovered != nil && q.Key != "" {
+		return s.resume(recovered, q)
+	}
 	s.begin(c, q.ValidFor)
-	c.asked = len(names)
-	s.enlist(s.add(c), names, names)
+	c.asked, c.restored = len(names), q.Key != "" && s.BrokeOff() // a lost store may have started it, and added people
+	s.enlist(s.add(c), names, names, peer{opens: true})
+	return c.id.String(), nil
+}
+
+var errDeleted = fmt.Errorf("%w, under a new id: the one with this id has been deleted", ErrEnded)
+
+// resume is for a start that a lost store had made, and that the answers have brought back.
+func (s *Set) resume(c *call, q Question) (string, error) {
+	if c.deleted {
+		return "", errDeleted
+	}
+	added, err := s.newcomers(c, q.To)
+	if err != nil {
+		return "", err
+	}
+	c.question, c.keySum = q.Text, keySum(q.Key)
+	s.confirm(c)
+	s.enlist(c, q.To, added, peer{opens: true})
 	return c.id.String(), nil
 }
 
@@ -110,18 +129,21 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 		return err
 	}
 	open := s.phase(c) == Open
-	if !open && (len(names) == 0 || c.unknown() == 0) {
+	if !open && (len(names) == 0 || c.unknown() == 0) && (!c.unconfirmed || question == "") {
 		return ErrEnded
 	}
 	added, err := s.newcomers(c, names)
 	switch {
 	case err != nil:
 		return err
+	case question == "" && c.unconfirmed && len(added) > 0:
+		return errUnconfirmed
 	case question == "" && c.isCut() && len(added) > 0 && open:
 		return fmt.Errorf("%w: this device has only the start of the question, so give all of its text again to ask more people", ErrInvalid)
 	case question != "" && question != c.question && (!c.isCut() || shorten(question, mostTopic) != c.topic):
 		return fmt.Errorf("%w: the text is not that of its question, %q", ErrInvalid, c.topic)
 	}
+	isGiven := question != ""
 	question = cmp.Or(question, c.question)
 	if err := checkText(question); err != nil {
 		return err
@@ -136,12 +158,17 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 		return err
 	}
 	c.question = question
+	if isGiven {
+		s.confirm(c)
+	}
 	for _, p := range silent {
 		if !s.isUnderWay(p.last) {
+			p.opens, p.reminder = false, s.tagging
+			s.savePeer(c, p)
 			s.owe(duty{c.id, p.name}, aloud)
 		}
 	}
-	s.enlist(c, names, added)
+	s.enlist(c, names, added, peer{reminder: s.tagging})
 	return nil
 }
 
@@ -210,26 +237,38 @@ func (s *Set) DeleteDespiteHelp(typed string) error {
 // erasedMs stands for the time at which a deleted call ended.
 const erasedMs = 1
 
+// erase leaves a trace. Without that, a late note would bring the call back as open, and a repeated start would ask everyone again.
 func (s *Set) erase(c *call) {
-	for _, p := range s.listing(c) {
-		s.Env.Store.Delete(peerKey(c.id, p.name))
-	}
-	c.watch.alarm.Stop()
-	c.expiring.Stop()
-	// Without this trace, a late note would bring the call back as open, and a repeated start would ask everyone again.
-	// It has no salt, against which a guess at the question could be tested.
-	trace := call{id: c.id, mine: c.mine, caller: c.caller, closedMs: erasedMs, deleted: true, keySum: c.keySum}
+	trace, i := &call{caller: c.caller, closedMs: erasedMs, deleted: true, keySum: c.keySum}, traceID(c.caller, c.salt)
 	if !c.mine {
 		trace.source, trace.closedMs = c.source, max(c.closedMs, erasedMs)
 	}
-	*c = trace
-	s.save(c)
+	s.forget(c)
+	if earlier := s.byID[i]; earlier != nil {
+		s.forget(earlier)
+	}
+	s.hold(i, trace)
+	s.save(trace)
 }
 
 // forget leaves no trace.
 func (s *Set) forget(c *call) {
-	s.erase(c)
+	for _, p := range s.listing(c) {
+		s.Env.Store.Delete(peerKey(c.id, p.name))
+		s.settle(duty{c.id, p.name})
+	}
+	c.watch.alarm.Stop()
+	c.expiring.Stop()
 	s.Env.Store.Delete(callKey(c.id))
 	s.calls = slices.DeleteFunc(s.calls, func(other *call) bool { return other == c })
 	delete(s.byID, c.id)
+	s.announce(c)
+	*c = call{id: c.id, closedMs: erasedMs, deleted: true}
+}
+
+// revive returns an empty call in place of a trace.
+func (s *Set) revive(trace *call) *call {
+	c := &call{caller: trace.caller, source: trace.source, closedMs: trace.closedMs, keySum: trace.keySum}
+	s.forget(trace)
+	return c
 }

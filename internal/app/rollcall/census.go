@@ -57,8 +57,8 @@ func (c *call) takeCensus(n *note) {
 	c.asked = max(c.asked, n.asked, c.census.count)
 }
 
-// enlist gives rows to the added, who are those of the given names that had none.
-func (s *Set) enlist(c *call, given, added []string) {
+// enlist gives rows to the added, who are those of the given names that had none. Each starts as a copy of a blank one.
+func (s *Set) enlist(c *call, given, added []string, blank peer) {
 	incomplete := c.unknown() > 0 || c.uncounted
 	if !incomplete && len(added) > 0 {
 		if placed := c.rows() - c.unplaced; placed > c.census.count {
@@ -67,7 +67,9 @@ func (s *Set) enlist(c *call, given, added []string) {
 		s.count(c, added...)
 	}
 	for _, name := range added {
-		s.savePeer(c, &peer{name: name, unsure: c.recovered || incomplete, unplaced: incomplete, inherited: incomplete})
+		p := blank
+		p.name, p.unsure, p.unplaced, p.inherited = name, c.recovered || incomplete, incomplete, incomplete
+		s.savePeer(c, &p)
 		s.owe(duty{c.id, name}, aloud)
 	}
 	if incomplete {

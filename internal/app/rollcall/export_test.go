@@ -1,6 +1,8 @@
 package rollcall
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -15,10 +17,15 @@ func (s *Set) AskNaming(to string, helps int) {
 }
 
 // AnswerUnasked answers a question that was never asked, as an altered program may.
-func (s *Set) AnswerUnasked(to, question string) {
+func (s *Set) AnswerUnasked(to, question string, help bool) (id string) {
 	n := &note{kind: answerNote, header: header{startMs: 1, asked: 1, topic: question}, current: true}
 	n.salt = n.boundSalt()
-	s.send(to, n, wordFor(false), quietly)
+	n.answer.help = help
+	for _, c := range s.calls {
+		n.warrant = c.warrant
+	}
+	s.send(to, n, wordFor(help), quietly)
+	return idOf(to, n.salt).String()
 }
 
 type release3Call struct{ *call }
@@ -36,4 +43,9 @@ func (s *Set) StoreAsRelease3(typed, name string, state State) {
 	record.Put(s.Env.Store, callKey(c.id), &release3Call{c})
 	c.watch.alarm.Stop() // it would store the call anew
 	s.Env.Store.Sync(func() {})
+}
+
+// Stores reports whether a call or its trace is stored under an id.
+func (s *Set) Stores(typed string) bool {
+	return slices.ContainsFunc(s.calls, func(c *call) bool { return c.id.String() == typed })
 }

@@ -1,11 +1,12 @@
 package rollcall_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
-	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/testkit/sim"
 )
 
 func TestAQuestionThatNamesTooManyAnswersCanBeAnsweredOften(t *testing.T) {
@@ -21,13 +22,63 @@ func TestAQuestionThatNamesTooManyAnswersCanBeAnsweredOften(t *testing.T) {
 	}
 }
 
-func TestKnownNobodyMakesUpACallInAnothersName(t *testing.T) {
-	known.Bug(t, "A made-up roll call is shown as recovered", "has a call that it never started")
+func TestNobodyMakesUpACallInAnothersName(t *testing.T) {
 	s := newScene(t)
 	s.replaceCaller()
-	s.On(s.her, func() { s.her.RollCalls.AnswerUnasked(s.caller.Identity.Name, "Go to the dam") })
+	s.On(s.her, func() { s.her.RollCalls.AnswerUnasked(s.caller.Identity.Name, "Go to the dam", false) })
 	s.Run(time.Minute)
 	if calls := s.caller.RollCalls.List(); len(calls) > 0 {
 		t.Errorf("the name has a call that it never started: %+v", calls)
+	}
+}
+
+// claim has her phone answer a call of which it has no warrant, as one of release 3.0.0 or an altered one would.
+func (s *scene) claim(by *sim.Device, help bool) {
+	s.On(by, func() { s.id = by.RollCalls.AnswerUnasked(s.caller.Identity.Name, "Go to the dam", help) })
+	s.Run(5 * time.Second)
+}
+
+func TestACallWithoutAWarrantShowsItsCallsForHelpAndGoesToNobodyNew(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe) // she has a true warrant, for another call
+	s.claim(s.her, true)
+	if call := s.at(s.caller); !call.Unconfirmed || call.Counts[rollcall.Help] != 1 || len(s.caller.RollCalls.List()) != 2 {
+		t.Fatalf("the caller has %+v", call)
+	}
+	s.her.Destroy()
+	s.her = s.her.Replace()
+	s.PublishCards(s.her.Card)
+	s.awaitRow(rollcall.Help, rollcall.NewPhone)
+	names := []string{"newcomer"}
+	s.On(s.caller, func() {
+		s.Must(s.caller.RollCalls.Remind(s.id, nil))
+		if err := s.caller.RollCalls.Remind(s.id, names); !errors.Is(err, rollcall.ErrInvalid) {
+			t.Errorf("adding someone gives %v", err)
+		}
+	})
+	s.wantInbox(s.her, "Are you safe?")
+	s.On(s.caller, func() { s.Must(s.caller.RollCalls.RemindOf(s.id, "Go to the dam", names)) })
+	s.wantInbox(s.her, "Are you safe?", "Go to the dam")
+}
+
+func TestTwoPhonesWithoutWarrantsBringACallBackUnconfirmed(t *testing.T) {
+	s := newScene(t)
+	s.claim(s.her, false)
+	s.claim(s.stranger(nil), false)
+	if calls := s.caller.RollCalls.List(); len(calls) != 1 || !calls[0].Unconfirmed {
+		t.Errorf("the caller has %+v", calls)
+	}
+}
+
+func TestAWarrantOutlastsTwoOfTheCallersPhones(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe)
+	for range 2 {
+		s.cutOff(s.her).Heal()
+		s.replaceCaller()
+		s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+		if calls := s.caller.RollCalls.List(); len(calls) != 1 || calls[0].Unconfirmed {
+			t.Errorf("the caller has %+v", calls)
+		}
 	}
 }

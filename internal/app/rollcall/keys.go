@@ -41,6 +41,8 @@ func (s *Set) Once(typed, key, content string, change func() error) error {
 	if slices.ContainsFunc(c.uses, func(earlier use) bool { return earlier.key == u.key }) {
 		return report.ErrKeyReused
 	}
+	s.tagging = tag(s.derive("tag", c.id.String(), key, content))
+	defer func() { s.tagging = tag{} }()
 	if err := change(); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (h *header) Code(c *wire.Coder) {
 	c.String(&h.topic, mostTopic)
 }
 
-// boundSalt keeps the random half of the salt, and makes the other half a hash of the topic and the team. A caller that has
+// boundSalt keeps the first half of the salt, and makes the other half a hash of the topic and the team. A caller that has
 // lost a call takes those from an answer, and so nobody can put other words under its id.
 func (h *header) boundSalt() [16]byte {
 	const half = len(h.salt) / 2
@@ -73,8 +73,11 @@ type note struct {
 	header
 	guessed bool // the header's times are by the caller's own clock
 	census  census
+	warrant warrant
+	tag     tag // of a reminder or an answer
 
 	// From the caller:
+	opens bool       // it is the question of a start, and no reminder
 	again bool       // the recipient's device should repeat what it has said
 	helps []answerID // the recipient's calls for help that stand, and any answers that contest them
 
@@ -94,13 +97,17 @@ func (n *note) Code(c *wire.Coder) {
 		return
 	}
 	n.header.Code(c)
-	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken, &n.replies)
+	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken, &n.replies, &n.opens)
 	codeIDs(c, &n.helps)
 	if n.kind == answerNote {
 		n.answer.codeGiven(c)
 	}
 	if c.More() {
 		n.census.Code(c)
+	}
+	if c.More() {
+		n.warrant.Code(c)
+		n.tag.Code(c)
 	}
 }
 

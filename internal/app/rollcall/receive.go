@@ -23,10 +23,11 @@ func noteOf(m *rows.Message) (*note, *label.Field) {
 	return n, &m.Fields[at]
 }
 
-// Take implements endpoint.RollCalls. A quiet message enters the inbox after all if it has news for the user.
+// Take implements endpoint.RollCalls. A quiet message enters the inbox after all if it has news for the user, and any other
+// stays out if it only repeats one that she has been shown.
 func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	n, field := noteOf(m)
-	news := false
+	news, isRepeat := false, false
 	switch {
 	case field == nil:
 	case n == nil || m.Peer == s.Env.Identity.Name:
@@ -37,12 +38,15 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
 		news = len(m.Body) > 0 // it is shown as an ordinary message
 	case n.fromCaller():
-		news = s.takeFromCaller(m, n)
+		isRepeat = s.callWith(m.Peer, n.salt).hasShown(n, string(m.Body))
+		news = s.takeFromCaller(m, n, by)
 	default:
-		news = s.takeFromAnswerer(m, n, by)
+		news, isRepeat = s.takeFromAnswerer(m, n, by)
 	}
 	if news {
 		field.Kind = label.RollCall
+	} else if isRepeat {
+		field.Kind = label.RollCallNote
 	}
 }
 
@@ -62,8 +66,13 @@ func (s *Set) makeRoom(source string) bool {
 	return len(brought) > 0
 }
 
-func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
-	text, c := shorten(string(m.Body), MaxText), s.byID[idOf(m.Peer, n.salt)]
+func (s *Set) takeFromCaller(m *rows.Message, n *note, by wire.KeyID) (news bool) {
+	text, c := shorten(string(m.Body), MaxText), s.callWith(m.Peer, n.salt)
+	isStartedAgain := c != nil && n.opens
+	if isStartedAgain && c.deleted { // a trace cannot tell this from another question under the same key
+		s.forget(c)
+		c, m.MayRepeat = nil, true
+	}
 	if c == nil {
 		c, news = s.add(&call{caller: m.Peer, source: m.Peer, header: n.header, guessed: n.guessed, question: n.topic}), true
 	}
@@ -78,12 +87,15 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 		if !reminds && !doubtsHelp {
 			return news && text != ""
 		}
-		c.header, c.question, c.guessed, c.deleted = n.header, n.topic, n.guessed, false
+		c = s.revive(c)
+		c.header, c.question, c.guessed = n.header, n.topic, n.guessed
 		if c.closedMs == erasedMs {
 			c.closedMs, news = 0, true
 		}
-		s.takeUp(c)
+		s.add(c)
 	}
+	s.keepWarrant(c, n, by)
+	c.noteReminder(n.tag)
 	c.takeCensus(n)
 	if news || !m.Late {
 		s.takeDates(c, n)
@@ -108,23 +120,25 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	}
 	p.askedAgain = p.askedAgain || n.again
 	s.savePeer(c, p)
-	if n.again {
+	if n.again || isStartedAgain {
 		s.oweSparingly(duty{c.id, p.name})
 	}
 	return news && text != ""
 }
 
-func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bool) {
-	c := s.byID[idOf(s.Env.Identity.Name, n.salt)]
+func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, isRepeat bool) {
+	c := s.callWith(s.Env.Identity.Name, n.salt)
 	switch {
 	case c == nil:
 		c = &call{caller: s.Env.Identity.Name, source: m.Peer}
 		c.recoverFrom(n)
 		s.add(c)
 	case c.deleted && (!n.answer.help || n.overtaken):
-		return false
+		return false, false
 	case c.deleted:
+		c = s.revive(c)
 		c.recoverFrom(n)
+		s.add(c)
 	case c.recovered: // no one answer can make the call look smaller or shorter than it was
 		c.takeCensus(n)
 		if c.untilMs != 0 && (n.untilMs == 0 || n.untilMs > c.untilMs) {
@@ -150,7 +164,14 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	} else if !p.stored {
 		s.owe(duty{c.id, p.name}, quietly) // she has a newer phone, which may never have been asked
 	}
-	if a := n.answer; n.kind == answerNote && !p.answers.has(a.id) {
+	a := n.answer
+	a.tag = n.tag
+	isRepeat = n.kind == answerNote && slices.ContainsFunc(p.answers, a.repeats)
+	if counting := p.answers.counting(); isRepeat && !a.help && counting != nil && counting.help {
+		inTurn, a.follows = false, nil // she first said this before her call for help, so it ends nothing
+	}
+	if n.kind == answerNote && !p.answers.has(a.id) {
+		stood := slices.ContainsFunc(p.answers, func(held answer) bool { return held.standingHelp() && a.repeats(held) })
 		a.by, a.text = by, shorten(answerText(a.help, string(m.Body)), MaxText)
 		if place := m.Fields.Location(); place != nil {
 			a.place = label.Fields{place.Field()}
@@ -162,7 +183,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 			a.atMs = now
 		}
 		p.answers.add(a, inTurn)
-		news = slices.Contains(p.answers.ids(answer.standingHelp), a.id)
+		news = !stood && slices.Contains(p.answers.ids(answer.standingHelp), a.id)
 		c.lateHelp = c.lateHelp || (news && c.closedMs != 0)
 		if p.answers.contested() {
 			s.owe(duty{c.id, p.name}, quietly)
@@ -175,13 +196,14 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 		p.unsure = true
 	}
 	s.savePeer(c, p)
-	return news
+	s.weigh(c, n)
+	return news, isRepeat
 }
 
 // recoverFrom gives a caller that lacks its call what an answerer knows of it.
 func (c *call) recoverFrom(n *note) {
 	c.header, c.question, c.guessed = n.header, n.topic, n.guessed
-	c.census, c.recovered, c.deleted = cmp.Or(n.census, census{count: n.asked}), true, false
+	c.census, c.recovered, c.unconfirmed, c.rumoured = cmp.Or(n.census, census{count: n.asked}), true, true, true
 }
 
 // Ended implements endpoint.RollCalls.
@@ -223,9 +245,9 @@ func (s *Set) callOf(n *note, from, to string) *call {
 	case n == nil || n.kind == lostNote:
 		return nil
 	case n.fromCaller():
-		return s.byID[idOf(from, n.salt)]
+		return s.callWith(from, n.salt)
 	}
-	return s.byID[idOf(to, n.salt)]
+	return s.callWith(to, n.salt)
 }
 
 // Mark implements endpoint.RollCalls.

@@ -6,6 +6,7 @@
 // Users start, remind and close (caller.go), answer (answerer.go) and look (view.go). Messages leave through send.go and
 // come in through receive.go. Which answer counts is decided in answers.go. After a restore or a replacement, each
 // end asks the other to say again what stands between them (mend.go, watch.go), and the caller works out whom it lacks (census.go).
+// What it then believes is in warrant.go, and what it does not do twice in repeats.go.
 package rollcall
 
 import (
@@ -47,6 +48,7 @@ type Set struct {
 	calls []*call // the oldest first, as far as this run knows
 	byID  map[id]*call
 	sending
+	tagging tag // of the change that Once is making
 
 	carried        reading // by the relays that last answered a pouch in this run
 	issuedAtOpenMs int64   // the date of the roster that the device held at its start
@@ -73,19 +75,14 @@ func (s *Set) Open(mail endpoint.Mail) {
 	s.WatchWaits(s.followWaits)
 }
 
-// add takes a call that is new to this store.
+// add takes a call that is new to this store, and sets its timers going.
 func (s *Set) add(c *call) *call {
 	s.hold(idOf(c.caller, c.salt), c)
-	s.takeUp(c)
-	return c
-}
-
-// takeUp sets a call's timers going.
-func (s *Set) takeUp(c *call) {
 	c.carried = s.carried
 	s.awaitExpiry(c)
 	s.rest(c, s.pause(c))
 	s.Review()
+	return c
 }
 
 func (s *Set) hold(i id, c *call) {
@@ -172,7 +169,7 @@ func (s *Set) followOutlook() {
 // announce reports a change once it is on disk. Thousands of answers a second share a few events.
 func (s *Set) announce(c *call) {
 	const gap = 200 * time.Millisecond
-	if slices.Contains(s.changed, c) {
+	if c.deleted || c.rumoured || slices.Contains(s.changed, c) {
 		return
 	}
 	s.changed = append(s.changed, c)

@@ -24,6 +24,8 @@ type call struct {
 	undated     bool     // it was started here, and its times have yet to be set by the relays'
 	guessed     bool     // its times are by a phone's clock
 	recovered   bool     // its caller knows it only from the answers
+	unconfirmed bool     // and none of those has a warrant
+	rumoured    bool     // so it is not listed; see weigh
 	restored    bool     // its caller's store has gone back since its start
 	uncounted   bool     // and no witness has yet said how many people the lost store had asked
 	lateHelp    bool     // a call for help has come since it was closed
@@ -36,6 +38,8 @@ type call struct {
 	carried     reading // by the relays that last answered a pouch
 	uses        []use
 	watch       watch
+	warrant     warrant
+	reminders   []tag // that an answerer has taken
 
 	// These are not stored.
 	id        id
@@ -54,7 +58,7 @@ func (c *call) codeStart(w *wire.Coder) {
 	w.String(&c.question, MaxText)
 	w.String(&c.closingText, MaxText)
 	w.Count(&c.closedMs)
-	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored, &c.lateHelp, &c.guessed, &c.uncounted)
+	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored, &c.lateHelp, &c.guessed, &c.uncounted, &c.unconfirmed, &c.rumoured)
 	w.Fixed(c.keySum[:])
 	for state := range c.counts {
 		wire.Int(w, &c.counts[state], math.MaxInt32)
@@ -75,6 +79,10 @@ func (c *call) Code(w *wire.Coder) {
 	c.watch.Code(w)
 	if w.More() {
 		c.carried.Code(w)
+	}
+	if w.More() {
+		c.warrant.Code(w)
+		wire.List(w, &c.reminders, mostKeys, (*tag).Code)
 	}
 }
 
@@ -100,6 +108,8 @@ type peer struct {
 	inherited bool     // she was added while the table lacked people, and may be one of those
 	newcomer  bool     // she is unplaced, and her phone has shown that it was not asked before
 	witness   bool     // a lost store would have told her phone of anyone whom it added
+	opens     bool     // the question that she is owed is that of a start
+	reminder  tag      // or of this reminder
 	mailWaits bool     // the inbox knows of mail from her that it has yet to take
 	last      uint64   // the position of the last question that is for her to read
 	first     uint64   // the position of the first question that is for her to read
@@ -119,7 +129,7 @@ func (p *peer) Code(c *wire.Coder) {
 	c.Uint(&p.pos)
 	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
 	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.delivered, &p.cancelled, &p.withdrawn,
-		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited, &p.askedAgain)
+		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited, &p.askedAgain, &p.opens)
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)
@@ -131,6 +141,9 @@ func (p *peer) Code(c *wire.Coder) {
 		c.Uint(&p.last)
 	} else {
 		p.last = p.pos
+	}
+	if c.More() {
+		p.reminder.Code(c)
 	}
 }
 
@@ -253,9 +266,12 @@ func (s *Set) judgeOldRows() {
 	}
 }
 
+// save passes over a call that was erased while a look-up for it was under way.
 func (s *Set) save(c *call) {
-	record.Put(s.Env.Store, callKey(c.id), c)
-	s.announce(c)
+	if s.byID[c.id] == c {
+		record.Put(s.Env.Store, callKey(c.id), c)
+		s.announce(c)
+	}
 }
 
 // hasRoomForRow comes before a write that can wait, since one that the disk refuses holds up every later one.

@@ -243,6 +243,12 @@ func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 	if (p.withdrawn && !asks && (n.kind == questionNote || p.isUntold())) || (isCopy && len(p.copies) == mostCopies && n.kind == questionNote) {
 		return
 	}
+	if c.unconfirmed && !p.reached { // her phone has not named the call, so its words would be new to her
+		return
+	}
+	if asks {
+		n.opens, n.tag, p.opens, p.reminder = p.opens, p.reminder, false, tag{}
+	}
 	s.tell(c, p, n, body, v)
 	p.askedAt, p.withdrawn = cmp.Or(p.askedAt, p.pos), false
 	if asks {
@@ -281,6 +287,7 @@ func (s *Set) tellCaller(c *call, p *peer) {
 // tell sends a peer a note, with all that every note says of its call.
 func (s *Set) tell(c *call, p *peer, n *note, body string, v voice) {
 	n.header, n.guessed, n.census = c.headerFor(p), c.guessed, c.census
+	n.warrant, n.tag = s.warrantFor(c), cmp.Or(n.tag, n.answer.tag)
 	if n.kind == questionNote && shorten(body, mostTopic) == c.topic {
 		n.topic = "" // the body has all of it
 	}

@@ -95,11 +95,12 @@ type Call struct {
 	Hindrance   endpoint.Hindrance // that keeps answers from this device, or holds its own back
 
 	// If it is Mine:
-	Counts    [states]int // by State
-	Unknown   int         // people who were asked, and may have no row
-	Recovered bool        // this device knows the call only from its answers
-	TextCut   bool        // so Text is only the start of the question
-	LateHelp  bool        // someone needs help, and a call for it has come since the close
+	Counts      [states]int // by State
+	Unknown     int         // people who were asked, and may have no row
+	Recovered   bool        // this device knows the call only from its answers
+	TextCut     bool        // so Text is only the start of the question
+	Unconfirmed bool        // or nothing but other phones' word shows that this device's name has asked it
+	LateHelp    bool        // someone needs help, and a call for it has come since the close
 
 	// Otherwise:
 	Owed     bool // the user should answer
@@ -156,7 +157,9 @@ func (a *answer) describe(c *call) Answer {
 
 func (all answers) describe(c *call) (described []Answer) {
 	for i := range all {
-		described = append(described, all[i].describe(c))
+		if i == 0 || !all[i].repeats(all[i-1]) {
+			described = append(described, all[i].describe(c))
+		}
 	}
 	return described
 }
@@ -177,7 +180,7 @@ func (s *Set) describe(c *call) Call {
 		for state, count := range c.counts {
 			d.Counts[State(state).despite(d.Hindrance)] += count
 		}
-		d.LateHelp = c.lateHelp && c.counts[Help] > 0
+		d.LateHelp, d.Unconfirmed = c.lateHelp && c.counts[Help] > 0, c.unconfirmed
 		return d
 	}
 	p := s.peer(c, c.caller)
@@ -221,7 +224,7 @@ func (s *Set) Find(typed string) (Call, error) {
 // List describes them all, the newest first.
 func (s *Set) List() (calls []Call) {
 	for _, c := range s.calls {
-		if !c.deleted {
+		if !c.deleted && !c.rumoured {
 			calls = append(calls, s.describe(c))
 		}
 	}
@@ -302,6 +305,8 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 	for _, p := range some {
 		sent := s.progress(p)
 		switch {
+		case c.unconfirmed && !p.reached && !p.revoked:
+			return "", false, fmt.Errorf("%s has not been told: %w", p.name, errUnconfirmed)
 		case p.isUntold() && c.mine && c.closedMs != 0: // she was never asked
 		case p.withdrawn && !(c.mine && s.owes(duty{c.id, p.name})):
 			return "", false, &UnsentError{p.name, report.Cancelled}

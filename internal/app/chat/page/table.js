@@ -84,6 +84,7 @@ export function openTable(id, done) {
     const isComplete = !roll.recovered && !countOf("unknown");
     arrange(top, [
       { key: [roll.state, roll.text, roll.started, roll.time_by], make: () => box("", origin(roll), textBody(roll.text), ending(roll)) },
+      !!roll.unconfirmed && { key: ["unconfirmed"], make: () => box("reason", words.tableUnconfirmed) },
       !isComplete && { key: ["recovered"], make: () => box("reason", words.tableRecovered) },
       roll.state === "closed" && countOf("unknown") > 0 && { key: [countOf("unknown")], make: () => box("reason", fill(words.unknownUntold, { n: countOf("unknown") })) },
       !!roll.hindrance && { key: ["hindered"], make: () => box("reason", words.tableHindered) },
@@ -129,10 +130,12 @@ const teamToAdd = ({ counts, team }) => (counts?.unknown ? team : undefined);
 /** @param {RollCall} roll */
 function remind(roll) {
   const isOpen = roll.state === "open";
-  const whole = isOpen && roll.text_cut ? element("textarea", { rows: 4, dir: "auto", required: true, value: roll.text.slice(0, -1) }) : undefined;
+  const known = roll.text_cut ? roll.text.slice(0, -1) : roll.text;
+  const whole = (isOpen && roll.text_cut) || roll.unconfirmed ? element("textarea", { rows: 4, dir: "auto", required: true, value: known }) : undefined;
   const url = address(`${rollCallPath(roll.id)}/remind`, { id: crypto.randomUUID() });
   const send = () => post(url, JSON.stringify({ team: teamToAdd(roll), text: whole?.value })).then(() => openTable(roll.id, words.reminderStored));
-  formSheet(words.remind, words.remind, send, element("p", {}, isOpen ? words.remindNote : words.tellUnknownNote), whole && field(words.completeQuestion, whole));
+  formSheet(words.remind, words.remind, send, element("p", {}, isOpen ? words.remindNote : words.tellUnknownNote),
+    whole && field(roll.unconfirmed ? words.confirmQuestion : words.completeQuestion, whole));
 }
 
 /**

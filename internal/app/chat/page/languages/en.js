@@ -58,6 +58,8 @@ export default {
   phoneRevoked: "Their phone has been revoked since.",
   unasked: "They answered without being asked.",
   otherAnswer: "At {when} they answered: {answer}",
+  tableUnconfirmed: "Only other phones say that you asked this. If you did not, close it and remind nobody.",
+  confirmQuestion: "Send this only if it is your own question, and all of it",
   tableRecovered: "This table is being rebuilt from colleagues' phones, so it may lack people.",
   tableOffline: "This device is not connected, so newer answers may be missing.",
   tableHindered: "Newer answers cannot reach this device, so nobody counts as safe.",
