@@ -319,6 +319,23 @@ func TestATextThatGoesInPartsSaysSoAndIsFreeToCancel(t *testing.T) {
 	wantAll(t, "delivered", []*sim.Message{behind}, isDelivered)
 }
 
+func TestALongTextsLetterWaitsUntilRelaysHaveTakenAPart(t *testing.T) {
+	o := newValley(t, sim.Config{})
+	long := o.member.Send(o.town, 600_000)
+	o.Run(10 * second)
+	o.member.Swap(o.stick)
+	if reason := long.Outgoing().Reason; !strings.Contains(reason, "in parts") {
+		t.Errorf("it says %q", reason)
+	}
+	o.On(o.member, func() {
+		o.member.Endpoint.Cancel(long.Outgoing().Pos, func(_ report.Outgoing, err error) { o.Must(err) })
+	})
+	o.Run(10 * second)
+	if state := long.Outgoing().State; state != report.Cancelled {
+		t.Errorf("it is %v", state)
+	}
+}
+
 func TestLettersBehindALongTextLeaveRoomForOtherSendersFiles(t *testing.T) {
 	v := newValley(t, sim.Config{})
 	held := append(sim.SendSome(v.town, v.member, 1, 4<<20), sim.SendSome(v.town, v.member, 300, 3900)...)

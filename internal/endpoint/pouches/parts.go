@@ -36,10 +36,12 @@ func (l *log) firstOwed(b wire.Blob) int {
 	return min(l.parted[at].have, b.Chunks()-1)
 }
 
-// needsMorePouches reports whether what is left of a letter's text is too much for one.
+// needsMorePouches reports whether what is left of a letter's text is too much for one. Relays of 3.0.0 ignore
+// parts, so a long text also needs more until two relays have said that they hold some of it.
 func (x *Service) needsMorePouches(letter wire.ID) bool {
 	body, owed := x.owedBody(letter)
-	return owed && body.Size-body.Bytes(x.log.firstOwed(body)) > pouch.Room
+	from := x.log.firstOwed(body)
+	return owed && body.Size > pouch.MaxBlob && (from == 0 || body.Size-body.Bytes(from) > pouch.Room)
 }
 
 // stagePart fills the pouch with the next part of a long text that does not fit.
