@@ -95,7 +95,11 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		}
 	case *wire.Acknowledge:
 		if c.Role() == mesh.SeatedRelay {
-			r.owner.TakeSpread(f)
+			r.ingress.TakeSpread(f)
+		}
+	case *wire.SlowDown:
+		if c.Role() == mesh.SeatedRelay {
+			r.gate.TakeSlowDown()
 		}
 	case *wire.RollQuery:
 		if c.Role() == mesh.SeatedRelay {

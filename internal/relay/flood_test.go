@@ -118,6 +118,44 @@ func TestAFloodedCellKeepsItsRateAndServesQuietSenders(t *testing.T) {
 	}
 }
 
+// Each notice brings an ack, which goes on to both cellmates. So in an overload they would double the cell's acks.
+func TestAStandbyThatReadsItsCellmatesLateSendsFewNotices(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1, Devices: 30})
+	for _, r := range n.Relays {
+		m := new(sim.Meddler)
+		m.Speak = func(l host.Link, f wire.Frame) {
+			if _, passedOn := f.(*wire.Acknowledge); passedOn {
+				m.After(2*second, func() { l.Send(f) })
+			} else {
+				l.Send(f)
+			}
+		}
+		r.Layer = m.Layer
+		r.Kill()
+		r.Start()
+		n.Run(minute)
+	}
+	acks := sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
+		if _, ok := f.(*wire.Acknowledge); ok && from == to.Node {
+			return 1
+		}
+		return 0
+	})
+	var texts []*sim.Message
+	for range 6 {
+		for _, from := range n.Devices {
+			if from != to {
+				texts = append(texts, from.Send(to, 3000)) // too long to be copied
+				n.Run(second / 10)
+			}
+		}
+	}
+	n.AwaitReceived(sim.Soon, texts...)
+	if *acks > len(texts)*3/2 {
+		t.Errorf("%d texts took %d acks", len(texts), *acks)
+	}
+}
+
 // P3: the roster waits in no line, and what does wait goes to the new owners.
 func TestABurnDuringAFloodReachesEveryoneAndLosesNothing(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1, Devices: 60})

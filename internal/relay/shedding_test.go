@@ -6,7 +6,6 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -141,10 +140,32 @@ func TestRequestsThatWaitAreEnoughForARelayToRationChunks(t *testing.T) {
 	t.Error("no answer named a wait")
 }
 
-func TestKnownEveryRelayOfATrulyOverloadedCellRationsChunks(t *testing.T) {
-	known.Bug(t, "A large file can slow an overloaded cell further", `passed \d+ bytes in 4 s`)
+func TestEveryRelayOfATrulyOverloadedCellRationsChunks(t *testing.T) {
 	for more := 0; more < 8 && !t.Failed(); more++ {
 		screen(t, busyCores, "recipient", crowd+more).expectRationed(t)
+	}
+}
+
+func TestAFalseReportOfOverloadRationsNothingAtAnIdleRelay(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	liar := n.Relays[0]
+	liar.Kill()
+	for _, r := range n.Relays[1:] {
+		link := sim.DialAs(n, liar.Node.Key, r)
+		for i := range time.Duration(100) {
+			n.After(i*second/5, func() { link.Link.Send(&wire.SlowDown{Wait: wire.MaxSlowDown}) })
+		}
+	}
+	waits := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if staged, ok := f.(*wire.Staged); ok {
+			return int(min(staged.Wait, 1))
+		}
+		return 0
+	})
+	n.Run(second)
+	sim.AwaitFiles(n, sim.Soon, from.SendFile(to, 4<<20))
+	if *waits > 0 {
+		t.Errorf("%d answers named a wait", *waits)
 	}
 }
 

@@ -1,14 +1,17 @@
-# A relay without a line does not ration chunks
+# A relay without a line did not ration chunks
 
-**Open.** Ids: T10, and what is left of K63. **Found by** an audit of loosened checks, and then by the restored check.
+Ids: T10, and what was left of K63. **Found by** an audit of loosened checks, and then by the restored check.
 
-**How it shows.** With cores that take 1 ms for a frame and a flood of texts, one relay passed all of a 14 MiB file in 4 s, where the ration allows 9. Each of six seeds failed at one end at least.
+**How it showed.** With cores that take 1 ms for a frame and a flood of texts, one relay passed all of a 14 MiB file in 4 s, where the ration allows 9.
 
-**Cause.** A relay learns of its cell's overload only from the requests that wait there, or from its disk. Its line is empty if the senders have chosen its cellmates, or are sitting out the wait that it asked for.
-Since 00234ed8 the test's disks claimed a backlog, which hid that. We read this from the code and from K63's trace, and did not trace these seeds.
+**Cause.** A relay learned of its cell's overload only from the requests that waited there, or from its disk. Its line is empty if the senders have chosen other relays.
+Since 00234ed8 the test's disks claimed a backlog, which hid that.
 
-**No fix yet.** It needs cellmates to tell each other of an overload. Texts are slower meanwhile, and nothing is lost.
+**Fix.** A relay with a line sends `SlowDown` to that cell's owners four times a second. An owner that hears it rations chunks, provided that it is itself storing 40 letters a second.
+It keeps its copies and notices, since those mask a liar. Relays of 3.0.0 ignore the frame.
 
-**Tests.** `TestKnownEveryRelayOfATrulyOverloadedCellRationsChunks` has the old limits and a true overload. `TestRequestsThatWaitAreEnoughForARelayToRationChunks` shows that a relay with a line does notice.
+**Cost.** In a cell that carries 40 texts a second, one lying relay can hold each owner's devices to 1 MiB of files a second.
+
+**Tests.** `TestEveryRelayOfATrulyOverloadedCellRationsChunks`, with its limits unchanged, and `TestAFalseReportOfOverloadRationsNothingAtAnIdleRelay`.
 
 **Failed attempts at the check.** A truly slow disk overloads nothing, even at 20 s a commit. With slow cores for all frames, the file never reached the ration, so its two ends' frames cost nothing.

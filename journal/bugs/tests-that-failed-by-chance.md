@@ -7,7 +7,7 @@
 | K61 | `TestAnUpgradeFindsMailWhereverAnOlderReleaseKeptIt` | Two relays can deliver all the mail while the third still converts its store. | It waits until all three answer (2e1c6dd8). |
 | K62 | `TestMailCrossesSoonAfterALinkReturns` | A connection that resumed only downwards kept the lead. | 38f5436f knocks again. We did not trace it anew: seeds 501 to 560 pass, where 3 of 12 failed. |
 | K63 | `TestAnOverloadedCellRationsChunksAndSaysWhenToReturn` | We replayed seed 608 before 584fc081. Requests had waited 1.9 s for the disks, and the line then emptied at once. Half a second later the relay ceased to count as overloaded, and passed 399 frames while its disk was still behind. | 8a9d9381 rations while the disk is behind. That change alone makes the seed pass at the old commit. With a sound disk [the fault remains](a-relay-without-a-line-does-not-ration.md). |
-| K64 | `TestAFloodedCellKeepsItsRateAndServesQuietSenders` | Seed 106 at b16613c6 was [wasted offers](flooded-cell-missed-its-time.md). | Fixed in 3745882a. Another cause is open: see below. |
+| K64 | `TestAFloodedCellKeepsItsRateAndServesQuietSenders` | Seed 106 at b16613c6 was [wasted offers](flooded-cell-missed-its-time.md). | Fixed in 3745882a. Another cause is below. |
 | K65 | `TestAWithholderCostsNoRoundTripWhileDisksStall` | A relay whose disk stalled dropped copies. | A few copies now pass a pressed window. Seeds 7001 to 7100 pass at 71fd767b. Not traced anew. |
 | K67 | The desk's `TestScripts` | `seized.txtar` wanted a loss named within the 2 s of `publish --wait`, which needs the dials to have failed by then. With every short limit in the scripts cut to 1 ms, only that line failed. | It asks `status`, which waits for the dials. |
 | K67 | `TestASeizedFolderGivesAwayNothingDeletedOrExpired` | One limit of 5 minutes covered 150 sends. Under the race detector on two busy cores they took up to 116 s. | The limit starts again with each send. |
@@ -17,13 +17,17 @@ We ran K67's three together under the race detector on two cores. The lab's test
 We saw no hang in their stacks in a later run. All 47 scripts started their networks before any ran, which is 282 relays at once, so each now starts its own when its turn comes. We measured no gain in time from that.
 So these causes are possible, and not proved to be those of the failures seen.
 
-## Open: a flood that crowds through one relay
+## K64: a flood that crowded through one relay
 
-Of seeds 2 to 61, seed 37 fails at f81e3639, with 10 of 6,000 texts left at 35 s. In the flood's first two seconds no relay has yet said that it is overloaded, so
-senders change their lead at random. After that they excuse it, and stay. There one relay ended as the entry of 54% of the mail, and was busy throughout, while the others were half idle for the last 10 s.
+Of seeds 2 to 61, seed 37 failed at f81e3639, with 10 of 6,000 texts left at 35 s. One relay had become the entry of 54% of the mail, and we first blamed that. Two attempts to script it failed.
 
-We tried twice to script that: with two relays further away, and by restarting two. The first second scattered the senders again each time, so it has no test that is expected to fail.
-It costs only time, and a fix would have to balance senders among overloaded relays. The limit is unchanged, and close: twelve seeds take 27 to 33 s at 17cefac5, and 29 to 35 s now.
+**Cause.** We counted each relay's frames by kind. The 6,000 texts took 13,300 acks, and 22,700 were passed on. A relay that is behind with its cellmates' links takes their acks for missing, and sends a notice for
+nearly every letter. The [earlier fix](flooded-cell-missed-its-time.md) rationed notices once the device repeated an answer. But a device's link is read sooner, so its answer was the news and the cellmate's the repeat.
+
+**Fix.** A repeat from a cellmate rations the notices too. Each device keeps its own ration, so a liar's replays cannot stop them. Seed 37 and five others now take 27.6 to 30.3 s, and seeds 2 to 61 pass.
+The test is unchanged. `TestAStandbyThatReadsItsCellmatesLateSendsFewNotices` shows the cause by itself.
+
+## Later failures
 
 **K67, seen again.** `TestASeizedFolderGivesAwayNothingDeletedOrExpired` failed under the race detector, at the first call after its own examination of the folders.
 The timer that turns a hang into a failure had run through that work. It now rests meanwhile, and the race stage runs five packages at a time.

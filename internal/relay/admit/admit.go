@@ -48,6 +48,8 @@ type Gate struct {
 	windows map[*mesh.Peer]*window
 	queued  int // bytes
 	review  host.Alarm
+
+	reported tally // at the last report of a line elsewhere
 }
 
 // A Sender is one device's place at the gate.

@@ -25,7 +25,7 @@ type line struct {
 	turn    int64      // the latest that has been served
 	joined  uint64     // breaks ties in order of arrival
 
-	spareCopies, spareTurns pace.Ration
+	spareCopies, spareTurns, reports pace.Ration
 
 	// The present or the last spell of overload, in which requests were found waiting.
 	slowSince, slowUntil time.Duration
@@ -219,6 +219,7 @@ func (l *line) review() {
 		n.NoteOverload(l.slowUntil)
 		n.NoteMateLags(slices.ContainsFunc(l.windows[:], (*window).lags))
 	}
+	l.tellOwners()
 	for _, q := range l.queues {
 		l.warn(q.sender)
 	}

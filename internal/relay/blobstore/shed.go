@@ -22,9 +22,7 @@ const (
 	leastWait = time.Second // for an upload that is turned down
 )
 
-// rationing asks the disk too. A relay learns of an overload from the requests that wait there, and the
-// busy senders may all have chosen its cellmates.
-func (s *Store) rationing() bool { return s.node.Overloaded() || s.node.DiskIsBehind() }
+func (s *Store) rationing() bool { return s.node.CellOverloaded() || s.node.DiskIsBehind() }
 
 // wait is how long devices should send and ask for nothing more.
 func (s *Store) wait() time.Duration {

@@ -20,6 +20,19 @@ func (s *session) takeAnswer(f *wire.Acknowledge) {
 	}
 }
 
+// TakeSpread takes an answer that another owner passes on. A relay that is behind with that owner's link gets the
+// answers to its own notices first, so only this repeat can show that they were needless.
+func (in *Ingress) TakeSpread(f *wire.Acknowledge) {
+	if !in.owner.TakeSpread(f) {
+		return
+	}
+	for _, s := range in.sessions[f.Answer.To] {
+		if s.feed != nil {
+			s.feed.AnsweredAgain()
+		}
+	}
+}
+
 // fromRecipient takes a request about the device's own mail, if this relay can speak for its mailbox.
 func (s *session) fromRecipient(frame wire.Frame) {
 	if !s.in.owner.Serving(s.card.Name) {

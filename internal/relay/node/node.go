@@ -41,6 +41,7 @@ type Node struct {
 	roster          *roster.Roster
 	cell, seat      int
 	overloadedUntil time.Duration
+	lineUntil       time.Duration // at another relay
 	mateLags        bool
 }
 
@@ -134,6 +135,13 @@ func (n *Node) MateLags() bool { return n.mateLags && n.Overloaded() }
 
 // Overloaded reports whether work that only saves time should be shed.
 func (n *Node) Overloaded() bool { return n.Host.Now() < n.overloadedUntil }
+
+// NoteLineElsewhere says that requests for this relay's cell wait at another relay, until some time at least.
+func (n *Node) NoteLineElsewhere(until time.Duration) { n.lineUntil = until }
+
+// CellOverloaded reports whether requests wait for this relay's cell, here or elsewhere. It rests partly on another relay's
+// word, so it must switch off nothing that masks a liar.
+func (n *Node) CellOverloaded() bool { return n.Overloaded() || n.Host.Now() < n.lineUntil }
 
 // An Origin is the way back to a device that sent a request.
 type Origin struct {

@@ -42,21 +42,24 @@ func (o *Owner) passOn(f *wire.Acknowledge, origins []node.Origin) {
 }
 
 // TakeSpread takes an answer that another owner passes on. It may have overtaken its letter. This owner tells the sender
-// too, so that the other's disk cannot hold that up, and so that all three disks have the answer at once.
-func (o *Owner) TakeSpread(f *wire.Acknowledge) {
+// too, so that the other's disk cannot hold that up, and so that all three disks have the answer at once. It reports whether
+// the answer is a true one that this relay had already.
+func (o *Owner) TakeSpread(f *wire.Acknowledge) (repeated bool) {
 	a := &f.Answer
 	signer := o.cardOf(a.To, a.ToKey)
 	if signer == nil || !o.node.Owns(a.To) {
-		return
+		return false
 	}
 	pair := o.pairs.With(signer.Key)
 	tagged := pair != nil && pair.CheckAnswerTag(a, f.Tags[o.node.Seat()])
 	if !tagged && o.checkAnswer(a) != wire.None {
-		return
+		return false
 	}
-	if taken := o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date}); len(taken.Origins) > 0 && !o.node.Overloaded() {
+	taken := o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date})
+	if len(taken.Origins) > 0 && !o.node.Overloaded() {
 		o.Reply(taken.Origins[0], &wire.Delivered{Answer: *a})
 	}
+	return !taken.New
 }
 
 // cardOf is a verified record that bears one of a name's keys, or nil.

@@ -84,6 +84,8 @@ const (
 	EqualShares = 100 * time.Millisecond
 	// OverloadEnds is how long no request may have waited before a long overload counts as over.
 	OverloadEnds = time.Second / 2
+	// OverloadReport is how often a relay tells a cell that requests wait for it, and ReportedOverload how long that counts.
+	OverloadReport, ReportedOverload = time.Second / 4, 2 * time.Second
 	// OverloadedStandby is the least that a standby waits for an ack during an overload.
 	OverloadedStandby = time.Second / 2
 	// LeastSlowDown is the shortest wait that a sender is told of.
