@@ -21,10 +21,8 @@
 
 ## With a file of their own
 
-- [A new cell that takes a backlog from 3.0.0 saves nothing meanwhile](bugs/move-from-old-relays-saves-nothing.md).
 - [Mail from before 3.0.0 waits 55 s for relays that are gone](bugs/old-mail-waits-for-relays-that-are-gone.md).
 - [The upgrade of a 2.0.0 folder needs more room than stated](bugs/upgrade-needs-more-than-the-stated-room.md).
-- [A flood can crowd through one relay](bugs/tests-that-failed-by-chance.md).
 
 Many other files in `bugs/` end with what their fix leaves.
 

@@ -269,6 +269,7 @@ func (r cardObserver) FillingChanged() {
 	r.mail.DecideAnswers()
 	r.ingress.FollowRoster()
 	r.replicator.Vouch()
+	r.replicator.ResumeMail()
 }
 
 func (r *Relay) housekeepLater() {

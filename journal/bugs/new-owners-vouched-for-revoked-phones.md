@@ -23,5 +23,4 @@ reason as one that they do not know. Five tests and one script [were changed](..
 
 **Tests.** `internal/relay/move_revocation_test.go`.
 
-**Beside 3.0.0.** Such a relay still offers its ends last. If the only cells that can tell a new one have a backlog for it, the new cell saves nothing until that has moved: 149 s for
-1,500 texts at 500 kbit/s, in an independent test. No frame asks an old relay for its ends. Only a false "held" would make it skip ahead, which was not tried. So upgrade before a move.
+**Beside 3.0.0.** Such a relay offers its ends last, which [stopped a new cell from saving](move-from-old-relays-saves-nothing.md).

@@ -60,6 +60,12 @@ func (d *Directory) CompleteOnDisk() bool { return d.Complete() && d.unsyncedFil
 // HasLostAStore reports whether the relay has ever found its store emptied or rewound.
 func (d *Directory) HasLostAStore() bool { return !d.filling.loss.IsZero() }
 
+// AwaitsOffer reports whether this relay lacks witnesses, and the one on a link has yet to offer its records.
+func (d *Directory) AwaitsOffer(from *mesh.Contact) bool {
+	_, offered := d.witnesses.offers[from.Link().Peer()]
+	return !offered && !d.Complete()
+}
+
 // TakeOffered hears that a relay or a desk has offered all its records.
 func (d *Directory) TakeOffered(from *mesh.Contact, f *wire.RecordsOffered) {
 	switch key := from.Link().Peer(); {

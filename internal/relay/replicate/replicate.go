@@ -38,6 +38,8 @@ type Replicator struct {
 	mates    []*courier // those to this relay's cellmates
 	unlisted []span     // letters that are not yet among the cellmates' changes
 
+	deferrals []*deferral // see endsfirst.go
+
 	phase       phase
 	handOffs    []bool          // by cell: this relay holds mail that now belongs there
 	answerHeirs []bool          // by cell: it must have this relay's answers before the relay is destroyed
@@ -73,6 +75,7 @@ func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailb
 
 // FollowRoster gives each of the mesh's peers a courier, and offers everything anew.
 func (r *Replicator) FollowRoster() {
+	r.deferrals = nil // every link is told the new version
 	known := r.couriers
 	r.couriers, r.mates = make(map[*mesh.Peer]*courier), nil
 	for _, p := range r.mesh.Peers() {
