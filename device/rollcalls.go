@@ -29,7 +29,9 @@ type (
 	//
 	// One that is Mine has Counts by PersonState, and how many more are Unknown because it was Recovered from its answers,
 	// perhaps with its TextCut, or Unconfirmed because none of them has its caller's signature. It says if LateHelp was asked
-	// for after its close. Any other has its caller's
+	// for after its close, and if it is Uncounted: a lost store may have asked more people.
+	//
+	// Any other has its caller's
 	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
 	// has Seen it, her Answers, and the Delivery of the last.
 	RollCall = rollcall.Call

@@ -27,6 +27,7 @@ type RollCall struct {
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
 	LateHelp                                                bool // someone has called for help since it was closed
 	TextCut                                                 bool // Text is only the start of the question
+	Uncounted                                               bool // a lost store may have asked more people than the counts have
 	Unconfirmed                                             bool // only other phones say that this device's name has asked it
 
 	// Otherwise:
@@ -53,7 +54,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown), LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked,
 		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: delivery,
-		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed,
+		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
 	}, nil
 }
 

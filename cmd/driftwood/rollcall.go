@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/operator/staff"
@@ -76,6 +77,9 @@ func (c *rollCallChange) change(ctx context.Context, what, path string, body []b
 		}
 		wait := url.Values{"wait": {c.Wait}, "timeout": {time.Until(deadline).String()}}
 		waited, err = localapi.One[localapi.RollCall](ctx, client, http.MethodGet, namedRollCall{c.stored.ID}.path()+"?"+wait.Encode(), nil)
+		if err == nil {
+			c.stored = waited // the phones may have told of more people meanwhile
+		}
 		return err
 	})
 	switch code := localapi.CodeOf(err); {
@@ -194,10 +198,14 @@ func (c *rollCallChange) reportStuck(ctx context.Context, what string, listed []
 
 // reportUntold fails a command that leaves a roll call closed for only some of its people.
 func (c *rollCallChange) reportUntold(waited error) error {
-	if waited != nil || c.stored.State != "closed" || c.stored.Counts.Unknown == 0 {
-		return waited
+	switch r := c.stored; {
+	case r.State != "closed" || (waited != nil && r.Code != localapi.CodeTimeout):
+	case r.Counts.Unknown > 0:
+		return cli.WithStatus(cli.TimedOut, errors.Join(waited, fmt.Errorf("the roll call is closed, but %d who are unknown may not be told. To tell them, %s", r.Counts.Unknown, giveTheList)))
+	case r.Uncounted:
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("the roll call is closed, but some may not be told: %s. %s", uncounted, goesOn))
 	}
-	return cli.WithStatus(cli.TimedOut, fmt.Errorf("the roll call is closed, but %d who are unknown may not be told. To tell them, %s", c.stored.Counts.Unknown, giveTheList))
+	return waited
 }
 
 type rollCallAnswer struct {
@@ -287,20 +295,26 @@ func (rollCallDelete) Help() string { return cli.Example("driftwood rollcall del
 
 func (c *rollCallDelete) Run(ctx context.Context) error {
 	path, found := c.namedRollCall.path(), false
-	if c.DespiteHelp {
-		path += "?despite_help=true"
-	}
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
-		if err := client.Stream(ctx, http.MethodGet, c.namedRollCall.path(), nil, nil); err != nil {
+		call, err := localapi.One[localapi.RollCall](ctx, client, http.MethodGet, path, nil)
+		if err != nil {
 			return err
 		}
+		// A running 3.0.0 would erase it, and knows no despite_help.
+		if !c.DespiteHelp && call.Mine && call.State != "open" && call.Counts.Help > 0 {
+			return fmt.Errorf("%w: %d of the %d", device.ErrNeedsHelp, call.Counts.Help, call.Asked)
+		}
 		found = true
-		return client.Stream(ctx, http.MethodDelete, path, nil, nil)
+		err = client.Stream(ctx, http.MethodDelete, path, nil, nil)
+		if c.DespiteHelp && localapi.CodeOf(err) == localapi.CodeNeedsHelp {
+			err = client.Stream(ctx, http.MethodDelete, path+"?despite_help=true", nil, nil)
+		}
+		return err
 	})
 	switch code := localapi.CodeOf(err); {
 	case code == localapi.CodeNoRollCall && found: // the folder's holder changed just as it was deleted
 		return nil
-	case code == localapi.CodeNeedsHelp:
+	case code == localapi.CodeNeedsHelp, errors.Is(err, device.ErrNeedsHelp):
 		return fmt.Errorf("%w. 'driftwood rollcall show' lists them, and --despite-help erases the table all the same", err)
 	}
 	return err

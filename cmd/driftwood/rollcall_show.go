@@ -30,7 +30,10 @@ func (f format) printRollCall(w io.Writer, r localapi.RollCall, shown func(local
 
 const callerRevoked = "the caller's phone has been revoked, so nobody reads an answer until they have a new one"
 
-const giveTheList = "give 'driftwood rollcall remind' the same --team or --to-file"
+const (
+	giveTheList = "give 'driftwood rollcall remind' the same --team or --to-file"
+	uncounted   = "this device was restored or replaced, and no phone has yet said whether more people were asked"
+)
 
 // heldBack says, by hindrance, what becomes of the user's own answer.
 var heldBack = map[string]string{
@@ -73,6 +76,9 @@ func shownRollCall(r localapi.RollCall) string {
 		}
 		if r.TextCut {
 			shown += "\n    this is only the start of the question: give 'driftwood rollcall remind' all of it with --question"
+		}
+		if r.Uncounted {
+			shown += "\n    the table may LACK PEOPLE: " + uncounted
 		}
 		if n.Unknown > 0 {
 			shown += fmt.Sprintf("\n    %d of the %d who were asked are UNKNOWN, because this device was restored or replaced. To reach them, %s.", n.Unknown, r.Asked, giveTheList)

@@ -35,6 +35,7 @@ type RollCall struct {
 	Counts      *Counts `json:"counts,omitempty"`
 	Recovered   bool    `json:"recovered,omitempty"`
 	TextCut     bool    `json:"text_cut,omitempty"`
+	Uncounted   bool    `json:"uncounted,omitempty"`
 	Unconfirmed bool    `json:"unconfirmed,omitempty"`
 	LateHelp    bool    `json:"late_help,omitempty"`
 
@@ -101,7 +102,7 @@ type Audience struct {
 
 // Question starts a roll call, or adds people to one.
 type Question struct {
-	Text string `json:"text"`
+	Text string `json:"text,omitempty"` // a running 3.0.0 refuses a reminder that has one
 	Audience
 }
 
@@ -112,8 +113,8 @@ func rollCallOf(r device.RollCall) RollCall {
 		ID: r.ID, Caller: r.Caller, Mine: r.Mine, Text: r.Text, Team: r.Team, Started: r.Started.UTC(), ValidUntil: r.ValidUntil.UTC(),
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
-		Unconfirmed: r.Unconfirmed,
-		Owed:        r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
+		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
+		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {
 		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}

@@ -178,9 +178,22 @@ func (s *Set) tellWitnesses(c *call) {
 	}
 }
 
+const mostWitnesses = 16
+
+// isUncounted reports whether no witness has spoken since the caller lost a store. In a recovered table the first names stand for them.
+func (s *Set) isUncounted(c *call) bool {
+	if c.uncounted || !c.recovered || c.unknown() > 0 {
+		return c.uncounted
+	}
+	first := s.listing(c)
+	return !slices.ContainsFunc(first[:min(len(first), mostWitnesses)], func(row listed) bool {
+		p := s.peer(c, row.name)
+		return !p.unsure || len(p.answers) > 0
+	})
+}
+
 func witnessesAmong(all []*peer) []*peer {
-	const enough = 16
 	asked := slices.DeleteFunc(slices.Clone(all), func(p *peer) bool { return p.revoked })
 	slices.SortStableFunc(asked, func(a, b *peer) int { return cmp.Compare(a.askedAt, b.askedAt) })
-	return asked[:min(len(asked), enough)]
+	return asked[:min(len(asked), mostWitnesses)]
 }

@@ -97,6 +97,7 @@ type Call struct {
 	// If it is Mine:
 	Counts      [states]int // by State
 	Unknown     int         // people who were asked, and may have no row
+	Uncounted   bool        // a lost store may have asked even more, and no phone that would know has said
 	Recovered   bool        // this device knows the call only from its answers
 	TextCut     bool        // so Text is only the start of the question
 	Unconfirmed bool        // or nothing but other phones' word shows that this device's name has asked it
@@ -180,7 +181,7 @@ func (s *Set) describe(c *call) Call {
 		for state, count := range c.counts {
 			d.Counts[State(state).despite(d.Hindrance)] += count
 		}
-		d.LateHelp, d.Unconfirmed = c.lateHelp && c.counts[Help] > 0, c.unconfirmed
+		d.LateHelp, d.Unconfirmed, d.Uncounted = c.lateHelp && c.counts[Help] > 0, c.unconfirmed, s.isUncounted(c)
 		return d
 	}
 	p := s.peer(c, c.caller)
@@ -289,6 +290,8 @@ func (e *UnsentError) Error() string { return fmt.Sprintf("the message to %s was
 
 // Lagging looks at some of a call's peers, from a name on, for one whose last message has yet to come as far as a state. It
 // returns the name to go on from, which is empty at the end. A name that no device holds is not waited for.
+//
+// The witnesses are waited for too: to be told of people who were added, and to say whom an end must reach.
 func (s *Set) Lagging(typed, from string, state report.State) (next string, lags bool, err error) {
 	c, err := s.find(typed)
 	if err != nil {
@@ -302,6 +305,9 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 		}
 		some = append(some, p)
 	}
+	if len(some) > 0 && s.owes(duty{c.id, witnesses}) {
+		return some[0].name, true, nil
+	}
 	for _, p := range some {
 		sent := s.progress(p)
 		switch {
@@ -310,11 +316,17 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 		case p.isUntold() && c.mine && c.closedMs != 0: // she was never asked
 		case p.withdrawn && !(c.mine && s.owes(duty{c.id, p.name})):
 			return "", false, &UnsentError{p.name, report.Cancelled}
-		case s.owes(duty{c.id, p.name}), p.pos != 0 && sent.State < state && !(c.mine && sent.NoDevice):
+		case s.owes(duty{c.id, p.name}):
+			return p.name, true, nil
+		case c.mine && c.closedMs == 0 && sent.State == report.Saved && p.reached && !s.isUnderWay(p.last): // only a quiet note is on its way
+		case p.pos != 0 && sent.State < state && !(c.mine && sent.NoDevice):
 			return p.name, true, nil
 		case sent.State > report.Delivered && (!c.mine || c.closedMs != 0 || p.silent()):
 			return "", false, &UnsentError{p.name, sent.State}
 		}
+	}
+	if next == "" && len(some) > 0 && c.closedMs != 0 && s.isUncounted(c) {
+		return some[0].name, true, nil
 	}
 	return next, false, nil
 }
