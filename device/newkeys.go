@@ -13,10 +13,10 @@ var ErrKeyChanged = errors.New("this would go to a new key, which is mostly a ne
 const keyWait = 10 * time.Second
 
 // Check is Find, after asking the relays whether a name in the conversation has passed to another device. The device otherwise
-// learns that only by writing to it. If no relays answer within ten seconds, Check returns what was known before.
+// learns that only by writing to it. Without their answer in ten seconds, Check returns what was known before, as Unchecked.
 func (c Conversations) Check(ctx context.Context, id string) (Conversation, error) {
 	found, err := c.Find(id)
-	if err != nil || c.d.offline {
+	if err != nil {
 		return found, err
 	}
 	names := []string{found.ID}
@@ -26,18 +26,34 @@ func (c Conversations) Check(ctx context.Context, id string) (Conversation, erro
 			names = append(names, member.Name)
 		}
 	}
-	starting, cancel := context.WithDeadline(ctx, c.d.opened.Add(firstContact))
+	fresh := c.d.refreshKeys(ctx, names)
+	found, err = c.Find(id)
+	found.Protected.Unchecked = !fresh
+	return found, err
+}
+
+func (d *Device) refreshKeys(ctx context.Context, names []string) (fresh bool) {
+	if d.offline {
+		return false
+	}
+	starting, cancel := context.WithDeadline(ctx, d.opened.Add(firstContact))
 	defer cancel()
-	c.d.WaitStatus(starting, func(s Status) bool { return len(s.Connected) > 0 })
-	if status, err := c.d.Status(); err != nil || len(status.Connected) == 0 {
-		return found, err
+	d.WaitStatus(starting, func(s Status) bool { return len(s.Connected) > 0 })
+	if status, err := d.Status(); err != nil || len(status.Connected) == 0 {
+		return false
 	}
 	ctx, cancel = context.WithTimeout(ctx, keyWait)
 	defer cancel()
-	c.d.await(ctx, func(done func(error)) {
-		c.d.core.RefreshKeys(names, func() bool { return ctx.Err() == nil }, func() { done(nil) })
+	err := d.await(ctx, func(done func(error)) {
+		d.core.RefreshKeys(names, func() bool { return ctx.Err() == nil }, func(fresh bool) {
+			if fresh {
+				done(nil)
+			} else {
+				done(context.DeadlineExceeded)
+			}
+		})
 	})
-	return c.Find(id)
+	return err == nil
 }
 
 // SendChecked is Send for a message whose writer has not been warned of a new key. After a Check, it refuses the message with

@@ -35,6 +35,7 @@ func (c *secrecyCommand) Run(ctx context.Context) error {
 	found, err := callOnce[localapi.Conversation](ctx, &c.folder, http.MethodPost, conversationPath(id)+"/check", nil)
 	if localapi.CodeOf(err) == "unknown_call" { // release 3.0.0 runs the device
 		found, err = callOnce[localapi.Conversation](ctx, &c.folder, http.MethodGet, conversationPath(id), nil)
+		found.Protected.Unchecked = true
 	}
 	if err != nil {
 		return err
@@ -46,10 +47,17 @@ func (c *secrecyCommand) Run(ctx context.Context) error {
 	return err
 }
 
+func protectedWord(p device.Secrecy) string {
+	if p.Unchecked {
+		return "protected, unless a phone has been replaced: no relay has said"
+	}
+	return "protected"
+}
+
 func whySending(p device.Secrecy) string {
 	switch {
 	case p.Sending:
-		return "protected"
+		return protectedWord(p)
 	case p.Asked:
 		return "not yet: it waits for the other phone, which takes up to 30 days if that was upgraded"
 	}
@@ -59,7 +67,7 @@ func whySending(p device.Secrecy) string {
 func whyReceiving(p device.Secrecy) string {
 	switch {
 	case p.Receiving:
-		return "protected"
+		return protectedWord(p)
 	case !p.NotBefore.IsZero():
 		return "not before " + p.NotBefore.Local().Format(time.DateOnly) + ", so that an earlier backup of this device can still open its mail"
 	}

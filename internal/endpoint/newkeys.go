@@ -1,20 +1,20 @@
 package endpoint
 
-// RefreshKeys asks the relays who holds each of some names, a few at a time so that mail can pass. It calls done once two
-// have answered for all, or have been given up on. It asks about no more once they are not wanted.
-func (e *Endpoint) RefreshKeys(names []string, wanted func() bool, done func()) {
+// RefreshKeys asks the relays who holds each of some names, a few at a time so that mail can pass, while they are wanted.
+// It tells done whether two relays have answered for all.
+func (e *Endpoint) RefreshKeys(names []string, wanted func() bool, done func(fresh bool)) {
 	const atOnce = 8
 	some := names[:min(len(names), atOnce)]
-	open := len(some)
+	open, allFresh := len(some), true
 	if open == 0 || !wanted() {
-		done()
+		done(open == 0)
 		return
 	}
 	for _, name := range some {
-		e.cards.Refresh(name, func(bool) {
-			open--
+		e.cards.Refresh(name, func(fresh bool) {
+			open, allFresh = open-1, allFresh && fresh
 			if open == 0 {
-				e.RefreshKeys(names[len(some):], wanted, done)
+				e.RefreshKeys(names[len(some):], wanted, func(rest bool) { done(allFresh && rest) })
 			}
 		})
 	}

@@ -26,6 +26,15 @@ func TestOpeningAProtectedConversationLooksForANewKey(t *testing.T) {
 	p.shows("#peer", "not yet protected")
 }
 
+func TestProtectionIsUnknownWhileNoRelayAnswers(t *testing.T) {
+	n, amina, bilal, p := pair(t)
+	p.talkTo("chen")
+	protectThenReplace(t, n, amina, bilal, func() {})
+	n.StopRelays()
+	p.talkTo("bilal")
+	p.shows("#peer", "protection unknown")
+}
+
 func TestNothingGoesToANewKeyUnasked(t *testing.T) {
 	t.Parallel()
 	for _, to := range []string{"bilal", "north@amina"} {

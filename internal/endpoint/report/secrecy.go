@@ -12,4 +12,6 @@ type Secrecy struct {
 	Asked bool `json:"asked,omitempty"`
 	// NotBefore, if it is set, is when receiving can be protected at the earliest, since this device was upgraded or emptied.
 	NotBefore time.Time `json:"not_before,omitzero"`
+	// Unchecked follows a look for new keys that two relays have not answered. A phone may then have been replaced.
+	Unchecked bool `json:"unchecked,omitempty"`
 }

@@ -26,7 +26,7 @@
  *   attachments?: Attachment[], unkept?: number, reason?: string, key_changed?: boolean}} Unsent
  * @typedef {{id: string, order: number, name: string, display_name: string, desk_name?: string, team?: Team, unread: number,
  *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, last?: Message,
- *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string}}} Conversation
+ *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string, unchecked?: boolean}}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
  *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean, bridges_cautious?: boolean,

@@ -21,6 +21,8 @@ const recheckMs = 60_000;
 
 export class Pane {
   #nextCheck = 0;
+  /** The last look for new keys had no answer. */
+  #unchecked = false;
   #badge = element("span", { className: "unread", hidden: true });
   #heading = element("button", { id: "peer", className: "row", title: words.details, onclick: () => this.#openDetails() });
   /** Says whom the field writes to, even if the device never answers. */
@@ -96,7 +98,15 @@ export class Pane {
     const { protected: claimed, team } = this.thread.timeline.conversation ?? {};
     if (!(claimed?.sending || claimed?.receiving) || document.hidden || performance.now() < this.#nextCheck) return;
     this.#nextCheck = performance.now() + recheckMs * (team?.size ?? 1);
-    post(`${conversationPath(this.id)}/check`).then(() => this.thread.refresh(), () => {});
+    post(`${conversationPath(this.id)}/check`).then(([checked]) => Boolean(checked.protected.unchecked), () => true).then((unchecked) => {
+      this.#unchecked = unchecked;
+      this.thread.refresh();
+    });
+  }
+
+  /** @param {Conversation} conversation */
+  #withDoubt(conversation) {
+    return { ...conversation, protected: { ...conversation.protected, unchecked: this.#unchecked } };
   }
 
   close() {
@@ -114,7 +124,7 @@ export class Pane {
   /** @param {Conversation} conversation */
   #draw(conversation) {
     const { id, display_name: name, desk_name, team, key_changed, draft } = conversation;
-    const note = [team && headcount(team), protectionMark(conversation)].filter(Boolean).join(" · ");
+    const note = [team && headcount(team), protectionMark(this.#withDoubt(conversation))].filter(Boolean).join(" · ");
     this.#earlyHeading.replaceWith(this.#heading);
     arrange(this.#heading, [
       { key: [], make: () => avatar(id) },
@@ -128,7 +138,7 @@ export class Pane {
   #openDetails() {
     const { conversation } = this.thread.timeline;
     if (!conversation) return;
-    attempt(() => openDetails(conversation, () => this.composer.forget(),
+    attempt(() => openDetails(this.#withDoubt(conversation), () => this.composer.forget(),
       ["search", words.searchHere, () => this.search(conversation)],
       ["timer", words.timer, () => this.composer.askTimer()]));
   }

@@ -206,6 +206,8 @@ export default {
   protected: "محمية",
   protectedSending: "محمية عند الإرسال",
   protectedReceiving: "محمية عند الاستلام",
+  protectionUnchecked: "مشفّرة، والحماية غير معروفة",
+  protectedUnlessReplaced: "محمية، ما لم يُستبدل أحد الهواتف. لم يصل ردّ بشأن ذلك.",
   unprotected: "مشفّرة، وغير محمية بعد",
   yourMessages: "ما ترسله",
   theirMessages: "ما تستلمه",

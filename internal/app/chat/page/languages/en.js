@@ -212,6 +212,8 @@ export default {
   protected: "Protected",
   protectedSending: "Protected when you send",
   protectedReceiving: "Protected when you receive",
+  protectionUnchecked: "Encrypted, protection unknown",
+  protectedUnlessReplaced: "Protected, unless a phone has been replaced. The relays have not said.",
   unprotected: "Encrypted, not yet protected",
   yourMessages: "What you send",
   theirMessages: "What you receive",
