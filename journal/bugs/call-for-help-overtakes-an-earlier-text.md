@@ -1,0 +1,11 @@
+# A call for help overtakes an earlier text from the page
+
+Open.
+
+**Who found it.** An independent test of the clients.
+
+**How it shows.** No relay answers for six seconds. She sends "All is well here, do not come", and four seconds later touches "I need help". The caller's inbox has the call first and the text last, with no mark.
+
+**Cause.** `Unsent.SendChecked` in `device/newkeys.go` waits up to ten seconds for keys before it takes a place in the line. An answer is stored at once.
+
+**Script.** `cases/bug-client-call-for-help-overtakes-an-earlier-text`.

@@ -1,0 +1,11 @@
+# An old draft goes to a new key unasked
+
+Open.
+
+**Who found it.** An independent test of the clients.
+
+**How it shows.** A draft is begun under "Protected", its recipient's phone is replaced, and the page is reloaded. Send then goes to the new key with no "Send anyway". So does a team's post, where only the heading has changed.
+
+**Cause.** `pane.js` calls `Composer.follow` before the stored draft is in the field, so the draft counts as begun after the warning. A team's composer also starts as warned.
+
+**Script.** `cases/bug-client-old-draft-goes-to-a-new-key-unasked`.
