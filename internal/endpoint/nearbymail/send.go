@@ -44,6 +44,10 @@ func (s *session) send() {
 	if !s.member.Vetted(s.recheckAfter()) {
 		return
 	}
+	if s.Outbox.AwaitsMarks(s.name) {
+		s.nextSend.NoLater(s.env.Host, s.env.Now()+timers.HoldLook, s.send)
+		return
+	}
 	s.Outbox.SealToCarry(s.name, 2*lettersAtOnce)
 	if len(s.given) < lettersAtOnce {
 		s.Outbox.Carry(s.name, func(ref wire.Ref) bool { return slices.Contains(s.given, ref) }, s.give)

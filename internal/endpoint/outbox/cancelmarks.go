@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -52,6 +54,7 @@ func (o *Outbox) nextMarks() {
 	search.question, search.askedAt, search.replied, search.found = nil, 0, nil, nil
 	if len(search.left) == 0 {
 		search.alarm.Stop()
+		heldForMarks.Take(o.env.Store)
 		return
 	}
 	search.question = &wire.Ask{Question: o.env.Chance.Uint64(), From: own, To: own}
@@ -80,6 +83,28 @@ func (o *Outbox) askForMarks() {
 		}
 	}
 	o.env.After(&search.alarm, timeout+now-search.askedAt, o.askForMarks)
+}
+
+// heldForMarks has the time, by the device's clock, at which mail for a camp first waited for the search.
+const heldForMarks rows.Rewind = 'm'
+
+type heldSince struct{ time.Time }
+
+func (h *heldSince) Code(c *wire.Coder) { c.Time(&h.Time) }
+
+// AwaitsMarks reports whether mail for a name must not be given to a neighbour yet. A link to the relays may take longer than
+// one to the camp, so the mail waits for one. It does so only once, however short the device's runs are.
+func (o *Outbox) AwaitsMarks(name string) bool {
+	s := o.streams[name]
+	if o.marks.question == nil || s == nil || !slices.ContainsFunc(s.queue, func(m *message) bool { return m.mayBeCancelled }) {
+		return false
+	}
+	now := o.env.Host.Clock().Wall
+	since := heldSince{now}
+	if !record.Get(o.env.Store, heldForMarks.Key(), &since) {
+		record.Put(o.env.Store, heldForMarks.Key(), &since)
+	}
+	return o.parts.Links.Connected() || now.Sub(since.Time).Abs() < marksPatience
 }
 
 // takeMarks takes a mark from any relay, since it proves itself. That there is none takes two that are sure.

@@ -44,7 +44,11 @@ func (o *Outbox) onceField(to string, terms report.Terms) label.Fields {
 	for _, file := range terms.Attachments {
 		sums = append(sums, file.Sum)
 	}
-	return label.Fields{label.SentOnce(label.SendTag(mac.Sum(nil)), sums)}
+	fields := label.Fields{label.SentOnce(label.SendTag(mac.Sum(nil)), sums)}
+	if o.parts.Breaks() > 0 {
+		fields = append(fields, label.Field{Kind: label.Forgetful})
+	}
+	return fields
 }
 
 // A keyUse is what a key was first used for.

@@ -39,11 +39,13 @@ const (
 	Nameplate Kind = 20
 	// Once holds a SendTag, and a keyed hash of each attachment.
 	Once Kind = 22
+	// Forgetful is empty. It stands beside Once if the sender has lost a store, and so may be repeating a key.
+	Forgetful Kind = 24
 	// Deal holds a deal.Sealed. The message enters no inbox.
 	Deal Kind = 25
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Deal}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

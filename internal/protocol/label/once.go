@@ -24,6 +24,13 @@ func SentOnce(tag SendTag, fileSums [][sha256.Size]byte) Field {
 	return Field{Kind: Once, Value: value}
 }
 
+// SendTag returns that of a message which was sent under a key.
+func (f Fields) SendTag() (tag SendTag, found bool) {
+	value, found := f.Get(Once)
+	copy(tag[:], value)
+	return tag, found
+}
+
 // IsFile reports whether some contents are what the field Once says of an attachment.
 func (f Fields) IsFile(index int, contents []byte) bool {
 	value, _ := f.Get(Once)
@@ -64,14 +71,14 @@ func Gist(fields Fields, body []byte) []byte {
 	var said Fields
 	for _, field := range fields {
 		switch field.Kind {
-		case LargeBody, Nameplate:
+		case LargeBody, Nameplate, Forgetful:
 		case Post: // a copy may have an older list of the team
 			ref, _ := fields.Team(Post)
 			said = append(said, Field{Post, []byte(ref.ID.String())})
-		case Attachments: // each copy encrypts them under keys of its own
+		case Attachments: // each copy encrypts them under keys of its own, and its system gives their types and previews
 			files := fields.Attachments()
 			for i := range files {
-				files[i].Secret = blob.Secret{Blob: wire.Blob{Size: files[i].Blob.Size}}
+				files[i] = Attachment{Name: files[i].Name, Secret: blob.Secret{Blob: wire.Blob{Size: files[i].Blob.Size}}}
 			}
 			said = append(said, Attach(files))
 		default:

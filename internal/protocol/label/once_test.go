@@ -21,3 +21,13 @@ func TestAnotherTextUnderOneTagHasAnotherGist(t *testing.T) {
 		t.Error("a thief's text would pass for the true one")
 	}
 }
+
+func TestAGistLeavesOutWhatTheSendersSystemSaysOfAFile(t *testing.T) {
+	gist := func(file Attachment) string {
+		return string(Gist(Fields{Attach([]Attachment{file}), SentOnce(SendTag{1}, make([][32]byte, 1))}, nil))
+	}
+	first := gist(Attachment{Name: "route.kml", Type: "text/xml"})
+	if first != gist(Attachment{Name: "route.kml", Type: "application/xml", Preview: []byte{1}}) || first == gist(Attachment{Name: "other.kml", Type: "text/xml"}) {
+		t.Error("the gist must cover the name, and neither the type nor the preview")
+	}
+}
