@@ -25,6 +25,7 @@ type calendar struct {
 	connected func() bool
 	lookAgain func()
 
+	pruneAt             []byte // the row at which this run goes on, if that is within a tree
 	nextLook, nextBatch host.Alarm
 }
 
@@ -145,21 +146,8 @@ func (s *Set) NotBefore() time.Time {
 // were skipped before those too. A tick that lies ahead stays, however far, since a sender may use it when its time comes.
 func (c *calendar) pruneSome() {
 	const rowsAtOnce = 64
-	for budget := rowsAtOnce; budget > 0 && c.pruning; {
-		old, tree, found := c.oldSpans(budget)
-		delete(c.trees.large, tree)
-		for _, key := range old {
-			c.env.Store.Delete(key)
-		}
-		switch {
-		case len(old) == budget:
-			c.pruneFrom = tree
-		case found && tree < math.MaxUint64:
-			c.pruneFrom = tree + 1
-		default:
-			c.pruning, c.pruneFrom = false, 0
-		}
-		budget -= len(old) + 1
+	for budget := rowsAtOnce; budget > 0 && c.pruning; budget-- {
+		c.pruneNext()
 	}
 	c.save()
 	if c.pruning {
@@ -167,19 +155,39 @@ func (c *calendar) pruneSome() {
 	}
 }
 
-// oldSpans lists up to so many rows that can go, of the next tree that has any skipped keys.
-func (c *calendar) oldSpans(most int) (old [][]byte, tree treeName, found bool) {
-	firstDay := c.days[0]
-	firstTick := letter.TickOf(wire.Date(0).Add(time.Duration(firstDay) * 24 * time.Hour))
-	for key, row := range record.Values[spanRow](c.env.Store, []byte{rows.SkippedKeyTable}, c.pruneFrom.key(rows.SkippedKeyTable)) {
-		of := treeName(binary.BigEndian.Uint64(key[1:]))
-		if !found {
-			tree, found = of, true
-		}
-		if of != tree || len(old) == most || row.skippedOn >= firstDay || letter.Tick(row.keys.Last().High) >= firstTick {
-			break
-		}
-		old = append(old, key)
+// pruneNext deals with one row. The first that must stay ends its tree's turn.
+func (c *calendar) pruneNext() {
+	key, row := c.nextSkipped()
+	if key == nil {
+		c.passTree(math.MaxUint64)
+		return
 	}
-	return old, tree, found
+	tree, firstDay, today := treeName(binary.BigEndian.Uint64(key[1:])), c.days[0], c.days[len(c.days)-1]
+	firstTick := letter.TickOf(wire.Date(0).Add(time.Duration(firstDay) * 24 * time.Hour))
+	c.pruneFrom, c.pruneAt = tree, append(slices.Clip(key), 0)
+	switch {
+	case row.skippedOn > today+1: // under a time that has since been disowned, so its wait begins now
+		row.skippedOn = today
+		record.Put(c.env.Store, key, row)
+	case row.skippedOn < firstDay && letter.Tick(row.keys.Last().High) < firstTick:
+		c.env.Store.Delete(key)
+		clear(c.trees.counts)
+	default:
+		c.passTree(tree)
+	}
+}
+
+func (c *calendar) nextSkipped() (key []byte, row *spanRow) {
+	from := c.pruneAt
+	if from == nil {
+		from = c.pruneFrom.key(rows.SkippedKeyTable)
+	}
+	for key, row := range record.Values[spanRow](c.env.Store, []byte{rows.SkippedKeyTable}, from) {
+		return key, row
+	}
+	return nil, nil
+}
+
+func (c *calendar) passTree(tree treeName) {
+	c.pruning, c.pruneFrom, c.pruneAt = tree < math.MaxUint64, tree+1, nil
 }

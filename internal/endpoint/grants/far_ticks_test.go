@@ -51,3 +51,30 @@ func TestAPairThatAWrongTimeLeftFarAheadStillErasesItsKeys(t *testing.T) {
 	next := r.write(from, trueTime)
 	r.Expect(r.opens(next) && !r.Erase(from, next.Letter, trueTime) && !r.opens(next), "the key stays")
 }
+
+func TestKeysThatWereSkippedUnderATimeFromTheFutureGoInTheirTurn(t *testing.T) {
+	r, from := newRig(t), roster.Key{1}
+	now := wire.DateOf(r.Keeper.Now())
+	r.grant(from)
+	overtaken := r.write(from, now)
+	for _, at := range []wire.Date{now.Add(3000 * day), now} {
+		for range 100 {
+			r.Erase(from, r.write(from, now).Letter, at)
+		}
+	}
+	pruneOn := func(today wire.Day) {
+		r.calendar.days = nil
+		for i := range wire.Day(timers.SkippedKeyDays) {
+			r.calendar.days = append(r.calendar.days, today+1+i-timers.SkippedKeyDays)
+		}
+		for r.calendar.pruning = true; r.calendar.pruning; {
+			r.calendar.pruneSome()
+		}
+	}
+	pruneOn(wire.DayOf(now.Time()) + timers.SkippedKeyDays)
+	r.Expect(r.opens(overtaken), "a key is pruned though nothing shows when it was skipped")
+	pruneOn(wire.DayOf(now.Time()) + 2*timers.SkippedKeyDays)
+	left := 0
+	record.Each(r.Store, rows.SkippedKeyTable, func(_, _ []byte) { left++ })
+	r.Expect(left == 0, "%d rows are left", left)
+}

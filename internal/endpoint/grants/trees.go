@@ -22,8 +22,8 @@ import (
 type Trees struct {
 	store  host.Store
 	namer  hash.Hash
-	latest cut               // a letter is nearly always taken as it is opened, so its leaf is derived only once
-	large  map[treeName]bool // see crowdsDisk
+	latest cut            // a letter is nearly always taken as it is opened, so its leaf is derived only once
+	counts map[string]int // of the rows of skipped keys, by prefix; see cost
 }
 
 // A treeName is the leaf of the seed's tree that roots one sender's. Nobody else can work it out, so 64 bits need only rule out chance.
@@ -33,7 +33,7 @@ const seedHeight = 64
 
 func newTrees(store host.Store, own *card.Identity) *Trees {
 	secret := sha256.Sum256(append([]byte("driftwood/3 tree names\x00"), own.Key.Seed()...))
-	return &Trees{store: store, namer: hmac.New(sha256.New, secret[:]), large: make(map[treeName]bool)}
+	return &Trees{store: store, namer: hmac.New(sha256.New, secret[:]), counts: make(map[string]int)}
 }
 
 func (t *Trees) nameOf(sender roster.Key) treeName {
@@ -53,7 +53,7 @@ type spanRow struct {
 func (r *spanRow) Code(c *wire.Coder) { r.keys.Code(c); r.skippedOn.Code(c) }
 
 // putSpan files a span under its last leaf, so that the first row from any leaf on is the only one that can have it.
-func putSpan(store host.Store, prefix []byte, row spanRow) {
+func putSpan(store host.Store, prefix []byte, row spanRow) (added int) {
 	const thirdOfAPage = 78 // nodes; only two longer rows fit into a page of the store, so such a span is halved
 	nodes := row.keys.Nodes()
 	if nodes > thirdOfAPage {
@@ -62,7 +62,9 @@ func putSpan(store host.Store, prefix []byte, row spanRow) {
 	for rest := row.keys; !rest.Empty(); {
 		row.keys, rest = rest.Cut(nodes)
 		record.Put(store, row.keys.Last().Append(bytes.Clone(prefix)), &row)
+		added++
 	}
+	return added
 }
 
 // A cut is a stored span, split at one leaf.
@@ -156,7 +158,7 @@ func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date) (kept bo
 	}
 	t.latest = cut{}
 	today := wire.DayOf(now.Time())
-	putSpan(t.store, name.key(rows.SkippedKeyTable), spanRow{c.before, today})
+	t.noteAdded(name, putSpan(t.store, name.key(rows.SkippedKeyTable), spanRow{c.before, today}))
 	if c.after.Empty() {
 		t.store.Delete(c.key)
 	} else {
@@ -171,25 +173,6 @@ func (c cut) leapsFarAhead(now wire.Date) bool {
 	const smallStep = 64 // ticks, or four seconds
 	far := letter.Tick(c.leaf.High) > letter.TickOf(now.Add(timers.FarthestTick))
 	return far && !c.before.Empty() && c.leaf.High > c.before.First().High+smallStep
-}
-
-// crowdsDisk reports whether a tree is large and the disk nearly full. Nobody can delete skipped keys, so one sender's flood would
-// stop all mail until they were pruned. Its leaves stay instead, and go with those that its later mail skips.
-func (t *Trees) crowdsDisk(name treeName) bool {
-	const leftForOthers, largeTree = 16 << 20, 2048 // bytes and rows
-	if t.store.Room() >= leftForOthers {
-		return false
-	}
-	if t.large[name] {
-		return true
-	}
-	spans := 0
-	t.store.Scan(name.key(rows.SkippedKeyTable), nil, func(_, _ []byte) bool {
-		spans++
-		return spans < largeTree
-	})
-	t.large[name] = spans == largeTree
-	return t.large[name]
 }
 
 // grantFor returns a sender's whole ticks above the highest that is used. They are the same whenever, and by whichever
