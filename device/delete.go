@@ -12,7 +12,7 @@ import (
 // folder, even with its secret. If some were not there, it still removes the others, and the error
 // is ErrNoMessage.
 func (d *Device) Delete(ctx context.Context, positions ...uint64) error {
-	return d.erase(ctx, positions, func(pos uint64, done func(error)) {
+	return d.erase(ctx, positions, positions, func(pos uint64, done func(error)) {
 		d.core.Delete(pos, func(found bool) {
 			if found {
 				done(nil)
@@ -26,11 +26,11 @@ func (d *Device) Delete(ctx context.Context, positions ...uint64) error {
 // DeleteSent is Delete for the outbox. A message that is neither delivered nor cancelled stays, and
 // the error is then ErrUndelivered. A send's key is remembered for half a year more.
 func (d *Device) DeleteSent(ctx context.Context, positions ...uint64) error {
-	return d.erase(ctx, positions, d.core.DeleteSent)
+	return d.erase(ctx, positions, nil, d.core.DeleteSent)
 }
 
-// erase returns the first kind of refusal, with every position that it concerns.
-func (d *Device) erase(ctx context.Context, positions []uint64, remove func(pos uint64, done func(error))) error {
+// erase returns the first kind of refusal, with every position that it concerns. Received has the positions that are the inbox's.
+func (d *Device) erase(ctx context.Context, positions, received []uint64, remove func(pos uint64, done func(error))) error {
 	var refusal error
 	var refused []uint64
 	for some := range slices.Chunk(positions, deletionsAtOnce) {
@@ -52,6 +52,9 @@ func (d *Device) erase(ctx context.Context, positions []uint64, remove func(pos 
 		if err != nil {
 			return err
 		}
+	}
+	if err := d.sweepFiles(func(pos uint64) bool { return slices.Contains(received, pos) }); err != nil {
+		return err
 	}
 	if err := d.scrubAll(ctx); err != nil || refusal == nil {
 		return err

@@ -94,6 +94,7 @@ type Device struct {
 	neighbours *neighbours
 	lender     lender
 	line       line
+	sweeping   sync.Mutex // for all of sweepFiles
 	closeOnce  sync.Once
 	started    chan struct{} // closed when Open is done with it
 	closeErr   error

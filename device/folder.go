@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"tideline.example/driftwood/internal/app/devicedir"
-	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/protocol/record"
 )
 
 type (
@@ -144,20 +141,6 @@ func Restore(dir string, backup *Backup, secret Secret) error {
 	return devicedir.Folder{Dir: dir, Secret: secret}.Restore(backup)
 }
 
-// A device tells its user of damage for this long.
-const damageNotice = 7 * 24 * time.Hour
-
-// passOnDamage runs on the loop.
-func (d *Device) passOnDamage() {
-	if d.files == nil {
-		return
-	}
-	if damage := d.files.Damage(); !damage.At.Equal(d.damagedAt) {
-		d.damagedAt = damage.At
-		d.core.Attachments().Shelf().NoteLost(damage.Lost)
-	}
-}
-
 // describe adds what the protocol's part of a device does not know.
 func (f Folder) describe(s *Status) {
 	s.Protection = Unprotected.String()
@@ -165,21 +148,7 @@ func (f Folder) describe(s *Status) {
 		return
 	}
 	s.Protection = f.d.files.Protection().String()
-	damage := f.d.files.Damage()
-	if damage.At.IsZero() {
-		return
-	}
-	if time.Since(damage.At) > damageNotice {
-		f.d.files.ForgetDamage()
-		return
-	}
-	s.Damage = Damage{At: damage.At, Other: damage.Unnamed}
-	for _, key := range damage.Lost {
-		if key[0] == rows.InboxTable {
-			s.Damage.Inbox = append(s.Damage.Inbox, record.Number(key))
-		}
-		s.Damage.Other = s.Damage.Other || !rows.Expendable(key) || key[0] == rows.PageTable
-	}
+	s.Damage = f.d.damage()
 }
 
 // obeyWipe runs on the loop. The order is one that an enroller has signed.

@@ -36,7 +36,8 @@ type (
 	// Status describes the device's roster and connections.
 	Status = endpoint.Status
 	// Damage is what a device has found wrong with its store in the last week: when, At; the positions
-	// of the messages that it cost the Inbox; and whether it may have cost Other mail.
+	// of the messages that it cost the Inbox; and whether it may have cost Other mail. Messages whose files
+	// are only missing stay in it until they are back or deleted.
 	Damage = endpoint.Damage
 	// Terms are what a sender may ask of a message: a Key that makes the send safe to repeat, that it
 	// ExpiresIn so long after its delivery, the id of the message that it is a ReplyTo, a Location, and the Tag of the draft that it EndsDraft.

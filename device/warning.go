@@ -13,6 +13,9 @@ const expiryNotice = 48 * time.Hour
 // Warning is the one thing that an app should tell its user about a status, in plain words.
 // It is empty if all is well.
 func Warning(s Status, now time.Time) string {
+	if now.Sub(s.Damage.At) > damageNotice {
+		s.Damage = Damage{}
+	}
 	switch left := s.Expires.Sub(now); {
 	case s.Revoked:
 		return "This device has been revoked or replaced, and cannot send. Ask your operator to enrol it again."

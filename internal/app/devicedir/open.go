@@ -162,7 +162,7 @@ func (f *Files) Damage() sqlitekv.Damage { return f.mail.Damage() }
 // HasRow reports whether the store still has a row, also if the row's file is away.
 func (f *Files) HasRow(key []byte) bool { return f.mail.HasRow(key) }
 
-// ForgetDamage starts that report afresh.
+// ForgetDamage leaves only the rows that are away in that report.
 func (f *Files) ForgetDamage() { f.mail.ForgetDamage() }
 
 // Protection is the kind of secret that the folder needs.

@@ -92,3 +92,14 @@ func (f *Fetcher) dismissWaiters(w *want) {
 		f.env.After(&w.showing, 0, func() { f.dismissWaiters(w) })
 	}
 }
+
+// ReleaseLost is Release for the awaited attachments of messages that can no longer say which those are.
+func (f *Fetcher) ReleaseLost(positions []uint64) {
+	for _, w := range f.wants {
+		for _, pos := range positions {
+			for range f.timesNamed(waiterKey(w.blob, pos)) {
+				f.Release(w.blob, pos)
+			}
+		}
+	}
+}

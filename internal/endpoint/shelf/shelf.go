@@ -17,7 +17,8 @@ import (
 // A Shelf is all of a device's blobs.
 type Shelf struct {
 	env     *env.Env
-	spoiled map[wire.Blob]bool // a page is missing, and the entry does not say so yet
+	spoiled map[wire.Blob]bool   // a page is missing, and the entry does not say so yet
+	counted map[wire.Blob]uint64 // see census.go
 
 	// HasRow is set for a store that keeps rows in files. It finds a row also while its file is away.
 	HasRow func(key []byte) bool
@@ -90,6 +91,7 @@ func (s *Shelf) find(b wire.Blob) (e entry, found bool) {
 
 func (s *Shelf) save(e *entry) {
 	delete(s.spoiled, e.Blob)
+	delete(s.counted, e.Blob)
 	record.Put(s.env.Store, entryKey(e.Blob), e)
 }
 
@@ -128,12 +130,17 @@ func (s *Shelf) Release(b wire.Blob) {
 		e.holders--
 		s.save(&e)
 	default:
-		delete(s.spoiled, b)
-		s.env.Store.Delete(entryKey(b))
-		s.erase(e.place, e.pages())
-		if e.senders > 0 {
-			s.eraseSpares(e.place, e.pages())
-		}
+		s.drop(&e)
+	}
+}
+
+func (s *Shelf) drop(e *entry) {
+	delete(s.spoiled, e.Blob)
+	delete(s.counted, e.Blob)
+	s.env.Store.Delete(entryKey(e.Blob))
+	s.erase(e.place, e.pages())
+	if e.senders > 0 {
+		s.eraseSpares(e.place, e.pages())
 	}
 }
 

@@ -176,6 +176,13 @@ func (s Store) hold(files []report.File) error {
 	return nil
 }
 
+// BlobsIn lists the blobs that a row of rows.UnsentTable holds.
+func BlobsIn(value []byte) []wire.Blob {
+	var r row
+	record.Read(value, &r)
+	return blobsOf(r.files)
+}
+
 // blobsOf leaves out empty files, which have none.
 func blobsOf(files []report.File) (blobs []wire.Blob) {
 	for _, f := range files {

@@ -31,7 +31,7 @@ func TestABulkFolderThatIsAwayCostsNoRow(t *testing.T) {
 	}
 }
 
-func TestAFileThatIsAwayKeepsItsRowUntilTheDamageIsForgotten(t *testing.T) {
+func TestAFileThatIsAwayKeepsItsRowThoughTheDamageIsForgotten(t *testing.T) {
 	t.Parallel()
 	photo := noise("iphoto", 100<<10)
 	for name, takeAway := range map[string]func(path string) error{
@@ -59,7 +59,7 @@ func TestAFileThatIsAwayKeepsItsRowUntilTheDamageIsForgotten(t *testing.T) {
 
 			db = open(t, dir, durabletest.Hasty{})
 			got, err = db.Get(photo.Key)
-			if bytes.Equal(got, photo.Value) == forgotten || err != nil || slices.ContainsFunc(db.Damage().Lost, func(key []byte) bool { return bytes.Equal(key, photo.Key) }) {
+			if !bytes.Equal(got, photo.Value) || err != nil || slices.ContainsFunc(db.Damage().Lost, func(key []byte) bool { return bytes.Equal(key, photo.Key) }) {
 				t.Errorf("%s, forgotten %v: once it is back it gives %d bytes and %v, and reports %+v", name, forgotten, len(got), err, db.Damage())
 			}
 		}

@@ -8,12 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tideline.example/driftwood/internal/platform/kv"
 )
 
 // A bulk file that is missing or cut short may only be away, or on its way back, and its row has the only key
-// to it. So a row that the caller can do without reads as absent and is reported as lost, but stays until ForgetDamage.
+// to it. So a row that the caller can do without reads as absent and is reported as lost, but stays until it is deleted.
 // Reading any other fails, until the file is back or the user gives it up.
 
 // LostMark is the file in BulkDir by which a user says that the missing files will not come back. It holds for one salvage.
@@ -83,19 +84,23 @@ func (db *DB) noteReturned() {
 	})
 }
 
-// ForgetDamage starts the report afresh, and gives up the reported rows whose files are still away.
+// ForgetDamage takes all that is gone for good out of the report. Rows that are only away stay in it, so that
+// the user can still tell what to delete, or whose files to put back.
 func (db *DB) ForgetDamage() {
-	db.writing.Lock()
-	defer db.writing.Unlock()
-	db.use(func() error {
-		db.visitReported(func(key []byte, unread error) {
-			if _, rewritten := db.backlog.Get(key); db.isAway(unread) && !rewritten {
-				db.backlog.Set(kv.Write{Key: key})
-			}
-		})
-		return nil
+	before := db.Damage()
+	away := slices.DeleteFunc(slices.Clone(before.Lost), func(key []byte) bool { return !db.HasRow(key) })
+	if len(away) > 0 && len(away) == len(before.Lost) && !before.Unnamed {
+		return
+	}
+	db.damage.change(func(d *Damage) {
+		switch {
+		case !d.At.Equal(before.At): // more has been found meanwhile
+		case len(away) == 0:
+			*d = Damage{}
+		default:
+			d.Lost, d.Unnamed = away, d.Unnamed && len(away) == MostReported
+		}
 	})
-	db.damage.change(func(d *Damage) { *d = Damage{} })
 }
 
 // HasRow reports whether the store still has a row, also if the row's file is away. It reads no file.

@@ -1,0 +1,102 @@
+package devicedir_test
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
+	"tideline.example/driftwood/internal/app/seam"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/host"
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+var millPhoto = strings.Repeat("The bridge at the old mill. ", 4000)
+
+// withPhotos returns a folder that has received each of these texts with a photo of its own.
+func withPhotos(t *testing.T, texts ...string) devicedir.Folder {
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	folder := devicedir.Folder{Dir: n.Folder("bilal")}
+	amina, bilal := n.Device("amina"), dt.Open(t, folder.Dir, device.Options{})
+	for _, text := range texts {
+		file := dt.Must(amina.Attachments().Store(ctx, device.About{Name: "photo"}, strings.NewReader(millPhoto)))
+		sent := dt.Must(amina.SendWith(ctx, "bilal", []byte(text), device.Terms{Attachments: []device.File{file.File}}))
+		dt.Must(amina.Wait(ctx, sent.Pos, device.Delivered))
+		file.Close()
+	}
+	dt.Check(bilal.Close())
+	return folder
+}
+
+func bulkFiles(dir string) []string {
+	return dt.Must(filepath.Glob(filepath.Join(dir, "mail.bulk", "*")))
+}
+
+func hasPhoto(d *device.Device, pos uint64) bool {
+	file, err := d.Attachments().Open(pos, 0)
+	return err == nil && string(dt.Must(io.ReadAll(file))) == millPhoto
+}
+
+const month = 30 * 24 * time.Hour
+
+func openAMonthLater(dir string) *device.Device {
+	return dt.Must(device.OpenWith(dir, device.Options{Offline: true}, seam.Seams{Clock: func() host.Reading {
+		r := live.SystemClock()
+		r.Wall = r.Wall.Add(month)
+		return r
+	}}))
+}
+
+func TestTheFilesOfALostMessageGoAndNoOthers(t *testing.T) {
+	t.Parallel()
+	folder := withPhotos(t, "Look", "And here")
+	dt.Check(folder.LoseRow(rows.PositionKey(rows.InboxTable, 1)))
+	for name, end := range map[string]func(*device.Device){
+		"a deletion":             func(d *device.Device) { d.Delete(t.Context(), 1) },
+		"the end of the warning": func(d *device.Device) { dt.Must(d.Status()) },
+	} {
+		dir := t.TempDir()
+		copyOver(folder.Dir, dir)
+		d, before := openAMonthLater(dir), bulkFiles(dir)
+		draft := dt.Must(d.Attachments().Store(t.Context(), device.About{Name: "draft"}, strings.NewReader(millPhoto)))
+		end(d)
+		dt.Must(d.SendWith(t.Context(), "amina", nil, device.Terms{Attachments: []device.File{draft.File}}))
+		sound := hasPhoto(d, 2)
+		dt.Check(d.Close())
+		if gone := len(slices.DeleteFunc(before, func(path string) bool { return slices.Contains(bulkFiles(dir), path) })); gone != 1 || !sound {
+			t.Errorf("after %s %d files are gone, and the other photo is there: %v", name, gone, sound)
+		}
+	}
+}
+
+func TestAMessageThatIsAwayForAMonthComesBackWithItsPhoto(t *testing.T) {
+	t.Parallel()
+	text := strings.Repeat("A long report. ", 4000)
+	folder := withPhotos(t, "Look", text)
+	dt.Check(folder.LoseRow(rows.PositionKey(rows.InboxTable, 1)))
+	files, away := bulkFiles(folder.Dir), filepath.Join(t.TempDir(), "away")
+	textFile := files[slices.IndexFunc(files, func(path string) bool { return dt.Must(os.Stat(path)).Size() < int64(len(millPhoto)) })]
+	dt.Check(os.Rename(textFile, away))
+	for range 2 {
+		d := openAMonthLater(folder.Dir)
+		d.Delete(t.Context(), 1)
+		status := dt.Must(d.Status())
+		if status.Expired = false; !slices.Equal(status.Damage.Inbox, []uint64{2}) || strings.Contains(device.Warning(status, time.Now().Add(month)), "damaged") {
+			t.Errorf("it reports %+v", status.Damage)
+		}
+		dt.Check(d.Close())
+	}
+	dt.Check(os.Rename(away, textFile))
+	d := dt.Open(t, folder.Dir, device.Options{Offline: true})
+	if m, err := d.Incoming(2); !bytes.Equal(m.Body, []byte(text)) || !hasPhoto(d, 2) {
+		t.Errorf("the text has %d bytes, %v, and the photo is there: %v", len(m.Body), err, hasPhoto(d, 2))
+	}
+}
