@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/devicedir"
@@ -106,6 +107,9 @@ func (c *restoreCommand) Run() error {
 			cli.Remarkf("The backup is damaged. What is sound has been restored, and 'driftwood inbox' names what is lost.")
 		}
 		status, err := offlineStatus(dir, secret)
+		if aside, _ := os.ReadDir(filepath.Join(dir, devicedir.AsideDir)); len(aside) > 0 {
+			cli.Remarkf("The long texts and attachments of the earlier mail.db are kept in %s. Delete that folder if you will never put that mail.db back.", filepath.Join(dir, devicedir.AsideDir))
+		}
 		if err != nil && device.CheckSecret(dir, secret) != nil {
 			cli.Remarkf("The folder keeps its own passphrase or key. Before it connects, see what it will send with 'driftwood outbox --undelivered'.")
 		} else if err != nil {

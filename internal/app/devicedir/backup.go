@@ -11,15 +11,21 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 )
 
 // A backup is a zip file of the folder's files, sealed as they are. The key and the trust state are
-// their values alone.
-const backupComment = "driftwood-backup 1"
+// their values alone. The small files come last, so a backup that has them was not cut short. They are
+// there twice, with a gap between.
+const (
+	backupKind    = "driftwood-backup "
+	backupComment = backupKind + "1"
+
+	gapEntry, gapSize = "gap", 16 << 10
+)
 
 // markEntry is the same in all backups of a device, whatever their secrets, and tells nothing else.
 const markEntry = "mark"
@@ -74,9 +80,14 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 		small[name] = f.held.seal(name, contents)
 	}
 	for name, contents := range small {
-		if err := add(name, bytes.NewReader(contents)); err != nil {
-			return err
-		}
+		err = cmp.Or(err, add(name, bytes.NewReader(contents)))
+	}
+	err = cmp.Or(err, add(gapEntry, bytes.NewReader(make([]byte, gapSize))))
+	for name, contents := range small {
+		err = cmp.Or(err, add(name+spareSuffix, bytes.NewReader(contents)))
+	}
+	if err != nil {
+		return err
 	}
 	return errors.Join(archive.SetComment(backupComment), archive.Close())
 }
@@ -104,8 +115,9 @@ func (f *Files) verify() error {
 
 // A Backup is a file that Files.Backup wrote.
 type Backup struct {
-	archive *zip.Reader
-	record  *keyRecord
+	entries  []entry
+	unlisted error // why its directory could not be used
+	record   *keyRecord
 }
 
 func badBackup(cause error) error {
@@ -114,14 +126,15 @@ func badBackup(cause error) error {
 
 // ReadBackup reads enough of a backup to tell what secret it needs.
 func ReadBackup(file io.ReaderAt, size int64) (*Backup, error) {
-	archive, err := zip.NewReader(file, size)
-	if err == nil && archive.Comment != backupComment {
-		err = zip.ErrFormat
+	file, b := patchyFile{file, size}, new(Backup)
+	if b.entries, b.unlisted = listEntries(file, size); b.unlisted == errNewerBackup {
+		return nil, b.unlisted
+	} else if b.unlisted != nil {
+		var err error
+		if b.entries, err = findEntries(file, size); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, badBackup(err)
-	}
-	b := &Backup{archive: archive}
 	data, err := b.small(keyFile)
 	if err != nil {
 		return nil, err
@@ -173,18 +186,20 @@ func (b *Backup) mark(secrets []Secret) []byte {
 	return nil
 }
 
+// small reads one of the small files, from its copy if need be.
 func (b *Backup) small(name string) ([]byte, error) {
 	const most = 16 << 20
-	file, err := b.archive.Open(name)
-	if err != nil {
-		return nil, badBackup(err)
+	err := cmp.Or(b.unlisted, fmt.Errorf("it has no %s", name))
+	for _, e := range b.entries {
+		if strings.TrimSuffix(e.name, spareSuffix) != name || e.size > most {
+			continue
+		}
+		var data bytes.Buffer
+		if err = e.copyTo(&data); err == nil {
+			return data.Bytes(), nil
+		}
 	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, most))
-	if err != nil {
-		return nil, badBackup(err)
-	}
-	return data, nil
+	return nil, badBackup(err)
 }
 
 // unlock returns the folder's key, and the small files, still sealed, once each of them has opened.
@@ -204,30 +219,12 @@ func (b *Backup) unlock(secret Secret) (key box.Key, sealed map[string][]byte, e
 	return key, sealed, nil
 }
 
-// Check reads all that a restore takes from a backup, and compares its checksums.
-func (b *Backup) Check() error { return b.checkAllBut(markEntry, lineageEntry) }
-
-func (b *Backup) checkAllBut(names ...string) error {
-	for _, entry := range b.archive.File {
-		if slices.Contains(names, entry.Name) {
-			continue
-		}
-		if err := copyEntry(io.Discard, entry); err != nil {
+// Check reads all of a backup, and compares its checksums.
+func (b *Backup) Check() error {
+	for _, e := range b.entries {
+		if err := e.copyTo(io.Discard); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func copyEntry(w io.Writer, entry *zip.File) error {
-	if entry.Method != zip.Store {
-		return badBackup(zip.ErrAlgorithm)
-	}
-	contents, err := entry.Open()
-	if err != nil {
-		return badBackup(err)
-	}
-	defer contents.Close()
-	_, err = io.Copy(w, contents)
-	return err
+	return b.unlisted
 }

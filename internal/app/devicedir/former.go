@@ -31,7 +31,7 @@ func (f *Files) FormerKeys(b *Backup, secret Secret) (keys *grants.FormerKeys, e
 	defer readingFormer.Unlock()
 	defer func() { err = errors.Join(err, h.dropRestoring()) }()
 	err = durable.EnsureDir(h.disk(), h.path(restoringDir))
-	for _, entry := range b.archive.File {
+	for _, entry := range b.entries {
 		if err == nil && isStoreEntry(entry) {
 			err = h.unpack(entry, restoringDir)
 		}

@@ -127,6 +127,9 @@ func (h *held) join(identity *card.Identity, old *card.Card, pass *card.Pass) (e
 
 // createMail gives a device's first store its seed, so that no backup can lack that. A later store draws its own, and waits.
 func (h *held) createMail(first bool) error {
+	if err := sqlitekv.SetBulkAside(h.disk(), h.path(bulkDir)); err != nil {
+		return err
+	}
 	if !first {
 		return sqlitekv.Create(h.path(mailFile), h.mailOptions(), nil)
 	}

@@ -113,9 +113,9 @@ func (h *held) draftMail(b *Backup) error {
 			return err
 		}
 	}
-	for _, entry := range b.archive.File {
+	for _, entry := range b.entries {
 		dir := restoringDir
-		if path.Dir(entry.Name) == bulkDir && filepath.IsLocal(entry.Name) {
+		if path.Dir(entry.name) == bulkDir && filepath.IsLocal(entry.name) {
 			dir = restoringBulk
 		} else if !isStoreEntry(entry) {
 			continue
@@ -136,19 +136,18 @@ func (h *held) draftMail(b *Backup) error {
 	return errors.Join(err, unlessAbsent(h.disk().Remove(mark)))
 }
 
-func isStoreEntry(entry *zip.File) bool {
-	return entry.Name == mailFile || entry.Name == mailFile+sqlitekv.LogSuffix
+func isStoreEntry(entry entry) bool {
+	return entry.name == mailFile || entry.name == mailFile+sqlitekv.LogSuffix
 }
 
 // unpack takes a damaged file too: the store mends what it can, and reports the rest.
-func (h *held) unpack(entry *zip.File, dir string) error {
-	name := filepath.Base(entry.Name)
+func (h *held) unpack(entry entry, dir string) error {
+	name := filepath.Base(entry.name)
 	file, err := h.disk().Open(h.path(filepath.Join(dir, name)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	err = copyEntry(io.NewOffsetWriter(file, 0), entry)
-	if errors.Is(err, zip.ErrChecksum) || dir == restoringBulk && (errors.Is(err, zip.ErrFormat) || errors.Is(err, io.ErrUnexpectedEOF)) {
+	if err = entry.copyTo(io.NewOffsetWriter(file, 0)); errors.Is(err, zip.ErrChecksum) {
 		// A bulk file never changes under its name, so the folder's own, if it has one, is the better copy.
 		own, _ := os.ReadFile(h.path(filepath.Join(bulkDir, name)))
 		_, err = file.WriteAt(own, 0)
@@ -172,8 +171,11 @@ func (h *held) checkDraft() error {
 	return errors.Join(err, mail.Close())
 }
 
-// adoptDraft moves the main file last. The store then sweeps away the bulk files of the one that it replaces.
+// adoptDraft moves the main file last.
 func (h *held) adoptDraft() error {
+	if err := sqlitekv.SetBulkAside(h.disk(), h.path(bulkDir)); err != nil {
+		return err
+	}
 	files, err := os.ReadDir(h.path(restoringBulk))
 	for _, file := range files {
 		err = errors.Join(err, h.moveUp(restoringBulk, file.Name()))

@@ -39,9 +39,9 @@ func (b *Backup) covers(earlier *Backup) bool {
 
 func (b *Backup) mailSums() map[string]uint32 {
 	sums := make(map[string]uint32)
-	for _, entry := range b.archive.File {
-		if strings.HasPrefix(entry.Name, mailFile) || strings.HasPrefix(entry.Name, bulkDir) {
-			sums[entry.Name] = entry.CRC32
+	for _, entry := range b.entries {
+		if strings.HasPrefix(entry.name, mailFile) || strings.HasPrefix(entry.name, bulkDir) {
+			sums[entry.name] = entry.sum
 		}
 	}
 	return sums
@@ -91,7 +91,7 @@ func (b *Backup) readBack(secret Secret) error {
 			return err
 		}
 	}
-	return b.checkAllBut()
+	return b.Check()
 }
 
 // keepEarlier renames the file at a path, unless this backup covers it.

@@ -2,6 +2,7 @@ package devicedir
 
 import (
 	"errors"
+	"fmt"
 
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -33,6 +34,9 @@ func (h *held) openToRun(own *card.Identity) (_ *sparekv.Store, err error) {
 		if mail.Close(); !errors.Is(err, sqlitekv.ErrRestart) {
 			break
 		}
+	}
+	if errors.Is(err, sparekv.ErrUnread) {
+		err = fmt.Errorf("%s may have lost its keys for protected mail, and %w\nMake %s readable. Or move it away, and go on without the saved mail that only it can open", mailFile, err, h.path(secretsFile))
 	}
 	return nil, err
 }

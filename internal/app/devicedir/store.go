@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"sync"
 
 	"tideline.example/driftwood/internal/endpoint/legacy"
@@ -15,6 +16,9 @@ import (
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/host"
 )
+
+// AsideDir is where a folder keeps the long texts and attachments of a store that another has replaced.
+var AsideDir = filepath.Join(bulkDir, sqlitekv.AsideDir)
 
 func (h *held) mailOptions() sqlitekv.Options {
 	return sqlitekv.Options{
@@ -59,7 +63,7 @@ func addChecksums(mail *sqlitekv.DB) error {
 
 func adviseOnMail(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) && !durable.Full(err) && !durable.ReadOnly(err) {
-		return fmt.Errorf("%w\nMove any %s away, and restore a backup in this folder. If there is none, join with the same pass again, to go on with an empty inbox and outbox", err, mailFile)
+		return fmt.Errorf("%w\nMove any %s* away, and restore a backup in this folder. If there is none, join with the same pass again, to go on with an empty inbox and outbox", err, mailFile)
 	}
 	return err
 }
@@ -81,7 +85,7 @@ func (f Folder) removeStores() (err error) {
 			err = errors.Join(err, unlessAbsent(f.disk().Remove(f.path(name))))
 		}
 	}
-	return errors.Join(err, f.emptyDir(bulkDir, f.disk().Remove), f.disk().SyncDir(f.Dir))
+	return errors.Join(err, f.emptyDir(AsideDir, f.disk().Remove), f.emptyDir(bulkDir, f.disk().Remove), f.disk().SyncDir(f.Dir))
 }
 
 func unlessAbsent(err error) error {

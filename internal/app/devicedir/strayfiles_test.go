@@ -2,6 +2,7 @@ package devicedir_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
@@ -68,7 +70,7 @@ func TestTheFilesOfALostMessageGoAndNoOthers(t *testing.T) {
 		d, before := openAMonthLater(dir), bulkFiles(dir)
 		draft := dt.Must(d.Attachments().Store(t.Context(), device.About{Name: "draft"}, strings.NewReader(millPhoto)))
 		end(d)
-		dt.Must(d.SendWith(t.Context(), "amina", nil, device.Terms{Attachments: []device.File{draft.File}}))
+		dt.Check(d.Unsent().Keep(t.Context(), "amina", device.UnsentMessage{Terms: device.Terms{Key: "later", Attachments: []device.File{draft.File}}}))
 		sound := hasPhoto(d, 2)
 		dt.Check(d.Close())
 		if gone := len(slices.DeleteFunc(before, func(path string) bool { return slices.Contains(bulkFiles(dir), path) })); gone != 1 || !sound {
@@ -98,5 +100,38 @@ func TestAMessageThatIsAwayForAMonthComesBackWithItsPhoto(t *testing.T) {
 	d := dt.Open(t, folder.Dir, device.Options{Offline: true})
 	if m, err := d.Incoming(2); !bytes.Equal(m.Body, []byte(text)) || !hasPhoto(d, 2) {
 		t.Errorf("the text has %d bytes, %v, and the photo is there: %v", len(m.Body), err, hasPhoto(d, 2))
+	}
+}
+
+func TestAStoreThatIsPutBackFindsItsFilesThoughAnotherHasRun(t *testing.T) {
+	t.Parallel()
+	original := withPhotos(t, "Look")
+	emptied := devicedir.Folder{Dir: t.TempDir()}
+	copyOver(original.Dir, emptied.Dir)
+	d, path := dt.Must(open(emptied)), filepath.Join(t.TempDir(), "backup")
+	dt.Check(errors.Join(d.Delete(t.Context(), 1), saveBackup(d, path), d.Close()))
+	_, own, err := original.Credentials()
+	dt.Check(err)
+	pass := &card.Pass{Card: own, Bundle: dt.Must(original.Outline()).Roster}
+
+	for name, replace := range map[string]func(devicedir.Folder) error{
+		"restore": func(f devicedir.Folder) error { return device.WithBackup(path, f.Restore) },
+		"join":    func(f devicedir.Folder) error { return f.Join(pass) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			folder := devicedir.Folder{Dir: t.TempDir()}
+			copyOver(original.Dir, folder.Dir)
+			store, litter := filepath.Join(folder.Dir, "mail.db"), filepath.Join(folder.Dir, "mail.bulk", "00")
+			dt.Check(errors.Join(os.Rename(store, store+".old"), replace(folder), os.WriteFile(litter, nil, 0o600)))
+			d := dt.Must(open(folder))
+			for ctx := dt.Context(t); slices.Contains(bulkFiles(folder.Dir), litter); time.Sleep(50 * time.Millisecond) {
+				dt.Check(ctx.Err()) // the store has yet to sweep
+			}
+			dt.Check(errors.Join(d.Close(), os.Rename(store+".old", store), os.Remove(store+"-ages")))
+			if !hasPhoto(dt.Open(t, folder.Dir, device.Options{Offline: true}), 1) {
+				t.Error("the photo is gone")
+			}
+		})
 	}
 }

@@ -40,7 +40,7 @@ func upgradeStore(mail *sqlitekv.DB, own *card.Identity) (upgraded bool, err err
 		}
 	})
 	if needs > 0 {
-		return false, fmt.Errorf("its undelivered mail needs %d MiB free: %w", needs>>20+1, syscall.ENOSPC)
+		return false, fmt.Errorf("its undelivered mail needs %d MiB free: %w", (needs+mail.Shortfall())>>20+1, syscall.ENOSPC)
 	}
 	return upgraded && err == nil, err
 }

@@ -23,6 +23,7 @@ import (
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/platform/localweb"
 )
 
@@ -41,6 +42,8 @@ const (
 const (
 	patience = 15 * time.Second // for a holder that does not answer
 	poll     = 10 * time.Millisecond
+
+	mostRepairs = 3 // in one command
 )
 
 var errSilentHolder = errors.New("another program has this device open and does not answer: stop it, or resume it if it is suspended")
@@ -71,6 +74,9 @@ func hold(need Need, options device.Options) (*Hold, error) {
 	}
 	options.Offline, options.Brief = need == Disk, need == Network
 	d, err := device.Open(dir, options)
+	for repairs := 0; errors.Is(err, sqlitekv.ErrRestart) && repairs < mostRepairs; repairs++ {
+		d, err = device.Open(dir, options)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +211,7 @@ func claim(ctx context.Context, client *localapi.Client, need Need) (Need, error
 
 // Use calls work with a client of the device, and again whenever a change of holder breaks it.
 func Use(ctx context.Context, need Need, options device.Options, work func(*localapi.Client) error) error {
-	heldByOld := false
+	heldByOld, repairs := false, 0
 	for steady := time.Now(); ; {
 		open := hold
 		if heldByOld {
@@ -230,7 +236,14 @@ func Use(ctx context.Context, need Need, options device.Options, work func(*loca
 		if h != nil {
 			// A device that only ever runs short commands has no other time to find a newer roster.
 			h.Device.WaitStatus(ctx, func(s device.Status) bool { return !s.Searching })
-			if failure := h.Close(); failure != nil {
+			failure := h.Close()
+			// A repair stops the device, whose next start goes on from it. A command that sends must not repeat itself
+			// on a store that may have forgotten its first try.
+			if errors.Is(failure, sqlitekv.ErrRestart) && need == Disk && err != nil && repairs < mostRepairs {
+				repairs++
+				continue
+			}
+			if failure != nil {
 				return failure
 			}
 		}

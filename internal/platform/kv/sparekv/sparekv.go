@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -29,6 +30,9 @@ const (
 	// leftFree is the room that a spare leaves to the store.
 	leftFree = 1 << 20
 )
+
+// ErrUnread reports a spare that a damaged store needs, and that cannot be read just now.
+var ErrUnread = errors.New("the second copy cannot be read")
 
 // Config says which rows are kept twice, and where.
 type Config struct {
@@ -81,7 +85,7 @@ func Open(db *sqlitekv.DB, damaged bool, config Config) (*Store, error) {
 	}
 	// A spare that only cannot be used just now may have the last copy of what a damaged store has lost.
 	if damaged && err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, kv.ErrDamaged) {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrUnread, err)
 	}
 	if err := s.follow(); errors.Is(err, sqlitekv.ErrRestart) {
 		return nil, err

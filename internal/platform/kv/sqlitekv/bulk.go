@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
@@ -193,25 +192,6 @@ func (db *DB) removeBulk(files [][]byte) {
 			if _, err := os.Lstat(path); err == nil && (db.snapshots > 0 || db.Disk.Remove(path) != nil) {
 				db.swept = false
 			}
-		}
-	}
-}
-
-// sweep removes the files that a crash or a failed commit has left without a row.
-func (db *DB) sweep() {
-	if db.swept || db.BulkDir == "" || db.untrimmed {
-		return
-	}
-	db.swept = true
-	entries, _ := os.ReadDir(db.BulkDir)
-	for _, entry := range entries {
-		file, err := hex.DecodeString(strings.TrimSuffix(entry.Name(), twinSuffix))
-		named := true
-		if err == nil {
-			err = db.use(func() (err error) { named, err = db.names(file); return err })
-		}
-		if err == nil && !named {
-			db.removeBulk([][]byte{file})
 		}
 	}
 }

@@ -55,6 +55,9 @@ func (db *DB) within() int64 { return db.Disk.Free(db.dir()) + db.own() }
 // Room implements kv.Backend.
 func (db *DB) Room() int64 { return max(db.within()-unpromised-db.backlogCost.Load(), 0) }
 
+// Shortfall is the free space that the store needs before it has any Room, if the disk has no other.
+func (db *DB) Shortfall() int64 { return max(unpromised-db.own(), 0) }
+
 // mayGrow refuses a growth that would leave less than some room.
 func (db *DB) mayGrow(bytes, leaving int64) error {
 	if db.within()-bytes < leaving {

@@ -17,7 +17,7 @@ import (
 type snapshot struct {
 	main *frozenFile
 	log  []byte // empty, unless the disk would not take a checkpoint
-	bulk []fs.DirEntry
+	bulk []string
 }
 
 // Snapshot gives visit the files that make up the store at one moment, by their paths. Commits and
@@ -36,8 +36,8 @@ func (db *DB) Snapshot(visit func(path string, contents io.Reader) error) error 
 			return err
 		}
 	}
-	for _, entry := range s.bulk {
-		file, err := os.Open(filepath.Join(db.BulkDir, entry.Name()))
+	for _, name := range s.bulk {
+		file, err := os.Open(filepath.Join(db.BulkDir, name))
 		if err != nil {
 			return err
 		}
@@ -129,7 +129,7 @@ func (db *DB) freeze() (s snapshot, err error) {
 	if !db.inMemory {
 		s.log = s.log[:min(int64(len(s.log)), onDisk(db.log.synced))]
 	}
-	if s.bulk, err = os.ReadDir(db.BulkDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if s.bulk, err = bulkNames(db.BulkDir); err != nil {
 		return s, err
 	}
 	if s.main, err = freezeFile(db.path); err != nil {

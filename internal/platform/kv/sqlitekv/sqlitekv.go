@@ -251,6 +251,7 @@ func (db *DB) load() error {
 	if err := db.loadDamage(); err != nil {
 		return err
 	}
+	db.reclaimBulk()
 	db.noteReturned()
 	return db.loadBacklog()
 }
