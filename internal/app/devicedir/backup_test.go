@@ -51,7 +51,7 @@ func TestABackupWithDamagedKeysIsNeitherKeptNorRestored(t *testing.T) {
 	var bad bytes.Buffer
 	from, to := dt.Must(zip.NewReader(bytes.NewReader(good), int64(len(good)))), zip.NewWriter(&bad)
 	for _, entry := range from.File {
-		if entry.Name != "identity" {
+		if !strings.HasPrefix(entry.Name, "identity") {
 			dt.Check(to.Copy(entry))
 		}
 	}

@@ -70,7 +70,10 @@ func adviseOnMail(err error) error {
 
 // repair follows damage that may have cost any row.
 func repair(salvaged *sqlitekv.DB) error {
-	err := withStore(salvaged, func(store host.Store) { salvaged.NoteLost(rows.Missing(store, sqlitekv.MostReported), true) })
+	err := withStore(salvaged, func(store host.Store) {
+		rows.EraseAgain(store)
+		salvaged.NoteLost(rows.Missing(store, sqlitekv.MostReported), true)
+	})
 	return errors.Join(err, markRewound(salvaged, rows.Salvaged)) // the mark is due even if no loss could be named
 }
 

@@ -92,7 +92,9 @@ func (x *Index) add(e *entry) bool {
 }
 
 // Remove erases all that the index has of a message, and a sent one's text if it was the last to need it.
+// Only its position is kept.
 func (x *Index) Remove(table byte, pos uint64, m *rows.Message) {
+	rows.Erased(x.store, table).Add(pos)
 	e := entryOf(table, pos, m)
 	if e.order == 0 {
 		e.order = x.oldOrder(table, pos)

@@ -34,7 +34,7 @@ func ConvertFates(store host.Store, lost []uint64, unnamed bool) {
 	}
 	unproved[end] = true
 	for _, pos := range slices.Sorted(maps.Keys(unproved)) {
-		ledger{store}.put(span{next, min(pos, end) - 1})
+		ledger{store}.spans().Put(next, min(pos, end)-1)
 		next = pos + 1
 	}
 	copySalts(store)

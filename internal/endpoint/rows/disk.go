@@ -50,7 +50,7 @@ func (r Rewind) Take(store host.Store) bool {
 
 // Recount raises each count to the last position in use, after a salvage.
 func (v *Counts) Recount() {
-	for count, tables := range map[*uint64][]byte{&v.inbox: {InboxTable, DeletedTable}, &v.outbox: {OutboxTable}, &v.gaps: {GapTable}} {
+	for count, tables := range map[*uint64][]byte{&v.inbox: {InboxTable, DeletedTable, ErasedInboxTable}, &v.outbox: {OutboxTable, ErasedOutboxTable}, &v.gaps: {GapTable}} {
 		for _, table := range tables {
 			for key := range record.Rows(v.store, []byte{table}, PositionKey(table, *count+1)) {
 				*count = record.Number(key)
