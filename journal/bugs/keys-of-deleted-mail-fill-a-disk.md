@@ -1,12 +1,16 @@
-# Keys of deleted mail fill a small disk (K28)
-
-Open.
+# Keys of deleted mail filled a small disk (K28)
 
 **Who found it.** The project's own journal, and then a script of it.
 
-**How it shows.** A phone with a few MiB free deletes each text as it comes. After some thousands of protected texts from several senders, it takes no more mail until their keys are pruned, after 32 days.
+**How it showed.** A phone with a disk of 8 MiB deleted each text as it came. After 2,518 protected texts from six senders it took no more mail, and would not have for 32 days.
 
-**Cause.** `crowdsDisk` in `endpoint/grants` bounds each sender's keys, and nothing bounds their sum. The second file of keys makes each take about three times the room that it did in 3.0.0.
-No fix has been tried.
+**Cause.** `crowdsDisk` in `endpoint/grants` bounded each sender's keys, and nothing bounded their sum. The second file of keys had made each take three times the room that it did in 3.0.0.
 
-**Test.** `TestKnownAPhoneThatDeletesItsMailHasRoomForMore`, which passes with a larger disk.
+**Fix.** Keys get a share of the room that is left (`grants/room.go`). With under 16 MiB free, one sender's may take as much as is free. With under 2 MiB, all together may take three times as much.
+Beyond that a leaf stays, as it did for a flood, so no key that waiting mail may need is dropped. The script's phone now takes all 6,018 texts.
+
+**Cost.** On such a disk, mail is unprotected sooner, and then from every sender. Both ends show that. A disk that keys have already filled is freed only as they are pruned.
+
+**Dropped.** A plain floor, under which no key is erased: a disk that is full of photos would lose its protection though its keys take nothing.
+
+**Test.** `TestAPhoneThatDeletesItsMailHasRoomForMore`. `TestAFloodsKeysLeaveRoomForOtherMail` still holds.

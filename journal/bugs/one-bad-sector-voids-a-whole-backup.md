@@ -10,8 +10,9 @@ though the keys and `mail.db` are sound. A bad sector within a photo costs only 
 **Cause.** `restoreMail` in `app/devicedir/backup.go` excuses `zip.ErrChecksum` alone, and not a damaged local header.
 The keys and the zip directory are each there once, so a bad last page has the same effect.
 
-**Fix.** A file of `mail.bulk` whose header is damaged counts as a damaged file, and costs only its own mail. That costs nothing else.
+**Fix.** `app/devicedir/archive.go` reads a backup itself. A damaged header costs nothing, a sector that cannot be read counts as damaged, and without a sound directory the file is searched for its entries.
+A backup has its small files twice, 16 KiB apart. Both copies follow all the mail, so one that is cut short is still refused. So is one of which neither end can be read.
 
-**Left.** A backup whose keys or directory are damaged is still refused, and says so.
+**Cost.** A backup is 16 KiB and one roster longer. One of 3.0.0 or earlier has its keys once.
 
-**Test.** `TestADamagedHeaderInABackupCostsOnlyItsFile`.
+**Tests.** `TestNoBadBlockVoidsABackup`, `TestABackupThatIsCutShortOrWhollyUnreadableIsRefused`, `TestADamagedHeaderInABackupCostsOnlyItsFile`.
