@@ -12,6 +12,8 @@ type line struct {
 	mu     sync.Mutex
 	byName map[string]*place // the latest, if it is later than toAll
 	toAll  *place            // the latest whose recipients are not known beforehand
+
+	started []*startedSend // in their order; only the loop uses it
 }
 
 // A place is one call's.

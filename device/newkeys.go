@@ -3,10 +3,11 @@ package device
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
-// ErrKeyChanged is the error of Unsent.SendChecked for a message that would go to a new device.
+// ErrKeyChanged is why Unsent.Start refuses a message that would go to a new device.
 var ErrKeyChanged = errors.New("this would go to a new key, which is mostly a new phone, but could be someone else")
 
 // keyWait is the most that a link which has died unnoticed holds up a look at a conversation's keys.
@@ -56,25 +57,11 @@ func (d *Device) refreshKeys(ctx context.Context, names []string) (fresh bool) {
 	return err == nil
 }
 
-// SendChecked is Send for a message whose writer has not been warned of a new key. After a Check, it refuses the message with
-// ErrKeyChanged if its recipient's key is not confirmed. For a team it does so if the post would not be protected.
-func (u Unsent) SendChecked(ctx context.Context, conversation, key string) (Outgoing, error) {
-	now, err := u.d.Conversations().Check(ctx, conversation)
-	if err != nil {
-		return Outgoing{}, err
-	}
-	if !now.KeyChanged && (now.Team.ID == "" || now.Protected.Sending) {
-		return u.Send(ctx, conversation, key)
-	}
-	err = u.write(ctx, conversation, func(id string) error {
-		if _, found := u.d.core.Unsent().Find(id, key); !found {
-			return ErrNoUnsent
-		}
-		u.d.core.Unsent().NoteRefusal(id, key, ErrKeyChanged.Error())
-		return nil
+// hasNewKey runs on the loop. It reports whether a message would go, unprotected or to one person, to a key that is not confirmed.
+func (d *Device) hasNewKey(conversation string) bool {
+	now := d.core.Conversation(conversation)
+	return now.KeyChanged || !now.Protected.Sending && slices.ContainsFunc(now.Team.Members, func(m Member) bool {
+		contact, _ := d.core.Contact(m.Name)
+		return contact.KeyChanged
 	})
-	if err == nil {
-		err = ErrKeyChanged
-	}
-	return Outgoing{}, err
 }

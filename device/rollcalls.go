@@ -260,6 +260,9 @@ func (r RollCalls) Answer(ctx context.Context, id string, a Answer) (RollCall, e
 	}
 	calls := &r.d.rollCalls
 	return change(context.WithoutCancel(ctx), r.d, r.then(id, func() error {
+		if asked, err := r.find(id); err == nil {
+			r.d.Unsent().hurry(asked.Caller)
+		}
 		return calls.Once(id, a.Key, fmt.Sprintln(a.State, a.Location, a.Text), func() error { return calls.Answer(id, a.State == Help, a.Text, a.Location) })
 	}))
 }

@@ -187,6 +187,10 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 func (t Teams) withList(ctx context.Context, name string, toChange bool, try func(done func(Outgoing, error))) (Outgoing, error) {
 	p := t.d.line.join()
 	defer p.leave()
+	return t.withListAt(ctx, p, name, toChange, try)
+}
+
+func (t Teams) withListAt(ctx context.Context, p *place, name string, toChange bool, try func(done func(Outgoing, error))) (Outgoing, error) {
 	t.d.awaitWord(ctx)
 	isNew, _ := read(t.d, func() bool { _, err := t.d.core.Teams().Find(name); return errors.Is(err, ErrNoTeam) })
 	if !isNew || !toChange {

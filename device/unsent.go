@@ -74,7 +74,7 @@ func (u Unsent) List(conversation string) iter.Seq2[UnsentMessage, error] {
 	}
 	return paged(u.d, func() (page []UnsentMessage) {
 		for ; len(keys) > 0 && page == nil; keys = keys[1:] {
-			if m, found := u.d.core.Unsent().Find(id, keys[0]); found {
+			if m, found := u.find(id, keys[0]); found {
 				page = append(page, m)
 			}
 		}
@@ -88,11 +88,17 @@ func (u Unsent) Find(conversation, key string) (m UnsentMessage, err error) {
 	if err != nil {
 		return m, err
 	}
-	found, err := read(u.d, func() (ok bool) { m, ok = u.d.core.Unsent().Find(id, key); return ok })
+	found, err := read(u.d, func() (ok bool) { m, ok = u.find(id, key); return ok })
 	if err == nil && !found {
 		err = ErrNoUnsent
 	}
 	return m, err
+}
+
+func (u Unsent) find(id, key string) (m UnsentMessage, found bool) {
+	m, found = u.d.core.Unsent().Find(id, key)
+	m.Started = u.isStarted(id, key)
+	return m, found
 }
 
 // Open reads one of a message's files, which are counted from 0.
@@ -111,17 +117,40 @@ func (u Unsent) Send(ctx context.Context, conversation, key string) (Outgoing, e
 	if err != nil {
 		return Outgoing{}, err
 	}
-	if _, isTeam := team.ParseID(id); isTeam {
-		return u.d.Teams().withList(ctx, id, false, func(done func(Outgoing, error)) { u.move(id, key, u.d.core.Teams().Post, done) })
-	}
-	p := u.d.line.join(id)
-	defer p.leave()
-	return u.d.storeInTurn(ctx, p, func(done func(Outgoing, error)) { u.move(id, key, u.d.core.SendWith, done) })
+	return u.sendAt(ctx, u.join(id), &startedSend{id: id, key: key})
 }
 
-// move runs on the loop. It relies on send to store or refuse a message before it returns.
-func (u Unsent) move(id, key string, send func(to string, body []byte, terms Terms, done func(Outgoing, error)), done func(Outgoing, error)) {
-	store := u.d.core.Unsent()
+func isTeam(conversation string) bool {
+	_, is := team.ParseID(conversation)
+	return is
+}
+
+func (u Unsent) join(id string) *place {
+	if isTeam(id) {
+		return u.d.line.join()
+	}
+	return u.d.line.join(id)
+}
+
+func (u Unsent) sendAt(ctx context.Context, p *place, s *startedSend) (Outgoing, error) {
+	defer p.leave()
+	move := func(done func(Outgoing, error)) { u.move(s, done) }
+	if isTeam(s.id) {
+		return u.d.Teams().withListAt(ctx, p, s.id, false, move)
+	}
+	return u.d.storeInTurn(ctx, p, move)
+}
+
+// move runs on the loop. It relies on the core to store or refuse a message before it returns.
+func (u Unsent) move(s *startedSend, done func(Outgoing, error)) {
+	id, key, store, send := s.id, s.key, u.d.core.Unsent(), u.d.core.SendWith
+	if isTeam(id) {
+		send = u.d.core.Teams().Post
+	}
+	refuse := func(err error) {
+		store.NoteRefusal(id, key, err.Error())
+		done(Outgoing{}, err)
+	}
 	m, found := store.Find(id, key)
 	switch {
 	case !found:
@@ -133,6 +162,9 @@ func (u Unsent) move(id, key string, send func(to string, body []byte, terms Ter
 	case m.Unkept > 0:
 		done(Outgoing{}, ErrFilesMissing)
 		return
+	case s.check && u.d.hasNewKey(id):
+		refuse(ErrKeyChanged)
+		return
 	}
 	timer := u.d.core.Conversation(id).Timer
 	if timer != 0 && (m.Terms.ExpiresIn == 0 || timer < m.Terms.ExpiresIn) {
@@ -142,9 +174,10 @@ func (u Unsent) move(id, key string, send func(to string, body []byte, terms Ter
 	send(id, []byte(m.Text), m.Terms, func(sent Outgoing, err error) {
 		refused = err != nil
 		if refused {
-			store.NoteRefusal(id, key, err.Error())
+			refuse(err)
+		} else {
+			done(sent, nil)
 		}
-		done(sent, err)
 	})
 	if !refused && u.d.core.KeyUsed(key) {
 		store.Remove(id, key)

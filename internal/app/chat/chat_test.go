@@ -248,7 +248,7 @@ func TestASendIsStoredOnceThoughItsAnswerIsLostOrThePageReloads(t *testing.T) {
 		window.sends = 0;
 		window.fetch = async (url, init) => {
 			const answer = await real(url, init);
-			if (url.endsWith("/send") && ++window.sends) throw new TypeError("lost");
+			if (url.includes("/start?") && ++window.sends) throw new TypeError("lost");
 			return answer;
 		};`)
 	p.write("bilal", "Take the bridge")

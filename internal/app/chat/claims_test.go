@@ -61,6 +61,25 @@ func TestNothingGoesToANewKeyUnasked(t *testing.T) {
 	}
 }
 
+func TestADraftFromBeforeANewKeyAsksAfterAReload(t *testing.T) {
+	t.Parallel()
+	for _, to := range []string{"bilal", "north@amina"} {
+		t.Run(to, func(t *testing.T) {
+			n, amina, bilal, p := pair(t)
+			dt.Must(amina.Teams().Set(dt.Context(t), "north", []device.Member{{Name: "bilal"}}))
+			protectThenReplace(t, n, amina, bilal, func() {
+				dt.Must(amina.Conversations().SetDraft(dt.Context(t), to, device.Draft{Text: "At the mill"}))
+			})
+			eventually(t, "the new key", func() bool { return dt.Must(amina.Conversations().Check(dt.Context(t), "bilal")).KeyChanged })
+			p.talkTo(to)
+			p.reload()
+			p.draftIs("At the mill")
+			p.click("#send", "")
+			p.shows(".unsent .refused", "new key")
+		})
+	}
+}
+
 func TestAKeyIsConfirmedAsItIsReadOut(t *testing.T) {
 	n, _, bilal, p := pair(t)
 	say(t, bilal, "amina", "From the old phone")

@@ -22,12 +22,13 @@ type Unsent struct {
 	Unkept      int          `json:"unkept,omitempty"`
 	Reason      string       `json:"reason,omitempty"`
 	KeyChanged  bool         `json:"key_changed,omitempty"` // that is the reason
+	Started     bool         `json:"started,omitempty"`
 }
 
 func unsent(m device.UnsentMessage) Unsent {
 	shown := Unsent{
 		Key: m.Terms.Key, Text: m.Text, Written: m.Written.UTC(), ReplyTo: m.Terms.ReplyTo, Location: (*Location)(m.Terms.Location),
-		ExpiresIn: seconds(m.Terms.ExpiresIn), Unkept: m.Unkept, Reason: m.Refusal, KeyChanged: m.Refusal == device.ErrKeyChanged.Error(),
+		ExpiresIn: seconds(m.Terms.ExpiresIn), Unkept: m.Unkept, Reason: m.Refusal, KeyChanged: m.Refusal == device.ErrKeyChanged.Error(), Started: m.Started,
 	}
 	for _, file := range m.Terms.Attachments {
 		shown.Attachments = append(shown.Attachments, Attachment{Name: file.Name, Type: file.Type, Size: file.Blob.Size, State: device.Pending.String(), Preview: file.Preview})
@@ -41,8 +42,8 @@ func (s *server) routeUnsent(mux *http.ServeMux) {
 	mux.Handle("POST "+all, route(about(s.keepUnsent), "id", "reply_to", "location", "expires_in", "unkept", "ends_draft"))
 	mux.Handle("PUT "+one+"/attachments", route(s.attaching(about(s.completeUnsent)), "attach"))
 	mux.Handle("GET "+one+"/attachments/{index}", route(about(s.unsentAttachment)))
-	mux.Handle("POST "+one+"/send", route(about(sendUnsent(s.device.Unsent().Send))))
-	mux.Handle("POST "+one+"/checked/send", route(about(sendUnsent(s.device.Unsent().SendChecked))))
+	mux.Handle("POST "+one+"/send", route(about(s.sendUnsent)))
+	mux.Handle("POST "+one+"/start", route(about(s.startUnsent), "check"))
 	mux.Handle("DELETE "+one, route(about(func(c *call, id string) error { return s.device.Unsent().Delete(c.Context(), id, c.PathValue("key")) })))
 }
 
@@ -101,12 +102,18 @@ func (s *server) unsentAttachment(c *call, id string) error {
 	return c.serveFile(m.Terms.Attachments[index].Name, contents)
 }
 
-func sendUnsent(send func(ctx context.Context, conversation, key string) (device.Outgoing, error)) func(*call, string) error {
-	return func(c *call, id string) error {
-		sent, err := send(context.WithoutCancel(c.Context()), id, c.PathValue("key"))
-		if err != nil {
-			return err
-		}
-		return c.line(outgoing(sent))
+func (s *server) sendUnsent(c *call, id string) error {
+	sent, err := s.device.Unsent().Send(c.lasting(), id, c.PathValue("key"))
+	if err != nil {
+		return err
 	}
+	return c.line(outgoing(sent))
+}
+
+func (s *server) startUnsent(c *call, id string) error {
+	check, err := c.flag("check")
+	if err != nil {
+		return err
+	}
+	return s.device.Unsent().Start(id, c.PathValue("key"), check)
 }

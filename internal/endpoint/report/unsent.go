@@ -23,4 +23,5 @@ type Unsent struct {
 	Refusal string // why the last try to send it failed; empty if none has
 
 	TextLost bool // so it cannot be sent
+	Started  bool // the device has been told to send it, and has not finished
 }

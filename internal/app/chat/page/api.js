@@ -23,7 +23,7 @@
  * @typedef {{id: number, from: string, add?: string[], remove?: string[], appoint?: string[], demote?: string[], announcements?: boolean}} Doubt
  * @typedef {{body: string, reply_to?: string, unkept?: number, id?: string, tag?: string}} Draft
  * @typedef {{id: string, body: string, written: string, reply_to?: string, location?: Place, expires_in?: string,
- *   attachments?: Attachment[], unkept?: number, reason?: string, key_changed?: boolean}} Unsent
+ *   attachments?: Attachment[], unkept?: number, reason?: string, key_changed?: boolean, started?: boolean}} Unsent
  * @typedef {{id: string, order: number, name: string, display_name: string, desk_name?: string, team?: Team, unread: number,
  *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, last?: Message,
  *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string, unchecked?: boolean}}} Conversation

@@ -1,6 +1,6 @@
 // The message field, with what is to go with the text.
 
-import { address, call, conversationPath, isTeam, mailOf } from "./api.js";
+import { address, call, conversationPath, mailOf } from "./api.js";
 import { arrange, box, element, fileInput, icon, iconButton, text } from "./dom.js";
 import { DraftWriter, inTurn, merge } from "./draft.js";
 import { author, coordinates, count, duration, fill, gist, size } from "./format.js";
@@ -80,7 +80,6 @@ class Composer {
     this.id = id;
     this.sender = sender;
     this.draft = new DraftWriter(id, (theirs, base) => this.#adopt(theirs, base));
-    this.#wasWarned = isTeam(id);
     addEventListener("beforeunload", (event) => {
       if (this.#held || this.draft.isAtRisk(!!sender.stalled)) event.preventDefault();
     });
@@ -167,7 +166,10 @@ class Composer {
     // Another tab cannot have sent what only this one holds, so that goes only with the whole conversation.
     if (!theirs && !isChanged && this.#mail === "deleted") this.#empty();
     const typed = isChanged ? merge(base, this.#typed, body) : body;
-    if (this.#typed !== typed) this.#text.value = typed;
+    if (this.#typed !== typed) {
+      this.#text.value = typed;
+      this.#wasWarned &&= !typed; // nothing says what she had been shown when she wrote that
+    }
     this.#replyTo = (isChanged && this.#replyTo) || reply_to;
     this.#missing = Math.max(unkept - this.#held, isChanged ? this.#missing : 0);
     if (isChanged) this.#edited();

@@ -2,7 +2,7 @@
 // files, and then sends it. Each step is safe to repeat. So this tab has the only copy just while the
 // device does not answer, and whatever goes wrong later leaves the message unsent where every tab shows it.
 
-import { Refusal, address, call, conversationPath, erase, isTeam, post, unsentPath } from "./api.js";
+import { Refusal, address, call, conversationPath, erase, post, unsentPath } from "./api.js";
 import { inTurn } from "./draft.js";
 import { fill } from "./format.js";
 import { sleep } from "./pace.js";
@@ -33,7 +33,7 @@ export class Sender {
   #storageKey = `unsent ${status.key}`;
   /** @type {Handover[]} the oldest first */
   #handovers = [];
-  /** Messages are kept one at a time, and sent one at a time in each conversation, so that they keep their order. */
+  /** Messages are kept one at a time, and started one at a time in each conversation, so that they keep their order. */
   #keeping = Promise.resolve();
   /** @type {Map<string, Promise<unknown>>} */
   #sending = new Map();
@@ -63,7 +63,7 @@ export class Sender {
   /** @param {Waiting} waiting */
   retry({ to, id, kept, handover }) {
     this.#handovers = this.#handovers.filter((other) => other !== handover);
-    const wasWarned = kept?.key_changed || (handover?.wasWarned ?? isTeam(to));
+    const wasWarned = kept?.key_changed || handover?.wasWarned;
     this.#send(handover ? { ...handover, failure: undefined, wasWarned } : { to, id, body: kept?.body ?? "", files: [], unkept: 0, keptAt: 0, wasWarned });
   }
 
@@ -115,12 +115,16 @@ export class Sender {
   /** @param {Handover} message */
   #send(message) {
     const before = this.#sending.get(message.to);
-    const done = this.#start(message, async () => {
-      await before;
-      if (message.files.length) await this.#persist(message, upload);
-      await this.#persist(message, release);
+    const started = new Promise((letNextStart) => {
+      this.#start(message, async () => {
+        await before;
+        if (message.files.length) await this.#persist(message, upload);
+        await this.#persist(message, release);
+        letNextStart(undefined);
+        await this.#persist(message, awaitOutcome);
+      }).then(letNextStart);
     });
-    this.#sending.set(message.to, Promise.all([before, done]));
+    this.#sending.set(message.to, Promise.all([before, started]));
   }
 
   /**
@@ -231,9 +235,17 @@ async function uploadFile(upload) {
 }
 
 /**
- * Tells the device to send a message. The device notes a refusal itself, so the tab is then done with it too.
+ * Gives a message its place among the device's sends. The device then needs this tab no longer, and notes any refusal itself.
  * @param {Handover} message
  */
-async function release({ id, to, wasWarned }) {
-  await post(`${unsentPath(to, id)}${wasWarned ? "" : "/checked"}/send`).catch((error) => (error instanceof Refusal && error.final) || Promise.reject(error));
+const release = ({ id, to, wasWarned }) => post(address(`${unsentPath(to, id)}/start`, { check: String(!wasWarned) }));
+
+/** @param {Handover} message */
+async function awaitOutcome({ id, to }) {
+  for (let pauseMs = 20; ; pauseMs = Math.min(2 * pauseMs, retryMs)) {
+    await sleep(pauseMs);
+    /** @type {Unsent[]} */
+    const kept = await call(`${conversationPath(to)}/unsent`);
+    if (!kept.find((each) => each.id === id)?.started) return;
+  }
 }

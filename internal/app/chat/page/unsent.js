@@ -24,6 +24,7 @@ const lostFiles = ({ kept, handover }) => (handover?.files.length ? 0 : (kept ??
 function refusalOf(waiting) {
   const { kept, handover } = waiting;
   if (handover) return handover.failure;
+  if (kept?.started) return undefined;
   if (lostFiles(waiting)) return words.filesLost;
   if (kept?.key_changed) return words.wouldGoToNewKey;
   return kept?.reason ? fromDevice(kept.reason) : words.unfinished;
