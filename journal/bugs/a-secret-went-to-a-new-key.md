@@ -8,6 +8,6 @@ P11, P29. Found by an independent test of the pages.
 
 **Fix.** The page asks the relays when it opens a protected conversation, each minute after, and before each send. A message that was begun before the warning stays unsent until "Send anyway". A key's spaces and dashes are ignored, and a wrong length is called a slip.
 
-**Cost.** One look-up and a round trip for each message, or ten seconds on a link that has died unnoticed. Relays see which protected conversation is open. With no answer in that time the message is queued unchecked, which also holds for the later members of a large team.
+**Cost.** One look-up and a round trip for each message, or ten seconds on a link that has died unnoticed. Relays see which protected conversation is open. With no answer in that time the message is queued unchecked, which also holds for the later members of a large team. The page then says "protection unknown", and `secrecy` says the like (`TestProtectionIsUnknownWhileNoRelayAnswers`). It does not ask, since a call from a dying link must leave by itself.
 
 **Tests.** `TestOpeningAProtectedConversationLooksForANewKey`, `TestNothingGoesToANewKeyUnasked`, `TestAKeyIsConfirmedAsItIsReadOut`.

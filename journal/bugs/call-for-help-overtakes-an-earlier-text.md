@@ -1,7 +1,5 @@
 # A call for help overtakes an earlier text from the page
 
-Open.
-
 **Who found it.** An independent test of the clients.
 
 **How it shows.** No relay answers for six seconds. She sends "All is well here, do not come", and four seconds later touches "I need help". The caller's inbox has the call first and the text last, with no mark.
@@ -9,3 +7,9 @@ Open.
 **Cause.** `Unsent.SendChecked` in `device/newkeys.go` waits up to ten seconds for keys before it takes a place in the line. An answer is stored at once.
 
 **Script.** `cases/bug-client-call-for-help-overtakes-an-earlier-text`.
+
+**Fix.** `Unsent.Start` gives a message its place in line before the look for keys. An answer still waits for nothing: in the same transaction it first stores what was started for its caller.
+
+**Cost.** Such a message goes by the keys that the device knows. A post whose team's list is still being read can be overtaken, since it could otherwise reach someone who was removed.
+
+**Test.** `TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys`.

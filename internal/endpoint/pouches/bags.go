@@ -116,6 +116,8 @@ type bags struct {
 	all    []*bag
 	bySlot map[pouch.Slot]*bag
 	bytes  int64
+
+	displaced int // how many have made way for others in this run
 }
 
 func loadBags(env *env.Env) *bags {
@@ -151,7 +153,7 @@ func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
 	if from == fromMember && set.Size() > b.pouch.size() {
 		forReplies = min(bs.pouchBytes()+set.Size(), pouch.MaxCarried/4)
 	}
-	if (!known && len(bs.all) >= pouch.MaxEntries) || !bs.hasRoom(set.Size()+forReplies, b.pouch.size()) {
+	if !bs.hasRoom(set.Size()+forReplies, b.pouch.size()) || (!known && !bs.makePlace()) {
 		return nil
 	}
 	if !known {
@@ -162,6 +164,20 @@ func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
 	bs.empty(b, &b.pouch)
 	bs.add(b, &b.pouch, set)
 	return b
+}
+
+// makePlace reports whether there is one for another bag. Anybody can fill a stick with pouches, and no carrier can check them.
+// So the first that came from a stick makes way. If it was a real one, its member's next pouch repeats it all.
+func (bs *bags) makePlace() bool {
+	if len(bs.all) < pouch.MaxEntries {
+		return true
+	}
+	first := lists.Find(bs.all, func(b *bag) bool { return b.source != fromMember })
+	if first != nil {
+		bs.drop(func(b *bag) bool { return b == first })
+		bs.displaced++
+	}
+	return first != nil
 }
 
 // pouchBytes leaves out the replies, which need none of their own.

@@ -49,3 +49,19 @@ func TestABagThatWasStoredWithSixRepliesOpens(t *testing.T) {
 	rig.Store.Put(b.key(), wire.Marshal(nil, b))
 	expectOneCellsReplies(t, loadBags(rig.Env))
 }
+
+func TestPouchesFromAStickTakeNoMembersPlace(t *testing.T) {
+	bs, first := loadBags(envtest.New(t, 1).Env), pouch.Slot{1}
+	bs.keep(first, setFor(1), fromMember)
+	for i := range pouch.MaxEntries {
+		bs.keep(pouch.Slot{2, byte(i), byte(i >> 8)}, setFor(1), fromStick)
+	}
+	for _, from := range []source{fromMember, fromStick, passing} {
+		if bs.keep(pouch.Slot{3, byte(from)}, setFor(1), from) == nil {
+			t.Errorf("a pouch of source %d was refused", from)
+		}
+	}
+	if bs.bySlot[first] == nil || len(bs.all) > pouch.MaxEntries {
+		t.Errorf("it has %d bags, and the first member's is %v", len(bs.all), bs.bySlot[first])
+	}
+}

@@ -1,6 +1,7 @@
 package pouches
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,7 +51,7 @@ func (x *Service) BeginSwap() (*Swap, error) {
 	if x.swap != nil {
 		return nil, report.ErrSwapping
 	}
-	x.swap = &Swap{Service: x}
+	x.swap, x.bags.displaced = &Swap{Service: x}, 0
 	return x.swap, nil
 }
 
@@ -221,6 +222,9 @@ func (s *Swap) Next() *pouch.Entry {
 // Outcome describes a swap whose entries have all been taken.
 func (s *Swap) Outcome() report.Swap {
 	s.outcome.Warning = s.Status().Warning
+	if s.bags.displaced > 0 {
+		s.outcome.Warning = fmt.Sprintf("a stick holds %d pouches, so the oldest %d have made way", pouch.MaxEntries, s.bags.displaced)
+	}
 	if s.packed != nil && !s.mayCarry() {
 		s.outcome.Warning = "this device's pouch has none of its messages. " + s.env.Keeper.Gate().Advice()
 	}
