@@ -206,3 +206,5 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 
 - The simulation's check of order skips a message that its sender gave up, and its audit of blobs rests during `Skip`.
 - The tests that 652472a2, 6ae5f026 and 2d0db6e3 changed. Two tests of short wakes, and the stall of several disks at once, became expected failures.
+- The test of a stolen phone's newcomer now posts as package `device` does, after a catch-up. `TestARevokedKeyRemovesNobodyThroughAMembersPhone` has the manager decline last, since her answer now reaches the member.
+  The random tests of teams judge a doubt about a newcomer by the changes of its signer, under the same rule as any other.

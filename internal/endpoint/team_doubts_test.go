@@ -8,7 +8,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -116,7 +115,7 @@ func TestARevokedKeyRemovesNobodyThroughAMembersPhone(t *testing.T) {
 	w.PublishCards(w.manager.Revoke())
 	w.Run(sim.Soon)
 	thiefs := w.signAfter(w.list(w.a).Heads(), w.manager, team.Remove, w.a, w.b)
-	for _, d := range []*sim.Device{w.a, w.b} {
+	for _, d := range []*sim.Device{w.b, w.a} { // the manager is last, since her answer holds for all
 		w.offer(w.c, d, thiefs)
 		if !w.includes(d, w.a) || !w.includes(d, w.b) {
 			t.Fatalf("%s has %+v", d, w.team(d))
@@ -205,13 +204,6 @@ func TestWhomAStolenPhoneAddedInSecretBeforeItResignedIsTakenBack(t *testing.T) 
 	w.expectOut(w.outsider, w.a, w.b)
 }
 
-func TestKnownWhomAStolenPhoneAddedInSecretGetsNoPostAfterItsRevocation(t *testing.T) {
-	known.Bug(t, "Someone whom a stolen phone added can get a member's next posts", "a post to the thief's newcomer")
-	w := addInSecret(t)
-	w.post(w.b, "Gate code")
-	w.Never("a post to the thief's newcomer", spread, func() bool { _, count := received(w.outsider, "Gate code"); return count > 0 })
-}
-
 // Besides all that happens in the other random tests, former managers and thieves backdate the removal of someone whom no true change removes.
 func TestRandomForgeriesRemoveNobodyFromATeam(t *testing.T) {
 	sent := 0
@@ -223,9 +215,10 @@ func TestRandomForgeriesRemoveNobodyFromATeam(t *testing.T) {
 		phone.Start()
 		r.Must(r.update(r.manager, team.Update{Add: append(membersOf(f.accomplice), team.Member{Name: bystander})}))
 		r.awaitList(r.manager, r.a, r.b, r.c, f.accomplice)
-		r.run(f.step, f.succeeded)
+		isWrong := func() bool { return r.cameBack() || f.succeeded() }
+		r.run(f.step, isWrong)
 		r.Skip(time.Hour)
-		r.settle(f.succeeded)
+		r.settle(isWrong)
 		sent += len(f.sent)
 	})
 	if sent == 0 {

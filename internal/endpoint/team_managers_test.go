@@ -288,6 +288,9 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 func (r *teamRun) isWarranted(d *sim.Device, doubt report.Doubt) bool {
 	doubted, all := d.Endpoint.TeamNews(doubt.ID)
 	list := r.list(d)
+	if doubt.ID == list.Version { // it is about additions that the list already has
+		doubted = slices.DeleteFunc(slices.Clone(list.Changes), func(c *team.Change) bool { return c.Signer() != doubt.From || !c.Gives() })
+	}
 	return slices.ContainsFunc(doubted, func(c *team.Change) bool {
 		isLiving := slices.ContainsFunc(r.people, func(phone *sim.Device) bool { return phone.Card.Key == c.Card.Key })
 		dismisses := func(other *team.Change) bool {

@@ -1,6 +1,6 @@
 # A reminder fails beside a running 3.0.0
 
-Open. It is new since 3.0.0.
+No release had it. The roll call commands are fixed.
 
 **Who found it.** An independent test of upgrades.
 
@@ -8,5 +8,9 @@ Open. It is new since 3.0.0.
 `upgrade` says that the folder is upgraded, and each `backup` keeps one more `.kept-N` file.
 
 **Cause.** `rollCallRemind.Run` in `cmd/driftwood/rollcall.go` always sends `text`, which 3.0.0 refuses. The other commands take that release for one that makes the new checks.
+
+**Fix.** `remind` leaves an empty `text` out, and `delete` looks at the counts itself. That costs nothing.
+
+**Tests.** `TestAPlainReminderHasNoFieldThatRelease3Refuses`. Only the script runs `delete` beside 3.0.0.
 
 **Script.** `cases/bug-ops-remind-fails-beside-a-running-3.0.0`.

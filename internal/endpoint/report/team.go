@@ -29,6 +29,15 @@ func (doubtedList) Error() string {
 
 func (doubtedList) Unwrap() error { return ErrOldList }
 
+// UnaskedTeam is the ErrOldList of a device that would found a team with this id, and may manage another of its name without knowing.
+type UnaskedTeam string
+
+func (id UnaskedTeam) Error() string {
+	return "this device is new or restored, and no member has said whether you manage a team of that name already: try again, or give the team's id, which for a team that you found is " + string(id)
+}
+
+func (UnaskedTeam) Unwrap() error { return ErrOldList }
+
 // TeamState is how a device stands to a team.
 type TeamState uint8
 

@@ -43,12 +43,15 @@ func (w *want) patience() time.Duration {
 	return min(askAfter<<min(w.asked, 16), longestAsk)
 }
 
-func (w *want) met(h *held) bool {
+func (s *Set) isMet(w *want, h *held) bool {
 	if w.ref.Version == anyList || w.ref.Serial == anyList { // release 2 marked the serial
-		return !h.unsure && (h.open() || h.state != report.Accepted)
+		return !s.needsAnyList(h) && (h.open() || h.state != report.Accepted)
 	}
 	return !h.behind(w.ref)
 }
+
+// needsAnyList reports whether posts wait for another's list, even if that is the same as this device's.
+func (s *Set) needsAnyList(h *held) bool { return h.unsure || s.isAskingWitnesses(h) }
 
 func (w *want) key() []byte {
 	return append(rows.NamePrefix(rows.WantTable, w.from), w.ref.String()...)
@@ -56,6 +59,7 @@ func (w *want) key() []byte {
 
 // WentBack follows a restore. Any list may be old by now, so the managers and a few members are asked.
 func (s *Set) WentBack() {
+	s.noteLoss(loss(s.nowMs()))
 	for _, h := range s.all() {
 		if h.list.Changes == nil {
 			continue
@@ -90,7 +94,7 @@ func (s *Set) want(ref team.Ref, from string, wait time.Duration) {
 	if record.Get(s.env.Store, w.key(), &earlier) {
 		switch {
 		case ref.Version == anyList:
-		case earlier.ref.Version == anyList && !earlier.met(s.get(ref.ID)) && earlier.asked == 0:
+		case earlier.ref.Version == anyList && !s.isMet(&earlier, s.get(ref.ID)) && earlier.asked == 0:
 			return
 		case earlier.asked == 0 && earlier.ref.Version != anyList: // one question will do, for the higher version and at the earlier time
 			w.dueMs = min(w.dueMs, earlier.dueMs)
@@ -143,7 +147,7 @@ func (s *Set) askIfDue() {
 		h := s.get(w.ref.ID)
 		wait := time.Duration(w.dueMs-now) * time.Millisecond
 		switch {
-		case w.met(h):
+		case s.isMet(&w, h):
 			s.env.Store.Delete(w.key())
 		case s.env.Now() < s.awaited[w.ref.ID] && !h.unsure && w.ref.Version != anyList: // posts wait for that answer
 			s.nextAsk.NoLater(s.env.Host, s.awaited[w.ref.ID], s.askIfDue)
@@ -159,7 +163,7 @@ func (s *Set) askIfDue() {
 
 func (s *Set) ask(h *held, w *want) {
 	ref := h.ref
-	if h.unsure {
+	if s.needsAnyList(h) {
 		ref.Version = 0
 	}
 	// A question that is still on its way needs no second.

@@ -80,7 +80,7 @@ func (s *Set) doubt(h *held, n *news, merged *team.List, contested bool) {
 	fresh, effect := merged.Beyond(list), list.EditsTo(merged)
 	isInTeam := list.Has(n.from) || merged.Has(n.from)
 	isHers := effect != nil && slices.ContainsFunc(fresh, func(c *team.Change) bool { return c.Signer() == n.from })
-	if list.Changes == nil || fresh == nil || (!isInTeam && !isHers) {
+	if list.Changes == nil || fresh == nil || list.Declines(merged) || (!isInTeam && !isHers) {
 		s.drop(n)
 		return
 	}
@@ -136,8 +136,12 @@ func (s *Set) doubtsOf(id team.ID) []*news {
 	return slices.DeleteFunc(s.newsOf(id), func(n *news) bool { return n.standing != doubted })
 }
 
-func (s *Set) describeDoubts(id team.ID) (doubts []report.Doubt) {
-	for _, n := range s.doubtsOf(id) {
+func (s *Set) describeDoubts(h *held) (doubts []report.Doubt) {
+	if s.isAskingWitnesses(h) {
+		doubt, _ := s.newcomersInDoubt(h)
+		doubts = append(doubts, doubt)
+	}
+	for _, n := range s.doubtsOf(h.ref.ID) {
 		if !slices.ContainsFunc(doubts, func(d report.Doubt) bool { return d.ID == n.id }) {
 			doubts = append(doubts, report.Doubt{ID: n.id, From: n.from, Update: team.UpdateOf(n.effect)})
 		}
@@ -151,11 +155,16 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 	if err != nil {
 		return report.Team{}, err
 	}
+	if doubt == h.ref.Version && s.isAskingWitnesses(h) {
+		err := s.settleNewcomers(h, take)
+		return s.describe(h), err
+	}
 	same := slices.DeleteFunc(s.doubtsOf(h.ref.ID), func(n *news) bool { return n.id != doubt })
 	if len(same) == 0 {
 		return report.Team{}, report.ErrTeamChanged
 	}
 	before, merged := h.list, h.list.With(same[0].changes()...)
+	same[0].confirmed = take
 	switch manages := h.state == report.Accepted && before.Manages(s.self()); {
 	case merged.Version != doubt:
 		err = report.ErrTeamChanged
@@ -167,6 +176,8 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 		s.believe(h, same[0], merged)
 	case manages && merged.Manages(s.self()): // others may have taken it, so she undoes it
 		err = s.publish(before, merged, merged.Restoring(before), 0)
+	case manages: // it would void her undoing, so she signs only that she declines it
+		err = s.publish(before, before, merged.Declining(before), 0)
 	default:
 		for _, n := range same {
 			n.pressing = false
@@ -184,6 +195,7 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 // believe takes a doubted change on this device alone.
 func (s *Set) believe(h *held, n *news, merged *team.List) {
 	s.drop(n)
+	n.confirmed = true
 	if n.answers {
 		h.unsure, h.forgetful = false, false
 	}
@@ -195,6 +207,9 @@ func (s *Set) believe(h *held, n *news, merged *team.List) {
 // stopWaiting is for a user who accepts a team whose posts wait. She takes the changes that they wait for, unless two managers'
 // contradict each other. It also takes the list with which a member has answered a restored device.
 func (s *Set) stopWaiting(h *held) {
+	if s.isAskingWitnesses(h) {
+		_ = s.settleNewcomers(h, true) // only a decline can fail
+	}
 	for _, n := range s.newsOf(h.ref.ID) {
 		switch {
 		case n.standing == early && n.pressing:

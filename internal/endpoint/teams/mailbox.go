@@ -1,6 +1,7 @@
 package teams
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,9 +56,13 @@ func (s *Set) isManagedByAnother(h *held) bool {
 }
 
 // CatchUp is for a caller who is about to use a team's list. The result reports whether the device has judged all that its relays held
-// for that team. With afresh, that is all that they hold now, and otherwise all that they held when the link came.
+// for that team. With afresh, that is all that they hold now, and otherwise all that they held when the link came. The
+// latter is for a post, and also waits for word of the phones that have added its newcomers.
 func (s *Set) CatchUp(typed string, afresh bool) (done func() bool) {
+	toPost, since := !afresh, time.Duration(0)
 	return func() bool {
+		since = cmp.Or(since, s.env.Now()-lookUpLife)
+		checking := toPost && slices.ContainsFunc(s.named(typed), func(h *held) bool { return s.checksSigners(h, since) })
 		if r := &s.reading; slices.ContainsFunc(s.named(typed), s.isManagedByAnother) {
 			if afresh || (!r.caughtUp && !r.running) {
 				afresh = false
@@ -67,7 +72,7 @@ func (s *Set) CatchUp(typed string, afresh bool) (done func() bool) {
 				return false
 			}
 		}
-		return !s.Judging(typed)
+		return !checking && !s.Judging(typed)
 	}
 }
 

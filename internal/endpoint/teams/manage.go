@@ -46,6 +46,9 @@ func (s *Set) UpdateFrom(shown Shown, typed string, u team.Update) (report.Team,
 	} else {
 		u = h.list.Sparing(u, seen, s.self())
 	}
+	if shown[h.ref.ID] == nil {
+		u = h.list.SparingAllRemovals(u)
+	}
 	var cutoff uint64
 	if restored := h.unsure || h.forgetful; u.Replace && (restored || h.list.Changes == nil) {
 		cutoff = s.cutoff(restored)
@@ -206,7 +209,7 @@ func (s *Set) Post(typed string, body []byte, terms report.Terms, done func(repo
 	if h.state == report.Invited {
 		s.save(report.Accepted, h.list)
 	}
-	s.outbox.Post(h.ref, h.list.Others(s.self()), body, terms, done)
+	s.outbox.Post(h.ref, s.audience(h), body, terms, done)
 }
 
 // Audience returns a team's id and its other members, for a roll call. It refuses what Post would.
@@ -216,16 +219,16 @@ func (s *Set) Audience(typed string) (id string, others []string, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	return h.ref.String(), h.list.Others(s.self()), s.mayPost(h)
+	return h.ref.String(), s.audience(h), s.mayPost(h)
 }
 
 func (s *Set) mayPost(h *held) error {
 	switch {
-	case !h.open() || len(h.list.Others(s.self())) == 0:
+	case !h.open() || len(s.audience(h)) == 0:
 		return fmt.Errorf("%w, or is alone in it: %s is %s", report.ErrNotMember, h.ref.ID, h.state)
 	case h.unsure:
 		return report.ErrOldList
-	case slices.ContainsFunc(s.newsOf(h.ref.ID), func(n *news) bool { return n.pressing }):
+	case slices.ContainsFunc(s.newsOf(h.ref.ID), func(n *news) bool { return n.pressing }), s.awaitsWitness(h):
 		return report.ErrDoubtedList
 	case h.list.Announcements && !h.list.Manages(s.self()):
 		return fmt.Errorf("%w: write to one of %v", report.ErrOnlyManagers, h.list.Managers)

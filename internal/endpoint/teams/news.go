@@ -50,10 +50,11 @@ type news struct {
 	effect    []team.Edit // what a doubted change would do
 	id        uint64      // of a doubt: the version that it would give
 
-	cameAt   time.Duration
-	backlog  bool // it came before the mailbox had been read
-	needs    needs
-	removals []*team.Change // see ownRemovals
+	cameAt    time.Duration
+	confirmed bool // by the user
+	backlog   bool // it came before the mailbox had been read
+	needs     needs
+	removals  []*team.Change // see ownRemovals
 }
 
 type standing uint8
@@ -138,6 +139,10 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 		s.want(ref, from, 0)
 	case h.ref.Version > ref.Version || ref.Serial != 0:
 		s.answer(h, from)
+	case ref.Version == 0 && ref.Founder == from:
+		s.answerCanvass(ref.ID)
+	case ref.Version == 0:
+		s.takeDenial(ref.ID, from)
 	}
 }
 

@@ -15,6 +15,7 @@ func (s *Set) TakePost(from string, ref team.Ref) (unlisted, private bool) {
 	if h.state == report.Left {
 		s.noteGuide(h, from)
 	}
+	s.hearWitness(h, ref, from, wire.KeyID{})
 	s.compare(h, from, ref, s.askDelay(h, from))
 	if h.list.Announcements && !h.list.Manages(from) {
 		return h.behind(ref) || !h.list.Has(from), !h.behind(ref)

@@ -262,6 +262,9 @@ func (s *Set) hearNothingNew(h *held, n *news) {
 		s.showTheDoor(h.list, n)
 		return
 	}
+	if !s.sourceOf(n).Ended {
+		s.hearWitness(h, n.ref, n.from, n.key)
+	}
 	if n.ref.Version != 0 && (h.unsure || h.forgetful) {
 		h.unsure, h.forgetful = false, false
 		s.store(h)
@@ -279,6 +282,7 @@ func (s *Set) showTheDoor(list *team.List, n *news) {
 
 // moveTo stores the list that some news has brought.
 func (s *Set) moveTo(h *held, n *news, list *team.List) {
+	s.noteNewcomers(h, n, list)
 	if n.backlog && h.list.Exceeds(list) {
 		h.suspect(s.reading.firstPos, s.hooks.Inbox().Last)
 	}

@@ -1,7 +1,8 @@
 // Package teams keeps a device's teams: their lists (teams.go, room.go), what its user does with them (manage.go, publish.go),
 // how lists spread between members (spread.go) and are asked for (ask.go), the posts that come (posts.go), and the contacts that
 // they give (people.go). Changes that come are stored (news.go), wait for the rest of the mail (mailbox.go), and are then taken
-// (take.go) or shown to the user (doubts.go). Package protocol/team has the rule that merges two lists.
+// (take.go) or shown to the user (doubts.go). Some newcomers wait for a witness (newcomers.go), and some new teams
+// for a member's word (founding.go). Package protocol/team has the rule that merges two lists.
 package teams
 
 import (
@@ -48,7 +49,8 @@ type Set struct {
 	people *people           // nil after a change
 	spreading
 	newsroom
-	reading reading
+	reading   reading
+	canvasses map[team.ID]*canvass
 }
 
 // held is a team's row.
@@ -69,8 +71,9 @@ type held struct {
 	justSet bool
 
 	hearing
-	guides   []string // whom to ask for the list of a team that was left
-	suspects []span
+	guides      []string // whom to ask for the list of a team that was left
+	suspects    []span
+	unwitnessed unwitnessed
 }
 
 func (h *held) Code(c *wire.Coder) {
@@ -85,6 +88,9 @@ func (h *held) Code(c *wire.Coder) {
 		wire.List(c, &h.dismissedOffline, team.MaxMembers, name)
 		wire.List(c, &h.guides, team.MaxMembers, name)
 		wire.List(c, &h.suspects, mostSuspect, (*span).code)
+	}
+	if c.More() {
+		h.unwitnessed.Code(c)
 	}
 }
 
@@ -105,18 +111,27 @@ func (s *Set) describe(h *held) report.Team {
 	t := report.Team{ID: h.ref.String(), Name: h.ref.Name, Manager: h.ref.Founder, State: h.state, Version: h.ref.Version}
 	if h.open() {
 		t.Members, t.Managers, t.Announcements = h.list.Members, h.list.Managers, h.list.Announcements
-		t.AddedBy, t.Doubts = h.list.AddedBy(s.self()), s.describeDoubts(h.ref.ID)
+		t.AddedBy, t.Doubts = h.list.AddedBy(s.self()), s.describeDoubts(h)
+		if shunned := h.unwitnessed.shunned; len(shunned) > 0 {
+			t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m team.Member) bool { return slices.Contains(shunned, m.Name) })
+		}
 	}
 	return t
 }
 
 // New opens the set.
 func New(env *env.Env, links *links.Set, cards *directory.Directory, outbox *outbox.Outbox, hooks Hooks) *Set {
-	return &Set{env: env, links: links, cards: cards, outbox: outbox, hooks: hooks, spreading: newSpreading(), newsroom: newNewsroom()}
+	return &Set{
+		env: env, links: links, cards: cards, outbox: outbox, hooks: hooks, spreading: newSpreading(), newsroom: newNewsroom(),
+		canvasses: make(map[team.ID]*canvass),
+	}
 }
 
 // Start goes on with the work that needs a link.
 func (s *Set) Start() {
+	if at, stored := s.lastLoss(); at != 0 && !stored {
+		s.noteLoss(at)
+	}
 	s.prefetch()
 	s.askIfDue()
 	s.review()
@@ -180,17 +195,17 @@ func (s *Set) all() []*held {
 	return slices.SortedFunc(maps.Values(s.load()), func(a, b *held) int { return strings.Compare(a.ref.String(), b.ref.String()) })
 }
 
-// save stores a team in a state. Of a list that the device is not on, it keeps only what shows that.
+// save stores a team in a state. Of a list that the device is not on, it keeps only what shows that, and the removals that crossed it.
 func (s *Set) save(state report.TeamState, list *team.List) *held {
 	h, kept := s.get(list.ID), list.Changes
 	if !list.Has(s.self()) {
-		kept, list = list.Farewell(s.self()), team.Merge(list.ID)
+		kept, list = list.Keepsake(s.self()), team.Merge(list.ID)
 	}
 	wasOpen := h.open()
 	h.ref, h.state, h.list, h.packed = list.Ref, state, list, team.Batch{Changes: kept}.Bytes()
 	h.weights = weightsOf(list)
 	if !h.open() {
-		h.unsure, h.forgetful, h.justSet, h.suspects = false, false, false, nil
+		h.unsure, h.forgetful, h.justSet, h.suspects, h.unwitnessed = false, false, false, nil, unwitnessed{}
 	} else {
 		h.guides = nil
 	}

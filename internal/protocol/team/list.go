@@ -304,6 +304,14 @@ func (l *List) Holds(hash Hash) bool {
 	return held
 }
 
+// Change returns one that the list has, or nil.
+func (l *List) Change(hash Hash) *Change {
+	if at, held := l.places[hash]; held {
+		return l.Changes[at]
+	}
+	return nil
+}
+
 // Precedes reports whether the list has all that a change's signer had seen.
 func (l *List) Precedes(c *Change) bool {
 	return !slices.ContainsFunc(c.Parents, func(parent Hash) bool { return !l.leadsUpTo(parent, c) })

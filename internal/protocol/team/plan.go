@@ -128,6 +128,14 @@ func (l *List) Sparing(u Update, earlier *List, manager string) Update {
 	return u
 }
 
+// SparingAllRemovals is Sparing for a manager who had no list at all when she chose.
+func (l *List) SparingAllRemovals(u Update) Update {
+	isGone := func(name string) bool { return !l.Has(name) && l.did[action{Remove, name}] != nil }
+	u.Add = slices.DeleteFunc(slices.Clone(u.Add), func(m Member) bool { return isGone(m.Name) })
+	u.Appoint = slices.DeleteFunc(slices.Clone(u.Appoint), isGone)
+	return u
+}
+
 // bearingOn returns the changes of which it matters whether a new one has seen them: what was taken from those
 // to whom it gives, and what was given by those whom it dismisses or cuts off.
 func (l *List) bearingOn(c *Change) (changes []*Change) {

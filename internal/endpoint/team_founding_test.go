@@ -1,0 +1,59 @@
+package endpoint_test
+
+import (
+	"errors"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// setAsAUser does what package device does.
+func (w *crew) setAsAUser(d *sim.Device, typed string, members ...*sim.Device) (err error) {
+	for range 20 {
+		w.On(d, func() {
+			if err = d.Endpoint.Teams().MayFound(typed, only(members...)); err == nil {
+				_, err = d.Endpoint.Teams().Update(typed, only(members...))
+			}
+		})
+		if w.Run(second); !errors.Is(err, report.ErrOldList) {
+			break
+		}
+	}
+	return err
+}
+
+func TestASecondManagerWhoHasLostHerStoreFoundsNoSecondTeamOfOneName(t *testing.T) {
+	for _, how := range []string{"replaced", "restored"} {
+		t.Run(how, func(t *testing.T) {
+			w := startCrew(t)
+			deputy, backup := w.outsider, sim.BackUpAndRestart(w.outsider)
+			u := only(w.a, w.b, w.c)
+			u.Appoint = just(deputy)
+			w.save(w.manager, u)
+			w.awaitList(w.manager, w.b, deputy)
+			w.Run(sim.Soon)
+			if how == "restored" {
+				deputy.Restore(backup)
+			} else {
+				deputy.Destroy()
+				deputy = w.replace(deputy)
+			}
+			w.Run(sim.Soon)
+
+			away := w.Confine(deputy)
+			if err := w.setAsAUser(deputy, "north", w.b); !errors.Is(err, report.ErrOldList) {
+				t.Errorf("with nobody to ask, setting it gave %v", err)
+			}
+			w.Must(w.setAsAUser(deputy, "east@"+deputy.Identity.Name, w.c))
+			away.Heal()
+			w.Run(sim.Soon)
+			if err := w.setAsAUser(deputy, "north", w.b); !errors.Is(err, report.ErrAmbiguousTeam) || len(w.b.Endpoint.Teams().List()) != 1 {
+				t.Errorf("before she has accepted the team, setting it gave %v", err)
+			}
+			w.Must(w.setAsAUser(deputy, w.id, w.b))
+			w.expectOut(w.c, w.b)
+			w.Must(w.setAsAUser(deputy, "south", w.b))
+		})
+	}
+}

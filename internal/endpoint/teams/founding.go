@@ -1,0 +1,106 @@
+package teams
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A name means the team of that name which this device manages, or else a new one. A device that has lately lost a store may manage one
+// that it has not heard of. So before it founds a team, it asks a few of those whom it would list.
+
+const (
+	// canvassFor is how long after the loss it does so.
+	canvassFor = 30 * 24 * time.Hour
+	// moreDenials is how long the others are waited for, once one has said that she knows of no such team.
+	moreDenials = 5 * time.Second
+)
+
+// A loss is when the device last lost a store, in milliseconds.
+type loss int64
+
+func (l *loss) Code(c *wire.Coder) { c.Count((*int64)(l)) }
+
+var lossKey = rows.Rewind('t').Key()
+
+// lastLoss is now for a phone that has replaced another, and has neither a team nor a stored time.
+func (s *Set) lastLoss() (at loss, stored bool) {
+	stored = record.Get(s.env.Store, lossKey, &at)
+	if !stored && len(s.load()) == 0 && s.cards.Own().Serial > 1 {
+		at = loss(s.nowMs())
+	}
+	return at, stored
+}
+
+func (s *Set) noteLoss(at loss) { record.Put(s.env.Store, lossKey, &at) }
+
+func (s *Set) mayLackTeams() bool {
+	at, _ := s.lastLoss()
+	return at != 0 && s.nowMs() < int64(at)+canvassFor.Milliseconds()
+}
+
+// A canvass is that question about one team, in this run.
+type canvass struct {
+	awaited []string
+	denied  bool
+	until   time.Duration
+}
+
+// MayFound comes before an update. Its error is an ErrOldList, and it may pass after the next TeamChanged.
+func (s *Set) MayFound(typed string, u team.Update) error {
+	if _, isID := team.ParseID(typed); isID || !u.Replace || !s.mayLackTeams() {
+		return nil
+	}
+	h, err := s.findToUpdate(typed, u)
+	if err != nil || h.list.Changes != nil || s.Check(typed, u) != nil || s.outbox.MayAccept(0, 1) != nil {
+		return nil // the update itself says what is wrong
+	}
+	id := h.ref.ID
+	c := s.canvasses[id]
+	if c == nil || s.env.Now() > c.until+askAfter {
+		listed := slices.DeleteFunc(slices.Concat(u.Appoint, u.Added()), func(name string) bool { return name == s.self() })
+		c = &canvass{denied: len(listed) == 0, until: s.env.Now()}
+		s.canvasses[id] = c
+		for _, name := range listed {
+			if len(c.awaited) < 2*hinters && !slices.Contains(c.awaited, name) {
+				c.awaited = append(c.awaited, name)
+			}
+		}
+		s.tell(team.Ref{ID: id}, nil, c.awaited...)
+	}
+	if !c.denied || (len(c.awaited) > 0 && s.env.Now() < c.until) || slices.ContainsFunc(s.kept, func(n *news) bool {
+		return n.standing == unjudged && slices.Contains(c.awaited, n.from)
+	}) {
+		return report.UnaskedTeam(id.String())
+	}
+	return nil
+}
+
+// answerCanvass is for a founder's question about a team of which this device has no list.
+func (s *Set) answerCanvass(id team.ID) {
+	hers := slices.DeleteFunc(s.named(id.Name), func(h *held) bool { return !h.open() || !h.list.Manages(id.Founder) })
+	for _, h := range hers {
+		s.answer(h, id.Founder)
+	}
+	if none := (team.Ref{ID: id}); len(hers) == 0 && s.maySay(saying{to: id.Founder, ref: none}) {
+		s.tell(none, nil, id.Founder)
+	}
+}
+
+func (s *Set) takeDenial(id team.ID, from string) {
+	c := s.canvasses[id]
+	if c == nil || !slices.Contains(c.awaited, from) {
+		return
+	}
+	if !c.denied {
+		c.denied, c.until = true, s.env.Now()+moreDenials
+		s.env.Host.After(moreDenials, func() { s.notify(id) })
+	}
+	c.awaited = slices.DeleteFunc(c.awaited, func(name string) bool { return name == from })
+	s.notify(id)
+}
