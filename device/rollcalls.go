@@ -125,10 +125,7 @@ func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
 	if q.Team == "" {
 		_, err = changeInTurn(ctx, r.d, q.To, func() (any, error) { return nil, start() })
 	} else {
-		_, err = r.d.Teams().withList(ctx, q.Team, false, func(done func(Outgoing, error)) {
-			refusal := start()
-			r.d.core.Sync(func() { done(Outgoing{}, refusal) })
-		})
+		err = r.withTeam(ctx, q.Team, start)
 	}
 	if err != nil {
 		return RollCall{}, err
@@ -302,7 +299,23 @@ func (r RollCalls) RemindWith(ctx context.Context, id string, m Reminder) (RollC
 		return r.d.rollCalls.RemindOf(id, m.Text, slices.Concat(m.To, members))
 	}
 	content := fmt.Sprintln(slices.Sorted(slices.Values(m.To)), m.Team, m.Text)
-	return changeInTurn(ctx, r.d, nil, r.then(id, func() error { return r.d.rollCalls.Once(id, m.Key, content, remind) }))
+	once := func() error { return r.d.rollCalls.Once(id, m.Key, content, remind) }
+	if m.Team == "" {
+		return changeInTurn(ctx, r.d, nil, r.then(id, once))
+	}
+	if err := r.withTeam(ctx, m.Team, once); err != nil {
+		return RollCall{}, err
+	}
+	return r.Find(id)
+}
+
+// withTeam makes a change once a team's list is one that could be posted to.
+func (r RollCalls) withTeam(ctx context.Context, team string, write func() error) error {
+	_, err := r.d.Teams().withList(ctx, team, false, func(done func(Outgoing, error)) {
+		refusal := write()
+		r.d.core.Sync(func() { done(Outgoing{}, refusal) })
+	})
+	return err
 }
 
 // Close tells everyone who has a row that the roll call is over, perhaps with a text. Any who are Unknown need Remind.
