@@ -24,6 +24,10 @@ type entry struct {
 	sum      uint32
 }
 
+func (e entry) isMail() bool {
+	return strings.HasPrefix(e.name, mailFile) || strings.HasPrefix(e.name, bulkDir)
+}
+
 // copyTo returns zip.ErrChecksum if what it has copied is damaged.
 func (e entry) copyTo(w io.Writer) error {
 	sum := crc32.NewIEEE()

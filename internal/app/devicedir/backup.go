@@ -30,7 +30,8 @@ const (
 // markEntry is the same in all backups of a device, whatever their secrets, and tells nothing else.
 const markEntry = "mark"
 
-func markOf(key box.Key) []byte {
+func markOf(keys *keyring) []byte {
+	key := keys.first()
 	mark := box.Derive(key[:], "backup mark")
 	return mark[:]
 }
@@ -38,14 +39,14 @@ func markOf(key box.Key) []byte {
 // Backup writes the device as it is at one moment. With the zero secret, the backup is protected as
 // the folder is. Otherwise it has the next secret, and the present one must be right.
 func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
-	f.mu.Lock()
-	record := f.held.record
-	f.mu.Unlock()
+	f.rekeying.RLock()
+	defer f.rekeying.RUnlock()
+	record, keys := f.held.record, f.held.keys.Load()
 	if next.protection() != Unprotected {
 		if _, err := record.open(present); err != nil {
 			return err
 		}
-		if record, err = newKeyRecord(f.held.key, next); err != nil {
+		if record, err = newKeyRecord(keys, next); err != nil {
 			return err
 		}
 	}
@@ -72,7 +73,7 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 	if state == nil {
 		return f.held.lost(trustFile, cmp.Or(err, fs.ErrNotExist))
 	}
-	small := map[string][]byte{keyFile: record.bytes(), markEntry: markOf(f.held.key)}
+	small := map[string][]byte{keyFile: record.bytes(), markEntry: markOf(keys)}
 	if small[lineageEntry], err = json.Marshal(lineage{ID: id, Covers: f.mail.Covers()}); err != nil {
 		return err
 	}
@@ -179,8 +180,8 @@ func (b *Backup) mark(secrets []Secret) []byte {
 		return mark
 	}
 	for _, secret := range secrets {
-		if key, err := b.record.open(secret); err == nil {
-			return markOf(key)
+		if keys, err := b.record.open(secret); err == nil {
+			return markOf(keys)
 		}
 	}
 	return nil
@@ -202,29 +203,34 @@ func (b *Backup) small(name string) ([]byte, error) {
 	return nil, badBackup(err)
 }
 
-// unlock returns the folder's key, and the small files, still sealed, once each of them has opened.
-func (b *Backup) unlock(secret Secret) (key box.Key, sealed map[string][]byte, err error) {
-	if key, err = b.record.open(secret); err != nil {
-		return key, nil, err
+// unlock returns the folder's keys, and the small files, still sealed, once each of them has opened.
+func (b *Backup) unlock(secret Secret) (keys *keyring, sealed map[string][]byte, err error) {
+	if keys, err = b.record.open(secret); err != nil {
+		return nil, nil, err
 	}
 	sealed = make(map[string][]byte)
 	for _, name := range []string{trustFile, cardFile, identityFile} {
 		if sealed[name], err = b.small(name); err != nil {
-			return key, nil, err
+			return nil, nil, err
 		}
-		if _, err := (&held{key: key}).unseal(name, sealed[name]); err != nil {
-			return key, nil, badBackup(fmt.Errorf("its %s: %w", name, err))
+		if _, _, err := keys.unseal(name, sealed[name]); err != nil {
+			return nil, nil, badBackup(fmt.Errorf("its %s: %w", name, err))
 		}
 	}
-	return key, sealed, nil
+	return keys, sealed, nil
 }
 
-// Check reads all of a backup, and compares its checksums.
-func (b *Backup) Check() error {
+// Check reads a backup's mail, and compares its checksums.
+func (b *Backup) Check() error { return b.check(entry.isMail) }
+
+func (b *Backup) check(chosen func(entry) bool) error {
 	for _, e := range b.entries {
+		if !chosen(e) {
+			continue
+		}
 		if err := e.copyTo(io.Discard); err != nil {
 			return err
 		}
 	}
-	return b.unlisted
+	return nil
 }

@@ -70,7 +70,7 @@ func (h *held) writeCredentials(identity, card []byte) error {
 func (h *held) writeBoth(name string, contents []byte) error {
 	for _, file := range []string{name, name + spareSuffix} {
 		sealed, _ := os.ReadFile(h.path(file))
-		if present, _ := h.unseal(name, sealed); bytes.Equal(present, contents) {
+		if present, current, _ := h.keys.Load().unseal(name, sealed); current && bytes.Equal(present, contents) {
 			continue
 		}
 		if err := durable.Replace(h.disk(), h.path(file), h.seal(name, contents)); err != nil {

@@ -1,8 +1,8 @@
 // Package devicedir lays out a device's folder, so that a crash at any point of setting it up
 // can be made good by doing the same again.
 //
-// All that the folder holds is sealed under one random key. The key file keeps that under a
-// passphrase or an app's key, or else in the clear (key.go).
+// All that the folder holds is sealed under a random key. The key file keeps that under a
+// passphrase or an app's key, or else in the clear (key.go). A new secret gets a new key (protect.go).
 package devicedir
 
 import (
@@ -12,8 +12,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
-	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv/boltfile"
 	"tideline.example/driftwood/internal/platform/live"
@@ -99,7 +99,7 @@ type held struct {
 	Folder
 	lock   io.Closer
 	record *keyRecord
-	key    box.Key
+	keys   atomic.Pointer[keyring]
 }
 
 // hold takes the folder, and clears up after a wipe or a restore that was cut short.
@@ -153,7 +153,7 @@ func (f Folder) unlocked(absent error) (_ *held, err error) {
 	case h.record != nil && !h.record.Converting && plainMail:
 		err = h.convertAgain()
 	case h.record != nil:
-		h.key, err = h.record.open(f.Secret)
+		err = h.unlock(f.Secret)
 	case plainKeys:
 		err = h.makeKey(true)
 	case f.has(identityFile):
@@ -171,14 +171,10 @@ func (f Folder) unlocked(absent error) (_ *held, err error) {
 	return h, err
 }
 
-func (h *held) seal(name string, contents []byte) []byte {
-	key := box.Derive(h.key[:], "files")
-	return key.Seal(nil, contents, []byte(name))
-}
+func (h *held) seal(name string, contents []byte) []byte { return h.keys.Load().seal(name, contents) }
 
 func (h *held) unseal(name string, sealed []byte) ([]byte, error) {
-	key := box.Derive(h.key[:], "files")
-	contents, _, err := key.Open(nil, sealed, []byte(name))
+	contents, _, err := h.keys.Load().unseal(name, sealed)
 	return contents, err
 }
 

@@ -15,12 +15,15 @@ func (f Folder) MailKey() (box.Key, error) {
 	if err != nil {
 		return box.Key{}, err
 	}
-	key, err := record.open(f.Secret)
-	return (&held{key: key}).mailOptions().Key, err
+	keys, err := record.open(f.Secret)
+	if err != nil {
+		return box.Key{}, err
+	}
+	return keys.derive("mail").present, nil
 }
 
 // SecretsKey gives him the key of the second file of keys too.
-var SecretsKey = secretsKey
+func SecretsKey(mailKey box.Key) box.Key { return secretsKeys(&keyring{present: mailKey}).present }
 
 // Credentials are the keys and the card that such an examiner finds.
 func (f Folder) Credentials() (*card.Identity, *card.Card, error) {

@@ -18,11 +18,12 @@ var readingFormer sync.Mutex
 // FormerKeys reads the keys of another device from its backup. That store is unpacked into this folder for a moment, still
 // sealed. Its key is never written here, so what a crash leaves opens nothing.
 func (f *Files) FormerKeys(b *Backup, secret Secret) (keys *grants.FormerKeys, err error) {
-	key, sealed, err := b.unlock(secret)
+	ring, sealed, err := b.unlock(secret)
 	if err != nil {
 		return nil, err
 	}
-	h := &held{Folder: f.held.Folder, key: key}
+	h := &held{Folder: f.held.Folder}
+	h.keys.Store(ring)
 	identity, err := parseSealed(h, identityFile, sealed[identityFile], card.ParseIdentity)
 	if err != nil {
 		return nil, badBackup(err)
@@ -48,7 +49,8 @@ func (f *Files) FormerKeys(b *Backup, secret Secret) (keys *grants.FormerKeys, e
 
 // readDraftsKeys needs none of the store's bulk files, since a row of keys is small.
 func (h *held) readDraftsKeys(identity *card.Identity) (keys *grants.FormerKeys, err error) {
-	options := sqlitekv.Options{Key: h.mailOptions().Key, Disk: h.Disk, Repair: func(*sqlitekv.DB) error { return nil }}
+	ring := h.mailKeys()
+	options := sqlitekv.Options{Key: ring.present, FormerKeys: ring.former, Disk: h.Disk, Repair: func(*sqlitekv.DB) error { return nil }}
 	mail, err := sqlitekv.Open(h.path(filepath.Join(restoringDir, mailFile)), options)
 	if err != nil {
 		return nil, err

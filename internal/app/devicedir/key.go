@@ -1,7 +1,6 @@
 package devicedir
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
@@ -102,8 +101,13 @@ const (
 	passphrasePasses = 6
 )
 
-// A keyRecord is what the key file holds. Its size is fixed, so a new one overwrites all of the last.
+// A keyRecord is what the key file holds. A new one overwrites all of the last one's head.
 type keyRecord struct {
+	keyHead
+	links []keyLink
+}
+
+type keyHead struct {
 	Format      uint8
 	Converting  bool // files of the first release may be left
 	Protection  Protection
@@ -112,20 +116,21 @@ type keyRecord struct {
 	Sealed      [len(box.Key{}) + box.Overhead]byte
 }
 
-const keyFormat = 1
+// A record has the second format if it has links.
+const keyFormat, linkedKeyFormat = 1, 2
 
-func newKeyRecord(key box.Key, secret Secret) (*keyRecord, error) {
+func newKeyRecord(keys *keyring, secret Secret) (*keyRecord, error) {
 	if err := secret.Check(); err != nil {
 		return nil, err
 	}
-	r := &keyRecord{Format: keyFormat, Protection: secret.protection(), KiB: passphraseKiB, Passes: passphrasePasses}
+	r := &keyRecord{keyHead: keyHead{Format: keyFormat, Protection: secret.protection(), KiB: passphraseKiB, Passes: passphrasePasses}}
 	rand.Read(r.Salt[:])
 	if r.Protection == ByKey {
 		r.Salt = secret.keyID()
 	}
 	outer := r.outerKey(secret.spellings()[0], secret.Key)
-	outer.Seal(r.Sealed[:0], key[:], nil)
-	return r, nil
+	outer.Seal(r.Sealed[:0], keys.present[:], nil)
+	return r.relinked(keys), nil
 }
 
 func (r *keyRecord) outerKey(passphrase string, key []byte) box.Key {
@@ -139,29 +144,34 @@ func (r *keyRecord) outerKey(passphrase string, key []byte) box.Key {
 	return box.Derive(append(r.Salt[:], material...), "folder key")
 }
 
-func (r *keyRecord) open(secret Secret) (box.Key, error) {
+func (r *keyRecord) open(secret Secret) (*keyring, error) {
 	if r.Protection != Unprotected && secret.protection() == Unprotected {
-		return box.Key{}, fmt.Errorf("%w: it needs its %s", ErrLocked, r.Protection)
+		return nil, fmt.Errorf("%w: it needs its %s", ErrLocked, r.Protection)
 	}
 	for _, spelling := range secret.spellings() {
 		outer := r.outerKey(spelling, secret.Key)
 		if key, _, err := outer.Open(nil, r.Sealed[:], nil); err == nil {
-			return box.Key(key), nil
+			return r.followLinks(box.Key(key))
 		}
 	}
-	return box.Key{}, ErrWrongSecret
+	return nil, ErrWrongSecret
 }
 
 func (r *keyRecord) bytes() []byte {
-	data, _ := binary.Append(nil, binary.BigEndian, r)
+	data, _ := binary.Append(nil, binary.BigEndian, r.keyHead)
+	data, _ = binary.Append(data, binary.BigEndian, r.links)
 	return data
 }
 
 func parseKeyRecord(data []byte) (*keyRecord, error) {
 	const mostKiB, mostPasses = 1 << 20, 100
 	r := new(keyRecord)
-	err := binary.Read(bytes.NewReader(data), binary.BigEndian, r)
-	if err != nil || r.Format != keyFormat || r.Protection > ByKey || r.KiB > mostKiB || r.Passes == 0 || r.Passes > mostPasses {
+	read, err := binary.Decode(data, binary.BigEndian, &r.keyHead)
+	if err == nil && r.Format == linkedKeyFormat {
+		r.links = make([]keyLink, (len(data)-read)/binary.Size(keyLink{}))
+		_, err = binary.Decode(data[read:], binary.BigEndian, r.links)
+	}
+	if err != nil || r.Format != keyFormat && r.Format != linkedKeyFormat || r.Protection > ByKey || r.KiB > mostKiB || r.Passes == 0 || r.Passes > mostPasses {
 		return nil, errors.New("a newer Driftwood protected this device: use that version")
 	}
 	return r, nil
@@ -189,8 +199,8 @@ func (h *held) saveKey(r *keyRecord) error {
 }
 
 func (h *held) makeKey(converting bool) error {
-	h.key = box.NewKey()
-	r, err := newKeyRecord(h.key, h.Secret)
+	h.keys.Store(&keyring{present: box.NewKey()})
+	r, err := newKeyRecord(h.keys.Load(), h.Secret)
 	if err != nil {
 		return err
 	}
@@ -198,26 +208,35 @@ func (h *held) makeKey(converting bool) error {
 	return h.saveKey(r)
 }
 
+func (h *held) unlock(secret Secret) error {
+	keys, err := h.record.open(secret)
+	h.keys.Store(keys)
+	return err
+}
+
+// protect leaves it to the device's next start to seal its files afresh.
 func (h *held) protect(secret Secret) error {
-	r, err := newKeyRecord(h.key, secret)
+	keys := h.keys.Load().renewed()
+	r, err := newKeyRecord(keys, secret)
 	if err != nil {
 		return err
 	}
-	return h.replaceKey(r)
+	return h.replaceKey(r, keys)
 }
 
 // replaceKey is saveKey for a change of secret. A write that fails may take effect all the same, so it
 // puts the old record back, and says what opens the folder if even that fails.
-func (h *held) replaceKey(next *keyRecord) error {
+func (h *held) replaceKey(next *keyRecord, keys *keyring) error {
 	err := h.saveKey(next)
 	if err == nil {
+		h.keys.Store(keys) // only now, since nothing may be sealed under a key that a crash could lose
 		return nil
 	}
 	if h.saveKey(h.record) == nil {
 		return fmt.Errorf("the folder's protection is as it was: %w", err)
 	}
 	inForce := "the old passphrase or key"
-	if found, _ := h.loadKey(untouched{}); found != nil && *found == *next {
+	if found, _ := h.loadKey(untouched{}); found != nil && found.keyHead == next.keyHead {
 		h.record, inForce = next, "the new passphrase or key"
 	}
 	return fmt.Errorf("%w\nFor now %s opens the folder, but the disk has not confirmed that. Keep both until a change succeeds", err, inForce)
@@ -229,16 +248,6 @@ func (h *held) adoptSecret() error {
 		return nil
 	}
 	return h.protect(h.Secret)
-}
-
-// Protect replaces the folder's secret. After a crash either the old or the new one opens it.
-func (f Folder) Protect(secret Secret) error {
-	h, err := f.unlocked(fmt.Errorf("%s: %w", f.Dir, ErrNotJoined))
-	if err != nil {
-		return err
-	}
-	defer h.lock.Close()
-	return h.protect(secret)
 }
 
 // A Lock is what can be seen of a folder's protection without its secret.

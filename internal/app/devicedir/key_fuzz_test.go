@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzKeyRecord(f *testing.F) {
-	seed, _ := binary.Append(nil, binary.BigEndian, keyRecord{Format: keyFormat, Protection: ByPassphrase, KiB: 8, Passes: 1})
+	seed, _ := binary.Append(nil, binary.BigEndian, keyRecord{keyHead: keyHead{Format: keyFormat, Protection: ByPassphrase, KiB: 8, Passes: 1}})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, err := parseKeyRecord(data)

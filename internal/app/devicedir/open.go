@@ -34,8 +34,7 @@ type Store interface {
 // Open takes the folder of a device that has joined. An app's key protects a folder that has no
 // protection yet.
 func (f Folder) Open() (_ *Parts, err error) {
-	notJoined := fmt.Errorf("%s: %w", f.Dir, ErrNotJoined)
-	h, err := f.unlocked(notJoined)
+	h, err := f.unlocked(f.notJoined())
 	if err != nil {
 		return nil, err
 	}
@@ -44,31 +43,43 @@ func (f Folder) Open() (_ *Parts, err error) {
 			h.lock.Close()
 		}
 	}()
+	p, err := h.open()
+	if err != nil {
+		return nil, err
+	}
+	if f.Secret.protection() == ByKey && h.record.Protection == Unprotected {
+		if err := p.Files.Protect(Secret{}, f.Secret); err != nil {
+			return nil, errors.Join(err, p.Files.mail.Close())
+		}
+	}
+	return p, nil
+}
+
+func (h *held) open() (_ *Parts, err error) {
 	var p Parts
 	if p.Identity, p.Card, err = h.credentials(); err != nil {
 		return nil, err
 	}
 	if p.Card == nil {
-		return nil, notJoined
-	}
-	if f.Secret.protection() == ByKey {
-		if err := h.adoptSecret(); err != nil {
-			return nil, err
-		}
+		return nil, h.notJoined()
 	}
 	h.Secret = Secret{}
-	files := &Files{held: h, identity: p.Identity.Marshal(), card: p.Card.Bytes()}
+	files := &Files{held: h, deal: h.vaultIn(dealFile), identity: p.Identity.Marshal(), card: p.Card.Bytes()}
 	if files.vault, err = h.pinnedVault(); err != nil {
 		return nil, err
 	}
 	if files.mail, err = h.openToRun(p.Identity); err != nil {
 		return nil, err
 	}
-	files.keepCredentials()
-	p.Vault, p.SpareDeal, p.Files = files.vault, spareDeal{h.vaultIn(dealFile)}, files
+	if err := files.reseal(); errors.Is(err, kv.ErrDamaged) {
+		return nil, errors.Join(err, files.mail.Close())
+	}
+	p.Vault, p.SpareDeal, p.Files = files.vault, spareDeal{files.deal}, files
 	p.OpenStore = func(loop kv.Loop) Store { return kv.New(loop, lockedBackend{files.mail, h.lock}) }
 	return &p, nil
 }
+
+func (f Folder) notJoined() error { return fmt.Errorf("%s: %w", f.Dir, ErrNotJoined) }
 
 type lockedBackend struct {
 	*sparekv.Store
@@ -144,13 +155,15 @@ func (v *sealedVault) Save(value []byte) error {
 
 // Files are the folder of a device that is open. They are safe for concurrent use.
 type Files struct {
-	mail  *sparekv.Store
-	vault *sealedVault
+	mail        *sparekv.Store
+	vault, deal *sealedVault
 
 	identity, card []byte // as they were read, since their files may have gone bad
 
-	mu   sync.Mutex // for the key record
-	held *held
+	// A change of the key record holds both locks. A backup holds the first for reading, since it needs the keys of its moment.
+	rekeying sync.RWMutex
+	mu       sync.Mutex
+	held     *held
 }
 
 // Erase returns once no deletion that is on disk can be undone from the folder's files.
@@ -179,24 +192,6 @@ func (f *Files) CheckSecret(secret Secret) error {
 	f.mu.Unlock()
 	_, err := record.open(secret)
 	return err
-}
-
-// Protect replaces the folder's secret. It asks for the present one, so that whoever finds a device
-// unlocked cannot give it a secret of their own.
-func (f *Files) Protect(present, next Secret) error {
-	if err := f.CheckSecret(present); err != nil {
-		return err
-	}
-	record, err := newKeyRecord(f.held.key, next) // both take a while, and Protection must not wait
-	if err != nil {
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !f.held.has(identityFile) {
-		return ErrWiped
-	}
-	return f.held.replaceKey(record)
 }
 
 // Wipe is Folder.Wipe, and can be repeated.

@@ -27,7 +27,7 @@ var restoringBulk = filepath.Join(bulkDir, restoringDir)
 // Restore makes the device of a backup in a folder that has none, or that has this device without its store. A folder
 // with no secret gets the backup's. The store comes last, so a restore that is cut short can be repeated.
 func (f Folder) Restore(b *Backup) (err error) {
-	key, sealed, err := b.unlock(f.Secret)
+	keys, sealed, err := b.unlock(f.Secret)
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func (f Folder) Restore(b *Backup) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.dropRestoring(), h.lock.Close()) }()
-	h.key = key
+	h.keys.Store(keys)
 	own := h.isOwnFolder()
 	switch {
 	case !own && slices.ContainsFunc([]string{keyFile, keyFile + spareSuffix, identityFile, mailFile}, f.has):
@@ -80,10 +80,15 @@ func (h *held) restoreTrust(sealed []byte) error {
 }
 
 // restoreLock leaves a folder's own secret, since the backup's may be none, or one that was changed for a reason.
+// Either way the folder then has its own keys and the backup's.
 func (h *held) restoreLock(record *keyRecord) error {
 	present, err := h.loadKey(h.disk())
 	if err == nil && present != nil && present.Protection != Unprotected {
-		return nil
+		record = present.with(h.keys.Load())
+	} else if present != nil {
+		if own, _ := present.open(Secret{}); own != nil && own.first() == h.keys.Load().first() {
+			record = record.with(own)
+		}
 	}
 	if err = h.saveKey(record); errors.Is(err, trust.ErrDamaged) {
 		err = errors.Join(h.removeBoth(keyFile), h.saveKey(record))

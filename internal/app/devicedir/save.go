@@ -40,7 +40,7 @@ func (b *Backup) covers(earlier *Backup) bool {
 func (b *Backup) mailSums() map[string]uint32 {
 	sums := make(map[string]uint32)
 	for _, entry := range b.entries {
-		if strings.HasPrefix(entry.name, mailFile) || strings.HasPrefix(entry.name, bulkDir) {
+		if entry.isMail() {
 			sums[entry.name] = entry.sum
 		}
 	}
@@ -91,7 +91,7 @@ func (b *Backup) readBack(secret Secret) error {
 			return err
 		}
 	}
-	return b.Check()
+	return errors.Join(b.unlisted, b.check(func(entry) bool { return true }))
 }
 
 // keepEarlier renames the file at a path, unless this backup covers it.

@@ -6,7 +6,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/kv/sparekv"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -17,8 +16,8 @@ import (
 // and the relays may have the only copy of that mail.
 const secretsFile = "secrets.db"
 
-// secretsKey differs from the store's, so that a page of one file never passes in the other.
-func secretsKey(mailKey box.Key) box.Key { return box.Derive(mailKey[:], "secrets") }
+// secretsKeys differ from the store's, so that a page of one file never passes in the other.
+func secretsKeys(mailKeys *keyring) *keyring { return mailKeys.derive("secrets") }
 
 // openToRun opens the store of a device that is about to run, with all the keys that either file has.
 func (h *held) openToRun(own *card.Identity) (_ *sparekv.Store, err error) {
@@ -49,11 +48,12 @@ func (h *held) keepSecrets(mail *sqlitekv.DB) (*sparekv.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	keys := secretsKeys(h.mailKeys())
 	return sparekv.Open(mail, damaged, sparekv.Config{
 		From: []byte{rows.SeedTable}, Limit: []byte{rows.SecretsMarkTable + 1}, Mark: []byte{rows.SecretsMarkTable},
 		StorePath: h.path(mailFile), Path: h.path(secretsFile),
 		Options: sqlitekv.Options{
-			Key: secretsKey(h.mailOptions().Key), Disk: h.disk(),
+			Key: keys.present, FormerKeys: keys.former, Disk: h.disk(),
 			Expendable: func(key []byte) bool { return key[0] == rows.SkippedKeyTable },
 			Repair:     func(*sqlitekv.DB) error { return nil }, // any key that is left is of use
 		},

@@ -11,11 +11,11 @@ import (
 func TestAPassphraseOpensHoweverItIsGiven(t *testing.T) {
 	t.Parallel()
 	key := box.NewKey()
-	record, err := newKeyRecord(key, Secret{Passphrase: "l’e\u0301te\u0301 – calme \n"})
+	record, err := newKeyRecord(&keyring{present: key}, Secret{Passphrase: "l’e\u0301te\u0301 – calme \n"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := record.open(Secret{Passphrase: "l'été - calme"}); got != key {
+	if got, err := record.open(Secret{Passphrase: "l'été - calme"}); got == nil || got.present != key {
 		t.Error(err)
 	}
 	for _, untypable := range []string{"h\xe9rons", "h\ufffdrons", " \n", "two\nlines"} {
@@ -30,10 +30,10 @@ func TestTheLastReleasesPassphrasesStillOpen(t *testing.T) {
 	for sealedUnder, given := range map[string]string{
 		"l’été – calme ": "l’été – calme ", "h\xe9rons": "h\xe9rons", "h\ufffdrons": "h\xe9rons",
 	} {
-		key, record := box.NewKey(), &keyRecord{Protection: ByPassphrase, KiB: 8, Passes: 1}
+		key, record := box.NewKey(), &keyRecord{keyHead: keyHead{Protection: ByPassphrase, KiB: 8, Passes: 1}}
 		outer := record.outerKey(norm.NFKC.String(sealedUnder), nil)
 		outer.Seal(record.Sealed[:0], key[:], nil)
-		if got, err := record.open(Secret{Passphrase: given}); got != key {
+		if got, err := record.open(Secret{Passphrase: given}); got == nil || got.present != key {
 			t.Errorf("%q: %v", given, err)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
@@ -20,9 +19,12 @@ import (
 // AsideDir is where a folder keeps the long texts and attachments of a store that another has replaced.
 var AsideDir = filepath.Join(bulkDir, sqlitekv.AsideDir)
 
+func (h *held) mailKeys() *keyring { return h.keys.Load().derive("mail") }
+
 func (h *held) mailOptions() sqlitekv.Options {
+	keys := h.mailKeys()
 	return sqlitekv.Options{
-		Key: box.Derive(h.key[:], "mail"), Disk: h.Disk, BulkDir: h.path(bulkDir), ReservePath: h.path(reserveFile),
+		Key: keys.present, FormerKeys: keys.former, Disk: h.Disk, BulkDir: h.path(bulkDir), ReservePath: h.path(reserveFile),
 		AgesPath: h.path(agesFile), Expendable: rows.Expendable, MayBeAway: rows.MayBeAway, Repair: repair,
 	}
 }
@@ -63,7 +65,7 @@ func addChecksums(mail *sqlitekv.DB) error {
 
 func adviseOnMail(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) && !durable.Full(err) && !durable.ReadOnly(err) {
-		return fmt.Errorf("%w\nMove any %s* away, and restore a backup in this folder. If there is none, join with the same pass again, to go on with an empty inbox and outbox", err, mailFile)
+		return fmt.Errorf("%w\nMove any %[2]s away, and restore a backup in this folder. If there is none, move %[2]s away and join with the same pass again, to go on with an empty inbox and outbox", err, mailFile)
 	}
 	return err
 }

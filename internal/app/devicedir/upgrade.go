@@ -111,7 +111,7 @@ func (f Folder) Outline() (Outline, error) {
 	case h.record == nil:
 		return h.outlineFirstRelease()
 	}
-	if h.key, err = h.record.open(f.Secret); err != nil {
+	if err = h.unlock(f.Secret); err != nil {
 		return Outline{}, err
 	}
 	identity, _, err := h.credentials()

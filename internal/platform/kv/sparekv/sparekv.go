@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
@@ -130,6 +131,17 @@ func (s *Store) isKept(w kv.Write) bool {
 
 // Erase returns once nothing that was deleted before can be had from either file.
 func (s *Store) Erase() error { return errors.Join(s.DB.Erase(), s.follow()) }
+
+// ResealSpare is UseKeys and then Reseal, for the spare.
+func (s *Store) ResealSpare(key box.Key, former []box.Key) error {
+	s.following.Lock()
+	defer s.following.Unlock()
+	s.config.Options.Key, s.config.Options.FormerKeys = key, former
+	if !s.inStep || s.closed {
+		return nil // the next is made afresh
+	}
+	return s.withSpare((*sqlitekv.DB).Reseal)
+}
 
 // Close implements kv.Backend.
 func (s *Store) Close() error {

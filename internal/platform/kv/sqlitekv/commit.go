@@ -66,7 +66,7 @@ func (db *DB) commitWhole(writes []kv.Write, tight bool) error {
 // commitWrites fails if it would grow the store and leave less than some room.
 func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 	if db.main == nil {
-		return errClosed
+		return db.whyClosed
 	}
 	if db.readOnly != nil { // a salvage has just left it in memory
 		return db.readOnly

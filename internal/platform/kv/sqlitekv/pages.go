@@ -25,7 +25,8 @@ const (
 type sealedFile struct {
 	durable.File
 	key    *box.Key
-	kind   byte // zero if each box has a key of its own, and so needs no label
+	former *[]box.Key // nil for none
+	kind   byte       // zero if each box has a key of its own, and so needs no label
 	mended func()
 	failed func(at int64, size int) // the disk would not give these bytes
 	buffer []byte
@@ -50,7 +51,7 @@ func (f *sealedFile) read(contents []byte, at int64) (age uint32, err error) {
 			break
 		}
 		var mended bool
-		if _, mended, err = f.key.Open(contents[:0], sealed, f.label(at)); err != nil {
+		if mended, err = f.open(contents, sealed, at); err != nil {
 			continue
 		}
 		if mended {
@@ -66,6 +67,14 @@ func (f *sealedFile) read(contents []byte, at int64) (age uint32, err error) {
 		return 0, kv.Damaged(fmt.Errorf("at byte %d: %w", at, err))
 	}
 	return 0, err
+}
+
+func (f *sealedFile) open(contents, sealed []byte, at int64) (mended bool, err error) {
+	_, mended, err = f.key.Open(contents[:0], sealed, f.label(at))
+	for i := 0; err != nil && f.former != nil && i < len(*f.former); i++ {
+		_, mended, err = (*f.former)[i].Open(contents[:0], sealed, f.label(at))
+	}
+	return mended, err
 }
 
 func (f *sealedFile) write(contents []byte, at int64, age uint32) error {

@@ -113,7 +113,7 @@ func (db *DB) tryRead(f func() error) (borrowed bool, err error) {
 	defer db.mu.Unlock()
 	db.readers.Add(-1)
 	if db.conn == nil {
-		return false, errClosed
+		return false, db.whyClosed
 	}
 	err = f()
 	if db.lent {
@@ -140,7 +140,7 @@ func (db *DB) use(f func() error) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	if db.conn == nil {
-		return errClosed
+		return db.whyClosed
 	}
 	return f()
 }

@@ -34,10 +34,11 @@ func (db *DB) salvaging(f func() error) error {
 	}
 	if err != nil {
 		db.closeFiles()
+		db.whyClosed = fmt.Errorf("%s: %w", db.path, err)
 	}
 	db.mu.Unlock()
 	if err != nil {
-		return fmt.Errorf("%s: %w", db.path, err)
+		return db.whyClosed
 	}
 	return db.skippingLost(f)
 }

@@ -165,3 +165,17 @@ func TestCommitsLostFromTheLogAreReported(t *testing.T) {
 		t.Errorf("it is at commit %s, and reports %+v", count, db.Damage())
 	}
 }
+
+func TestAStoreThatItsUpkeepHasRepairedTellsItsNextReader(t *testing.T) {
+	t.Parallel()
+	dir, _ := worn(t, rand.New(rand.NewPCG(1, 2)), 8)
+	db := open(t, dir, durabletest.Hasty{})
+	db.Repair = func(*DB) error { return nil }
+	file := readFile(t, storeIn(dir))
+	clear(file[len(file)/8:])
+	must(t, os.WriteFile(storeIn(dir), file, 0o600))
+	db.Verify()
+	if _, err := db.Get([]byte("any")); !errors.Is(err, ErrRestart) {
+		t.Errorf("it says %v", err)
+	}
+}

@@ -113,7 +113,7 @@ func (db *DB) freeze() (s snapshot, err error) {
 	defer db.writing.Unlock()
 	db.awaitSnapshots()
 	if db.main == nil {
-		return s, errClosed
+		return s, db.whyClosed
 	}
 	if db.readOnly == nil {
 		// A log that the disk has no room to empty is copied as it is.

@@ -26,8 +26,10 @@ import (
 
 // Options may be left zero, for a store in one file that is checked but not secret.
 type Options struct {
-	Key  box.Key
-	Disk durable.Disk // nil: the real one
+	Key box.Key
+	// FormerKeys, the oldest first, open what was written before Key took their place.
+	FormerKeys []box.Key
+	Disk       durable.Disk // nil: the real one
 
 	// BulkDir is where large values go. ReservePath is a file that holds room for a full disk.
 	// AgesPath is a file by which a page that has gone back is told.
@@ -105,6 +107,8 @@ type DB struct {
 	main *mainFile
 	log  *logFile
 
+	whyClosed error // what a closed store answers; whoever met the cause may have had nobody to tell
+
 	backlog kv.Table // writes that reads must see, and that are not in their pages yet
 	intents [][]byte // the rows that hold them meanwhile
 
@@ -120,7 +124,7 @@ type DB struct {
 var _ kv.Backend = (*DB)(nil)
 
 func newDB(path string, options Options) *DB {
-	db := &DB{path: path, Options: options, format: formatPlain}
+	db := &DB{path: path, Options: options, format: formatPlain, whyClosed: errClosed}
 	db.unfrozen = sync.NewCond(&db.writing)
 	if db.Disk == nil {
 		db.Disk = durable.System{}
@@ -269,10 +273,10 @@ func (db *DB) openFiles(flag int) error {
 	if err != nil {
 		return errors.Join(err, main.Close())
 	}
-	seed := box.Derive(db.Key[:], "ages and marks")
+	seed := box.Derive(db.firstKey()[:], "ages and marks")
 	ages := &ages{disk: db.Disk, path: db.AgesPath, seed: binary.BigEndian.Uint32(seed[:])}
-	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, ages: ages}
-	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, length: &db.logLength, frameAt: -1}
+	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, former: &db.FormerKeys, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, ages: ages}
+	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, former: &db.FormerKeys, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, length: &db.logLength, frameAt: -1}
 	for i, path := range []string{db.path, db.path + LogSuffix} {
 		if db.anchors[i], err = durable.NewAnchor(path); err != nil && db.readOnly == nil && !db.inMemory {
 			return err

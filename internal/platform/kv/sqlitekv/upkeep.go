@@ -49,7 +49,7 @@ func (db *DB) Erase() error {
 	db.writing.Lock()
 	defer db.writing.Unlock()
 	if db.main == nil {
-		return errClosed
+		return db.whyClosed
 	}
 	if err := db.settle(); err != nil {
 		return err
@@ -80,7 +80,7 @@ func (db *DB) settle() error {
 // checkpoint empties the log only once its pages are on disk in the main file.
 func (db *DB) checkpoint() error {
 	if db.main == nil {
-		return errClosed
+		return db.whyClosed
 	}
 	if db.log.size == 0 {
 		err := db.use(func() error {
