@@ -31,6 +31,9 @@ const (
 func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byte {
 	b := body.Blob
 	if f.shelf.Whole(b) {
+		if !f.mayRead(b, message) {
+			return nil
+		}
 		if plain := f.shelf.Read(body); plain != nil {
 			return plain
 		}
@@ -51,6 +54,18 @@ func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byt
 	f.watchBody(w)
 	f.review(w)
 	return nil
+}
+
+// mayRead lets a blob that was not fetched as a body be that of one message, as when a device writes to its own name.
+// Otherwise short letters could each turn one file into a copy of it, which no link or quota would slow.
+func (f *Fetcher) mayRead(b wire.Blob, message wire.ID) bool {
+	if w := f.wants[b]; w != nil && w.isBody() {
+		return true
+	}
+	if _, used := f.unfetched[b]; !used {
+		f.unfetched[b] = message
+	}
+	return f.unfetched[b] == message
 }
 
 // BodyUsed lets go of a body that is in its message now.

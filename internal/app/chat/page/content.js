@@ -15,12 +15,29 @@ import { fromDevice, words } from "./words.js";
 const [firstChars, moreChars] = [1500, 50_000];
 const pictureTypes = ["image/jpeg", "image/png", "image/gif", "image/webp"];
 
+/**
+ * Splits a text so that the browser lays out only what is in view. A long one would freeze the tab for minutes.
+ * @param {string} content
+ */
+function paragraphs(content) {
+  if (content.length <= moreChars) return [element("p", {}, content)];
+  const made = [];
+  for (let rest = content; rest; ) {
+    const end = rest.length <= moreChars ? rest.length : rest.lastIndexOf("\n", moreChars - 1) + 1 || boundary(rest, moreChars) || moreChars;
+    const piece = element("p", {}, rest.slice(0, end));
+    Object.assign(piece.style, { contentVisibility: "auto", containIntrinsicHeight: "auto 200em" });
+    made.push(piece);
+    rest = rest.slice(end);
+  }
+  return made;
+}
+
 /** @param {string} content */
 export function textBody(content) {
   const made = box("body");
   const show = (/** @type {number} */ chars) => {
     const end = boundary(content, chars) || chars;
-    setChildren(made, element("p", {}, content.slice(0, end)), content.length > chars && button(words.readMore, () => show(chars + moreChars)));
+    setChildren(made, ...paragraphs(content.slice(0, end)), content.length > chars && button(words.readMore, () => show(chars + moreChars)));
   };
   show(firstChars);
   made.addEventListener("unfold", () => show(content.length));
