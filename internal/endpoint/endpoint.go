@@ -379,6 +379,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
 		e.inbox.TakeWelcome(p)
+		e.outbox.FollowClocks()
 		e.grants.Resume()
 		if p.Ready() {
 			e.legacy.Survey(p)

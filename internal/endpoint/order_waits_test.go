@@ -11,7 +11,7 @@ import (
 )
 
 func TestALongTextKeepsItsPlaceOverShortWakesOnAThinLink(t *testing.T) {
-	fetchOverWakes(t, 10*second)
+	fetchOverWakes(t, 6*second, 8*second, 10*second)
 }
 
 func fetchOverWakes(t *testing.T, lengths ...time.Duration) {
@@ -66,4 +66,25 @@ func TestSavedMailBehindAThiefsLettersComesTogetherAfterARestart(t *testing.T) {
 	n.Run(2 * minute)
 	to.Start()
 	n.AwaitReceived(minute+sim.Soon, saved...)
+}
+
+func TestARestoredPhoneWaitsForTheLastHolderOfABody(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	backup, home := sim.BackUpAndRestart(to), to.Home()
+	to.Kill()
+	home[2].Kill()
+	long, short := from.Send(to, sim.PhotoSize), from.Send(to, 100)
+	n.AwaitSaved(2*minute, long, short)
+	from.Destroy()
+	n.Run(15 * minute)
+	home[1].Disk.FilesUnreadable = true
+	home[0].LoseDisk()
+	home[0].Start()
+	home[2].Start()
+	to.Restore(backup)
+	n.Run(5 * minute)
+	home[1].Disk.FilesUnreadable = false
+	n.AwaitReceived(5*minute, long, short)
+	sim.WantInbox(t, to, long, short)
 }

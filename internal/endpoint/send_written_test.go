@@ -14,12 +14,12 @@ func TestABackupsTextIsLateThoughTheRelaysNeverTimedIt(t *testing.T) {
 		"it was just restored then": func(d *sim.Device) { d.Restore(sim.BackUpAndRestart(d)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			sendCancelledTextFromBackup(t, lose, (*sim.Device).Restore)
+			sendCancelledTextFromBackup(t, lose, (*sim.Device).Restore, false)
 		})
 	}
 }
 
-func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack func(*sim.Device, sim.Backup)) {
+func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack func(*sim.Device, sim.Backup), mayBeUnknown bool) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	n.ByCommand = true
 	acquainted(n, from, to)
@@ -39,7 +39,7 @@ func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack fu
 	goBack(from, backup)
 	n.Run(3 * minute)
 	for _, m := range to.Endpoint.Inbox(0, 9) {
-		if n.Marked(m.Body) == order && !m.Late {
+		if n.Marked(m.Body) == order && !m.Late && !(mayBeUnknown && m.OrderUnknown) {
 			t.Error("the text follows its correction with no mark")
 		}
 	}
@@ -70,4 +70,35 @@ func TestARestoredPhonesFastClockDoesNotPutItsMailBehindTheNextStores(t *testing
 	to.Start()
 	n.AwaitReceived(minute, order, withdrawal)
 	sim.WantInbox(t, to, hello, order, withdrawal)
+}
+
+func TestAFastClockAndOneRelayKeepARestoredPhonesOrder(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	hello := from.Send(to, 100)
+	sim.AwaitDelivered(n, hello)
+	backup := sim.BackUpAndRestart(from)
+	to.Kill()
+	cut, apart := n.Confine(from, from.Home()[0]), n.Sever(from.Home()[0], from.Home()[1], from.Home()[2])
+	from.Skew = time.Hour
+	from.Restore(backup)
+	order := from.Send(to, 100)
+	n.AwaitSaved(3*minute, order)
+	from.Kill()
+	cut.Heal()
+	apart.Heal()
+	from.Skew = 0
+	from.Restore(backup)
+	withdrawal := from.Send(to, 100)
+	n.AwaitSaved(3*minute, withdrawal)
+	to.Start()
+	n.AwaitReceived(minute, order, withdrawal)
+	sim.WantInbox(t, to, hello, order, withdrawal)
+}
+
+func TestATextInAFolderThatIsPutBackByHandIsMarked(t *testing.T) {
+	sendCancelledTextFromBackup(t, func(d *sim.Device) { boot(d, time.Hour) }, func(d *sim.Device, b sim.Backup) {
+		d.Destroy()
+		d.Copy(b).Unwatched = true
+	}, true)
 }

@@ -50,7 +50,7 @@ type port struct {
 	have     int           // as the relay last said
 	mending  bool          // likewise: it may yet get the rest from its disk, or from another relay
 	claimed  bool          // likewise: it awaits the upload
-	partial  bool          // of a download: it has said that it has not saved the whole blob
+	holding  Holding       // of a download
 	until    int           // of a download: what it has been granted
 	got      int           // and has sent
 	doubted  bool          // it said that it had more, and has sent none of that

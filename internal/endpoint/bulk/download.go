@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // DownloadHooks connect a Downloader to the inbox.
@@ -148,23 +149,53 @@ func (x *Downloader) Unexpected(b wire.Blob) bool {
 	return x.Lacked(b) && len(slices.DeleteFunc(x.downloads[b].dryPorts(), func(p *port) bool { return p.mending || p.claimed })) >= 2
 }
 
-// Unsaved reports whether two owners say that they have only a part of a blob, or none. A relay does not say unasked
-// that it has the rest, so each call also asks those whose word is missing or old.
-func (x *Downloader) Unsaved(b wire.Blob) bool {
-	d, partial := x.downloads[b], 0
+// A Holding is what an owner says of a blob.
+type Holding uint8
+
+const (
+	Unsaid  Holding = iota
+	Whole           // it has all of it
+	Mending         // it expects the rest from its disk or from another relay
+	Lacking
+)
+
+// Holdings has the word of the owners that have given any. A relay does not say unasked that it has the rest, so each
+// call also asks those whose word is missing or old.
+func (x *Downloader) Holdings(b wire.Blob) map[roster.Key]Holding {
+	d, words := x.downloads[b], make(map[roster.Key]Holding)
 	if d == nil {
-		return false
+		return nil
 	}
 	for _, path := range x.owners() {
 		p := d.portOn(path)
-		if p != nil && p.partial {
-			partial++
+		if p != nil {
+			words[path.Relay().Key] = p.holding
 		}
-		if p == nil || (p != d.source && p.partial && p.answered && x.env.Now() > p.askedAt+askAgainAfter) {
+		if p == nil || (p != d.source && p.holding != Whole && p.answered && x.env.Now() > p.askedAt+askAgainAfter) {
 			x.open(d, path, 0)
 		}
 	}
-	return partial >= 2
+	return words
+}
+
+func holdingOf(p *port, b wire.Blob) Holding {
+	switch {
+	case p.have == b.Chunks():
+		return Whole
+	case p.mending:
+		return Mending
+	}
+	return Lacking
+}
+
+// Mender returns an owner that expects the rest of a blob from its disk or from another relay.
+func (x *Downloader) Mender(b wire.Blob) (owner roster.Key, found bool) {
+	if d := x.downloads[b]; d != nil {
+		if p := lists.Find(d.ports, func(p *port) bool { return p.mending }); p != nil {
+			return p.path.Relay().Key, true
+		}
+	}
+	return owner, false
 }
 
 // owners lists the paths to the home relays, the best first.
@@ -309,7 +340,8 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		p.have = min(f.Have, d.Blob.Chunks())
 	}
 	p.answered, p.got = true, max(p.got, min(end, p.until))
-	p.busyUntil, p.mending, p.claimed, p.partial = now+f.Wait, f.Mending, f.Claimed, p.have < d.Blob.Chunks() && !f.Mending
+	p.busyUntil, p.mending, p.claimed = now+f.Wait, f.Mending, f.Claimed
+	p.holding = holdingOf(p, d.Blob)
 	if p == d.former && len(f.Data) > 0 {
 		d.former, d.stall.mistakes = nil, d.stall.mistakes+1
 	}

@@ -33,6 +33,10 @@ type inquiry struct {
 	doubted   bool // see doubtLists
 	// passedLister says that one owner lists earlier mail, and has been waited for in vain.
 	passedLister bool
+	// passedLetter says that it is the first to go on without an earlier letter that is here, or that two owners list.
+	passedLetter bool
+	// mayPassEarlier says that its turn has come with no proof that all earlier mail has; see place.go.
+	mayPassEarlier bool
 	// wentAhead says that earlier letters wait for this very message, so that its turn says nothing of the letters behind it.
 	wentAhead bool
 }

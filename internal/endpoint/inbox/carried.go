@@ -82,15 +82,13 @@ func (in *Inbox) needsOwners(h *held) bool {
 // was written after the owners greeted this one. Only the second holds after a sender's break. Such a sender may have
 // lost the time of writing, so the time in the label, which no sealing can change, must agree.
 func (h *History) canTellIsNew(one *held) bool {
-	if h.wariness != dated || h.Copied() {
-		return false
-	}
+	return h.wariness == dated && !h.Copied() && ((h.rollbacks == 0 && !one.letter.Break) || h.wasWrittenSince(one))
+}
+
+func (h *History) wasWrittenSince(one *held) bool {
 	l := one.letter
-	writtenSince := l.Written() >= h.waryBefore && l.Date <= h.in.now().Add(timers.DateMargin)
-	if l.Break {
-		return writtenSince && one.message.SentMs >= h.waryBefore.Time().UnixMilli()
-	}
-	return h.rollbacks == 0 || writtenSince
+	since := h.wariness == dated && l.Written() >= h.waryBefore && l.Date <= h.in.now().Add(timers.DateMargin)
+	return since && (!l.Break || one.message.SentMs >= h.waryBefore.Time().UnixMilli())
 }
 
 // standsInUntil is the date up to which a letter's wait after a break serves its stretch. One from nearby that no

@@ -31,8 +31,8 @@ type listing struct {
 // hasEarlier reports whether a letter still waits for earlier mail, which it asks for.
 func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	var before []*held
-	waiters := q.waitingFor(h)
-	h.wentAhead = false
+	waiters, last := q.waitingFor(h), in.ledger.correspondent(q.name).last
+	h.wentAhead, h.passedLetter = false, false
 	for _, e := range q.letters {
 		if e.ref.Date >= h.ref.Date {
 			break
@@ -41,15 +41,20 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 			h.wentAhead = true
 			continue
 		}
-		if e.state == awaitsBody && !e.passed && in.files.lacksBody(e) {
+		switch {
+		case e.passed:
+		case e.state == awaitsBody && in.files.lacksBody(e):
+			if !h.hasWaitedEnough() && in.files.awaitsMending(e) {
+				return true
+			}
 			in.pass(q, e) // it was never saved, and its sender may be gone
-		}
-		if e.contents == unknownForm && !e.passed {
+		case e.contents == unknownForm:
 			in.pass(q, e) // no wait brings the version that can open it
 		}
 		if !e.passed && !e.known && e.state != awaitsQuorum {
 			before = append(before, e)
 		}
+		h.passedLetter = h.passedLetter || (e.passed && !e.known && !in.ledger.overtaken(q.name, e.ref.ID, last))
 	}
 	listed, byTwo := in.isListed(q, h)
 	inState := func(s state) bool {
@@ -72,7 +77,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	for _, e := range before {
 		in.pass(q, e)
 	}
-	h.overruled = true
+	h.overruled, h.passedLetter = true, h.passedLetter || len(before) > 0 || byTwo
 	return false
 }
 

@@ -3,11 +3,13 @@ package inbox
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/bulk"
 	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -71,6 +73,13 @@ func (f *Files) lacksBody(h *held) bool {
 	return f.Downloads().Gone(body.Blob)
 }
 
+// awaitsMending reports whether a letter's body is still waited for though two owners lack it, since the third hopes to read it again.
+func (f *Files) awaitsMending(h *held) bool {
+	body, _ := h.message.Fields.LargeBody()
+	owner, mends := f.Downloads().Mender(body.Blob)
+	return mends && f.in.owners.awaitMending(owner, h.since)
+}
+
 func (f *Files) dropBody(h *held) {
 	if body, large := h.message.Fields.LargeBody(); large {
 		f.BodyUsed(body.Blob)
@@ -97,14 +106,32 @@ func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
 	}
 }
 
-// noteChunks follows more of a letter's body. One that was never saved is no progress, since a liar may have the only copy.
+// noteChunks follows more of a letter's body. One that two owners hold earns its time on the link. One that two lack is no
+// progress, since a liar may have the only copy. Any other is waited for until timers.LongestLag is used up.
 func (f *Files) noteChunks(q *queue, h *held, body wire.Blob) {
 	fetched := f.Downloads().Fetched(body)
-	f.in.noteBrought(int(max(fetched-h.fetched, 0)), 0)
-	h.fetched = fetched
-	if alone := len(q.letters) == 1; alone || !f.Downloads().Unsaved(body) {
-		f.in.noteProgress(q, h)
+	holding, lacking := f.countHolders(h, body)
+	if holding >= 2 {
+		f.in.noteBrought(int(max(fetched-h.fetched, 0)), 0)
 	}
+	h.fetched = fetched
+	if alone := len(q.letters) == 1; alone || lacking < 2 {
+		f.in.noteProgress(q, h, !alone)
+	}
+}
+
+// countHolders takes an owner that has had no time to speak for one that has the body, since a phone's wakes may all be that short.
+func (f *Files) countHolders(h *held, body wire.Blob) (holding, lacking int) {
+	in, words := f.in, f.Downloads().Holdings(body)
+	for _, owner := range in.env.Home().Relays {
+		switch word := words[owner.Key]; {
+		case word == bulk.Whole, word == bulk.Unsaid && !in.owners.isAway(owner.Key) && in.env.Now() < h.since+timers.LongestHold:
+			holding++
+		case word == bulk.Lacking:
+			lacking++
+		}
+	}
+	return holding, lacking
 }
 
 // took takes on the claims of a letter, after its message has held what it wants of the blobs.

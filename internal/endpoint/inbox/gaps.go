@@ -74,7 +74,7 @@ func (in *Inbox) suspectGap(q *queue, h *held) {
 	switch {
 	case in.followsSplitGap(q, h):
 		in.addGap(q.name, false)
-	case !explained && in.mayFollowGap(h):
+	case !explained && in.mayFollowGap(h), h.passedLetter && h.isAfterBreak():
 		in.addGap(q.name, true)
 	}
 }

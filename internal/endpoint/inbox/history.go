@@ -28,6 +28,7 @@ type History struct {
 	greeted, toldOfFormer, toldOfNoFormer, toldOfTwin []roster.Key
 	greetedAt                                         time.Duration // when the last of them first greeted it
 
+	startedAt  time.Duration
 	ungreeted  *stopwatch // see awaitsGreetings
 	learnedNow bool       // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
@@ -143,6 +144,7 @@ func (h *History) Rewound(restored bool) {
 
 func (h *History) start() {
 	in := h.in
+	h.startedAt = in.env.Now()
 	if rows.Unskipped.Take(in.env.Store) {
 		h.rollBack(in.serials.note(in.serials.last+1, in.now(), in.env.Chance).lost, false)
 	}

@@ -8,10 +8,8 @@ import (
 	"hash"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -146,8 +144,11 @@ type correspondent struct {
 	highest       wire.Date  // of the letters that came in time
 	phone         roster.Key // that sealed the last of those
 	last          wire.ID
-	tip           wire.ID // the last that came in its turn
-	runSum        wire.ID // of the letters up to that one that each named the one before; zero if it did not
+	tip           wire.ID   // the last that came in its turn
+	runSum        wire.ID   // of the letters up to that one that each named the one before; zero if it did not
+	joinedAt      wire.Date // when the chain that leads to the tip began, if that was after a break or with no proof
+	joinedOnGuess bool      // its first letter had no time from the relays
+	unplaced      bool      // the tip's place is not proved
 	lastLate      bool
 	lastTicked    bool
 	protected     bool   // the last message that was for the user had a key of its own, and came from that phone
@@ -163,7 +164,7 @@ func (v *correspondent) Code(c *wire.Coder) {
 	c.Fixed(v.last[:])
 	c.Fixed(v.runSum[:])
 	differs := v.protected != v.lastTicked // release 3.0.0 had one flag for both
-	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap, &differs, &v.onlyUnseen)
+	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap, &differs, &v.onlyUnseen, &v.joinedOnGuess, &v.unplaced)
 	v.protected = differs != v.lastTicked
 	c.Uint(&v.gapAfter)
 	if c.More() {
@@ -171,6 +172,9 @@ func (v *correspondent) Code(c *wire.Coder) {
 		c.Uint(&v.takenAfter)
 	} else if !v.lastLate {
 		v.tip = v.last
+	}
+	if c.More() {
+		v.joinedAt.Code(c)
 	}
 }
 
@@ -181,26 +185,4 @@ func (l ledger) correspondent(name string) (v correspondent) {
 
 func (l ledger) putCorrespondent(name string, v correspondent) {
 	record.Put(l.store, record.Key(rows.CorrespondentTable, name), &v)
-}
-
-// take moves on to a letter, and reports whether it was written before one that has been taken. One that comes straight after
-// a letter which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
-// But a sender adds some seconds after a break.
-func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, now wire.Date) (late bool) {
-	isNext := names(l, v.last)
-	late = overtaken || (l.Written() < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate) && !names(l, v.tip))
-	if l.Break {
-		now = now.Add(timers.DateMargin)
-	}
-	if isNext && l.After.ID == v.last {
-		v.runSum = letter.ExtendRun(cmp.Or(v.runSum, v.last), l.ID)
-	} else {
-		v.runSum = wire.ID{}
-	}
-	v.last, v.lastLate, v.lastTicked = l.ID, late, l.Form == wire.Ticked
-	if !late {
-		v.tip = l.ID
-		v.highest, v.phone, v.shownSinceGap = max(v.highest, min(l.Written(), now)), phone, true
-	}
-	return late
 }

@@ -26,6 +26,7 @@ type owners struct {
 type owner struct {
 	overdue, prompt *stopwatch
 	withholding     *stopwatch               // see awaitLetters
+	mending         *stopwatch               // see awaitMending
 	way             Way                      // on which these were asked:
 	owes            map[uint64]time.Duration // the questions that it has not replied to, and when each was asked
 	mute            bool                     // a whole wait for its reply has run out, and it has given none on that way since
@@ -33,7 +34,9 @@ type owner struct {
 	pushedAt        time.Duration            // when it last brought a new letter
 }
 
-func (o *owner) hasBeenOverdue() bool { return o.overdue.stored+o.withholding.stored > 0 }
+func (o *owner) hasBeenOverdue() bool {
+	return o.overdue.stored+o.withholding.stored+o.mending.stored > 0
+}
 
 // mostOwed bounds the questions that are remembered of an owner that never replies.
 const mostOwed = 1024
@@ -47,7 +50,7 @@ func (os *owners) of(key roster.Key) *owner {
 	if o == nil {
 		row := func(which byte) []byte { return append(record.Key(rows.OwnerTable, key[:]), which) }
 		o = &owner{overdue: loadStopwatch(os.env, row('o')), prompt: loadStopwatch(os.env, row('p')), owes: make(map[uint64]time.Duration)}
-		o.withholding = loadStopwatch(os.env, row('w'))
+		o.withholding, o.mending = loadStopwatch(os.env, row('w')), loadStopwatch(os.env, row('m'))
 		os.byKey[key] = o
 	}
 	return o
@@ -89,10 +92,19 @@ func (os *owners) awaitReply(key roster.Key, askedAt time.Duration) bool {
 // awaitLetters is awaitReply for an owner that alone lists earlier mail. That may be saved mail whose other holder lies, so the owner
 // may be overdue for much longer. The time is still the owner's, and not each name's.
 func (os *owners) awaitLetters(key roster.Key, askedAt time.Duration) bool {
-	if os.of(key).withholding.spent >= timers.LoneListing {
+	return os.awaitUpTo(timers.LoneListing, key, askedAt, os.of(key).withholding)
+}
+
+// awaitMending is awaitLetters for an owner that alone has a body, and cannot read it.
+func (os *owners) awaitMending(key roster.Key, askedAt time.Duration) bool {
+	return os.awaitUpTo(timers.LongestMending, key, askedAt, os.of(key).mending)
+}
+
+func (os *owners) awaitUpTo(limit time.Duration, key roster.Key, askedAt time.Duration, on *stopwatch) bool {
+	if on.spent >= limit {
 		return false
 	}
-	os.countOverdue(key, askedAt, os.of(key).withholding)
+	os.countOverdue(key, askedAt, on)
 	return true
 }
 
@@ -205,6 +217,7 @@ func (os *owners) look() {
 		o.overdueBefore = 0
 		o.overdue.reset()
 		o.withholding.reset()
+		o.mending.reset()
 		o.prompt.reset()
 	}
 }

@@ -5,73 +5,98 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
-// A message's place is proved in one of two ways. Its letter names the last message of that name that came in its turn. Or it
-// follows a break, and two owners that have been handed all of the mailbox list nothing earlier. An owner that is still
-// being handed it has said "not yet", and one that has ceased to expect the rest has said "unknown". Neither has said "none".
+// A name's tip is the last of its messages that was not late. A message's place is proved when two things are:
 //
-// Any other message is marked: as late if there is a sign that it was written before one that has been shown, and otherwise as of
-// unknown order. Dates sort what is held, and can give that sign. They never prove a place.
+//   - Nothing that comes before it is still out. Its letter shows that by naming only mail that has been taken. After a break
+//     it cannot, so two owners that have all of the mailbox must list nothing earlier.
+//   - Nothing that has been shown comes after it. Its letter shows that by naming a tip whose own place is proved. After a
+//     break it may not, so the relays' time must put its writing after the tip's.
+//
+// Any other message is marked: as late if there is a sign that it was written before the tip, and otherwise as of unknown order.
+// A wait (turn.go) only gives a proof the time to come, so its end proves nothing. Nor does a phone's clock.
+// Mail that the device goes on without is reported as a gap.
 
-// A count is how many owners have given each kind of reply about a letter.
-type count struct{ whole, notYet, unknown int }
+// A place is what is known of where a message belongs among its sender's.
+type place uint8
 
-func (in *Inbox) countTakeovers(h *held) (c count) {
-	for _, owner := range in.env.Home().Relays {
-		switch r := h.replies[owner.Key]; {
-		case !h.hasReplyFrom(owner.Key):
-		case !r.Incomplete:
-			c.whole++
-		case r.UnderWay:
-			c.notYet++
-		default:
-			c.unknown++
-		}
+const (
+	proved place = iota
+	unproved
+	late
+)
+
+// placeOf applies the rule to a letter whose turn has come.
+func (in *Inbox) placeOf(h *held, from *correspondent) place {
+	switch {
+	case in.isOvertaken(h, from) || (from.showsLater(h.letter, in.now()) && h.goesByDate(from.highest)):
+		return late
+	case !h.mayPassEarlier && in.followsAllShown(h, from):
+		return proved
 	}
-	return c
+	return unproved
 }
 
-// isPlacedByOwners reports whether a letter whose turn has come has the second proof, or follows no break.
-func (in *Inbox) isPlacedByOwners(h *held) bool {
-	if h.continues {
-		first, _ := in.unbroken.Get(stretchOf(h.letter))
+// leavesNothingOut is the first half of the rule. A letter that continues a box shares the owners' word on the first.
+func (in *Inbox) leavesNothingOut(h *held) bool {
+	l := h.letter
+	switch first, _ := in.unbroken.Get(stretchOf(l)); {
+	case !l.After.IsZero() && !in.ledger.knows(l.From, l.After.ID):
+		return false
+	case h.continues:
 		return !first.unplaced
 	}
-	return !h.isAfterBreak() || h.turn != nil || (!h.overruled && !h.passedLister && in.countTakeovers(h).whole >= 2)
+	return !h.isAfterBreak() || h.turn != nil || (!h.overruled && !h.passedLister && !h.passedLetter && in.countTakeovers(h).whole >= 2)
 }
 
-// awaitsTakeover reports whether a letter needs the word of two owners that have all of the mailbox, and may yet get it. While two keep
-// saying "not yet", one of them is honest and the move is under way. Only timers.LongestLag ends that wait.
-func (in *Inbox) awaitsTakeover(q *queue, h *held) bool {
-	c := in.countTakeovers(h)
-	mayBeOld := in.lostStoreMayHave(h) && h.letter.Written().Add(timers.DateMargin) < in.history.brokeAt
-	if h.overruled || h.hasWaitedEnough() || !(h.isAfterBreak() || mayBeOld) || c.whole >= 2 || c.unknown >= 2 || c.notYet+c.unknown == 0 {
+// followsAllShown is the second half. A letter that names mail which only a lost store had comes after this device's own break.
+func (in *Inbox) followsAllShown(h *held, from *correspondent) bool {
+	l := h.letter
+	written, timing := letter.Writing(l)
+	timed := timing == letter.Timed && !in.isDatedAhead(l)
+	switch {
+	case from.tip == wire.ID{}, h.isLegacy, namesNothing(l) && from.highest <= old.LastDate: // no letter can name a converted one
+		return true
+	case names(l, from.tip): // a doubt ends with the first message that was written after the doubtful ones had been shown
+		return !from.unplaced || (timed && written > from.joinedAt) || (l.After.IsZero() && timing != letter.Untimed)
+	case !h.isAfterBreak() && !(l.Break && names(l, from.last)) && !in.ledger.followsLost(l):
+		return false
+	case timing == letter.Guessed: // it is newer than all from before its break, but another store may have broken off since
+		return !in.isDatedAhead(l) && in.now() > from.joinedAt.Add(timers.Wary)
+	}
+	return timed && (!from.joinedOnGuess || written > from.joinedAt)
+}
+
+// isOvertaken looks for the signs of a late letter that need no time of writing. One is a date that only a root thief's relays
+// can have given, since no letter leaves after its roster has expired.
+func (in *Inbox) isOvertaken(h *held, from *correspondent) bool {
+	l := h.letter
+	inTurn := !l.After.IsZero() && l.After.ID == from.last && !from.lastLate // so only earlier mail has been shown meanwhile
+	misdated := in.isDatedAhead(l) && l.Date > wire.DateOf(in.env.Roster().Expires)
+	return in.precedes(h.from, from.phone) || (!inTurn && in.ledger.overtaken(l.From, l.ID, from.last)) ||
+		(misdated && !l.Break && !names(l, from.tip) && !in.followsAllShown(h, from))
+}
+
+// showsLater reports whether a letter's time of writing is below that of mail which has been shown.
+func (v *correspondent) showsLater(l *wire.Letter, now wire.Date) bool {
+	written, timing := letter.Writing(l)
+	inTurn := names(l, v.tip) || (names(l, v.last) && !v.lastLate)
+	return timing == letter.Timed && written < min(v.highest, now.Add(timers.DateMargin)) && !inTurn
+}
+
+// precedes reports whether a phone had its name before another did. Their cards say so, whatever the dates of their letters.
+func (in *Inbox) precedes(phone *card.Card, other roster.Key) bool {
+	if phone.Key == other || phone.Serial == 0 {
 		return false
 	}
-	if c.notYet >= 2 && len(in.owners.ways()) >= 2 {
-		in.stopwatchOf(q).credit(timers.LongestHold)
-	}
-	if h.overruled = in.hasRunOut(q, h, false); !h.overruled {
-		in.forgetRepliesBefore(q, in.env.Now()-in.replyLife())
-	}
-	return !h.overruled
-}
-
-// mark moves a name's mail on to a letter that is to be shown, and gives its message its marks.
-func (in *Inbox) mark(q *queue, h *held, from *correspondent) {
-	l, m := h.letter, &h.message
-	inTurn := !l.After.IsZero() && l.After.ID == from.last && !from.lastLate // so only earlier mail has been shown meanwhile
-	overtaken := in.precedes(h.from, from.phone) || (!inTurn && in.ledger.overtaken(q.name, h.ref.ID, from.last))
-	// A date in the future would hide that a letter is late. One that follows a break may well be new.
-	branches := !h.isLegacy && in.branchesOff(l, from)
-	ahead := in.isDatedAhead(l) && (branches || (from.lastLate && !names(l, from.tip)))
-	overtaken = overtaken || (ahead && !l.Break)
-	late := from.take(l, h.from.Key, overtaken, in.now())
-	m.Late = m.Late || overtaken || (late && h.goesByDate(from.highest))
-	m.OrderUnknown = !m.Late && (m.OrderUnknown || ahead || (branches && !h.isAfterBreak()))
+	next := in.cards.View(phone.Name).Proof(other)
+	return next != nil && !next.Revoked && next.Serial > phone.Serial
 }
 
 // names reports whether a letter says that a message comes just before its own.
@@ -79,22 +104,42 @@ func names(l *wire.Letter, id wire.ID) bool {
 	return id != wire.ID{} && (l.After.ID == id || l.Follows == id.Short())
 }
 
-// branchesOff reports whether other mail has been shown since the message that a letter names. One that names a message
-// which only a lost store had comes behind a reported gap instead.
-func (in *Inbox) branchesOff(l *wire.Letter, from *correspondent) bool {
-	switch {
-	case from.tip == wire.ID{}, names(l, from.last), names(l, from.tip):
-		return false
-	case cmp.Or(l.Follows, l.After.ID.Short()) == wire.ShortID{}:
-		return from.highest > old.LastDate // no letter can name a converted one
-	}
-	return !in.ledger.followsLost(l)
-}
+func namesNothing(l *wire.Letter) bool { return l.After.IsZero() && l.Follows == wire.ShortID{} }
 
 func (in *Inbox) isDatedAhead(l *wire.Letter) bool {
 	const relaysSlack = 2 * time.Minute // by which two cells' agreed times may differ
 	now, known := in.env.Keeper.Agreed()
 	return known && l.Date > wire.DateOf(now.Add(relaysSlack))
+}
+
+// mark gives a message that is to be shown its marks, and moves its name's mail on to it.
+func (in *Inbox) mark(h *held, from *correspondent) {
+	l, m, at := h.letter, &h.message, in.placeOf(h, from)
+	m.Late = m.Late || at == late
+	m.OrderUnknown = !m.Late && at == unproved
+	if names(l, from.last) && l.After.ID == from.last {
+		from.runSum = letter.ExtendRun(cmp.Or(from.runSum, from.last), l.ID)
+	} else {
+		from.runSum = wire.ID{}
+	}
+	from.last, from.lastLate, from.lastTicked = l.ID, at == late, l.Form == wire.Ticked
+	if at != late {
+		from.moveTip(h, at, in.now())
+	}
+}
+
+// moveTip remembers no time above now, or a thief's could make all true mail late. But a sender adds some seconds after a break.
+func (v *correspondent) moveTip(h *held, at place, now wire.Date) {
+	l := h.letter
+	written, timing := letter.Writing(l)
+	if (l.Break && !h.continues) || (at == unproved && !(v.unplaced && names(l, v.tip))) {
+		v.joinedAt, v.joinedOnGuess = now, timing != letter.Timed
+	}
+	if l.Break {
+		now = now.Add(timers.DateMargin)
+	}
+	v.tip, v.unplaced = l.ID, at == unproved
+	v.highest, v.phone, v.shownSinceGap = max(v.highest, min(written, now)), h.from.Key, true
 }
 
 // noteUnshown follows a letter that is acknowledged in its turn and not shown. The next one may name it.

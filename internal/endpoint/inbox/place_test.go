@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -165,4 +166,99 @@ func TestOldMailWaitsAtARestoredPhoneWhileItsOwnersSayNotYet(t *testing.T) {
 	}
 	r.has("pay 100")
 	r.Expect(r.in.List(0, 1)[0].MayRepeat, "it has no mark")
+}
+
+// The store is a copy that was put back by hand, so it has forgotten the letter and does not know that it went back.
+func TestAReplayIsMarkedThoughOnlyALiarAnswersAtAStart(t *testing.T) {
+	r := start(t)
+	replayed := r.writer("bilal").writes("replayed")
+	r.connect()
+	r.a.says(new(wire.Shown), replayed)
+	r.wait(2 * timers.SecondGreeting)
+	r.b.says(&wire.Shown{Answers: []wire.Answer{answerBy(r.Identity, wire.Acked, "bilal", replayed.Letter.ID, r.a.greeting().Leaps[0].First)}})
+	for _, m := range r.in.List(0, 1) {
+		r.Expect(m.MayRepeat, "the replay is shown with no mark")
+	}
+}
+
+func guessed(l *wire.Letter) { broken(l); letter.SetWriting(l, l.Date, letter.Guessed) }
+func untimed(l *wire.Letter) { broken(l); letter.SetWriting(l, 0, letter.Untimed) }
+
+// comes has an owner bring some letters, and all three say that they know of no others.
+func (r *rig) comes(letters ...wire.Frame) {
+	r.a.says(letters...)
+	r.wait(second, r.owners()...)
+}
+
+func TestOnlyTheRelaysTimeOrdersTwoStoresThatBothBrokeOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second mark
+		unplaced      []string
+	}{
+		"both were timed":    {broken, broken, nil},
+		"the first guessed":  {guessed, broken, []string{"second"}},
+		"the second guessed": {broken, guessed, []string{"second"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			bilal := r.writer("bilal")
+			r.comes(bilal.writes("hello"), bilal.writes("first", c.first), bilal.writes("second", c.second))
+			r.has("hello", "first", "second")
+			r.hasUnplaced(c.unplaced...)
+		})
+	}
+}
+
+func TestASlowClockDoesNotMakeARestoredPhonesTextLate(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.comes(bilal.writes("cross"))
+	r.comes(bilal.writes("do not cross", shifted(-time.Hour), guessed))
+	r.has("cross", "do not cross")
+	r.hasUnplaced()
+}
+
+func TestNamingAMessageWhosePlaceIsUnknownProvesNothing(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.comes(bilal.writes("correction"))
+	one := bilal.writes("one", untimed)
+	two := bilal.writes("two", untimed, follows(one))
+	r.comes(one, two)
+	r.wait(10 * second)
+	r.comes(bilal.writes("new", broken, after(two)))
+	r.has("correction", "one", "two", "new")
+	r.hasUnplaced("one", "two")
+
+	r = start(t)
+	bilal = r.writer("bilal")
+	r.comes(bilal.writes("correction"))
+	one = bilal.writes("one")
+	r.comes(one, bilal.writes("two", after(one)))
+	r.hasUnplaced("one", "two")
+}
+
+func TestALetterAfterABreakIsMarkedIfItIsDatedAhead(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.comes(bilal.writes("under the thief", shifted(70*365*24*time.Hour), broken), bilal.writes("restored again", broken))
+	r.has("restored again", "under the thief")
+	r.hasUnplaced("under the thief")
+}
+
+// A lost store took a backlog, and its cell was lost with most of the acks. Pieces of it come back, the last one first.
+func TestPiecesOfALostStoresMailComeMarkedAndBehindGaps(t *testing.T) {
+	r := start(t)
+	r.goBack()
+	bilal := r.writer("bilal")
+	letters := []*wire.Deliver{bilal.writes("1")}
+	for _, text := range []string{"2", "3", "4"} {
+		letters = append(letters, bilal.writes(text, after(letters[len(letters)-1])))
+	}
+	for _, at := range []int{3, 1} {
+		ack := answerBy(r.Identity, wire.Acked, "bilal", letters[at-1].Letter.ID, r.a.greeting().Leaps[0].First)
+		r.comes(letters[at], &wire.Shown{Answers: []wire.Answer{ack}})
+	}
+	r.has("4", "2*")
+	r.Expect(len(r.in.Gaps()) == 2, "the gaps are %v", r.in.Gaps())
 }

@@ -66,7 +66,7 @@ func (h *held) hasWaitedEnough() bool { return h.vainWaits >= 2 }
 // noteAnswered follows a letter that leaves its queue. The lag ends with the last letter that has waited.
 func (in *Inbox) noteAnswered(q *queue, h *held) {
 	in.noteBrought(h.size(), 1)
-	in.noteProgress(q, h)
+	in.noteProgress(q, h, false)
 	if q.lag == nil || h.ref.Date < q.lag.waiter {
 		return
 	}
@@ -87,8 +87,9 @@ func (h *held) isTimed() bool {
 	return h.state == awaitsReplies || h.state == awaitsEarlier || h.state == awaitsSealing
 }
 
-// noteProgress follows a letter that is answered, or more of its body.
-func (in *Inbox) noteProgress(q *queue, moved *held) {
+// noteProgress follows a letter that is answered, or more of its body. A body that other letters are seen to wait for needs
+// no listings, which short wakes never bring: the lag bounds it.
+func (in *Inbox) noteProgress(q *queue, moved *held, awaitedBody bool) {
 	worth := in.worthOf(q, moved)
 	if worth == noProgress {
 		return
@@ -97,7 +98,7 @@ func (in *Inbox) noteProgress(q *queue, moved *held) {
 	if q.stuck == nil && !moved.isAfterBreak() && !moved.behind {
 		return // ordinary mail reads no stopwatch from the store
 	}
-	if stuck := in.stopwatchOf(q); worth == sureProgress || moved.ref.Date >= stuck.waiter {
+	if stuck := in.stopwatchOf(q); worth == sureProgress || awaitedBody || moved.ref.Date >= stuck.waiter {
 		stuck.reset()
 	} else {
 		stuck.rewind() // or one old letter at the start of each wake would keep the wait from adding up

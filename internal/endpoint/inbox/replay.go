@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -77,9 +78,34 @@ func (in *Inbox) lostStoreMayHave(h *held) bool {
 	return in.history.rollbacks > 0 && in.history.mayRepeat(h.letter)
 }
 
-// mayBeRepeat reports whether such a letter is being taken without the word of two owners that have all of the mailbox.
+// mayBeRepeat reports whether a letter that another store may have had is being taken without the word of two owners. A store
+// that knows of no other has that word once they have answered its greeting. Until then it may be a copy that was put back by hand.
 func (in *Inbox) mayBeRepeat(h *held) bool {
-	return in.lostStoreMayHave(h) && !in.history.canTellIsNew(h) && in.countTakeovers(h).whole < 2
+	switch history := in.history; {
+	case in.isCalledRepeat(h):
+		return true
+	case in.countTakeovers(h).sure >= 2:
+		return false
+	case len(history.greeted) < 2 && !h.wasCarried() && !history.isOfThisRun(h.letter):
+		return true
+	case history.rollbacks == 0: // only a former phone can have had it
+		return h.letter.Again && history.wary() && !h.wasCarried() && !history.wasWrittenSince(h)
+	}
+	return in.lostStoreMayHave(h) && !in.history.canTellIsNew(h)
+}
+
+// isCalledRepeat reports whether any one owner counts a former phone's acks of a message and its files.
+func (in *Inbox) isCalledRepeat(h *held) bool {
+	return len(h.formers) > 0 && slices.ContainsFunc(in.env.Home().Relays[:], func(owner roster.Relay) bool {
+		return !slices.ContainsFunc(h.ownIDs(), func(id wire.ID) bool { return h.formers[ownerAndID{owner.Key, id}] == nil })
+	})
+}
+
+// isOfThisRun reports whether the relays' time shows that a message was first sealed after the device started.
+func (h *History) isOfThisRun(l *wire.Letter) bool {
+	now, known := h.in.env.Keeper.Agreed()
+	started := wire.DateOf(now.Add(h.startedAt - h.in.env.Now()))
+	return known && !l.Again && l.Date > started.Add(timers.WaryMargin) && !h.in.isDatedAhead(l)
 }
 
 // awaitsGreetings holds a relay's letter at the start of a run, until a second owner has had the chance to show that the store
@@ -104,5 +130,5 @@ func (in *Inbox) mayBeReplayed(q *queue, h *held) bool {
 
 func (in *Inbox) wouldBeLate(q *queue, h *held) bool {
 	from := in.ledger.correspondent(q.name)
-	return h.turn == nil && from.take(h.letter, h.from.Key, false, in.now())
+	return h.turn == nil && from.showsLater(h.letter, in.now())
 }

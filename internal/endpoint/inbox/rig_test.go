@@ -197,7 +197,7 @@ type mark func(*wire.Letter)
 func after(f *wire.Deliver) mark   { return func(l *wire.Letter) { l.After = refOf(f) } }
 func follows(f *wire.Deliver) mark { return func(l *wire.Letter) { l.Follows = f.Letter.ID.Short() } }
 func again(l *wire.Letter)         { l.Again = true }
-func broken(l *wire.Letter)        { l.Break = true }
+func broken(l *wire.Letter)        { l.Break, l.Waited = true, max(l.Waited, 1) }
 
 // writes seals a text, whose first bytes are its salt: so the same text has the same id.
 func (w *writer) writes(text string, marks ...mark) *wire.Deliver {

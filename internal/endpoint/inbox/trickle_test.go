@@ -22,6 +22,7 @@ type bodyHolder struct {
 	handle      uint64
 	next, until int // the chunks that are granted and not yet sent
 	announced   int
+	mending     bool
 	chunkTime   time.Duration // if it is set, the link carries one chunk in that time
 	freeAt      time.Duration
 }
@@ -36,7 +37,7 @@ func (h *bodyHolder) serve(have int) {
 			h.next, mustAnswer = grant.From, true
 		}
 	}
-	answer := &wire.Chunks{Handle: h.handle}
+	answer := &wire.Chunks{Handle: h.handle, Mending: h.mending}
 	end := min(have, h.until)
 	if h.chunkTime > 0 {
 		end = min(end, h.next+1)
@@ -123,8 +124,11 @@ func TestASavedBodyIsWaitedForOnTheThinnestLink(t *testing.T) {
 				source.replies(list)
 				source.serve(blob.PageChunks)
 				liar.replies(list)
-				liar.serve(0)
-				if mendedAfter > 0 {
+				if mendedAfter == 0 {
+					liar.freeAt = time.Hour // it admits that it has the body, and sends none of it
+					liar.serve(blob.PageChunks)
+				} else {
+					liar.serve(0)
 					third.replies(list)
 					third.serve(blob.PageChunks * min(int((r.Now()-began)/mendedAfter), 1))
 				}
@@ -204,4 +208,35 @@ func TestAStolenKeysOwnWaitsDoNotProlongTheWait(t *testing.T) {
 		r.wait(2*second, r.owners()...)
 	}
 	r.expectTheWaitEnded()
+}
+
+func TestALiarBesideASilentOwnerCannotHoldMailWithABody(t *testing.T) {
+	r := start(t)
+	list, holders := bodyBeforeABreak(r)
+	liar, honest := holders[0], holders[1]
+	liar.chunkTime = 6 * second
+	for end := r.Now() + timers.LongestLag + 2*timers.LongestHold; r.Now() < end; r.wait(100 * milli) {
+		liar.replies(list)
+		liar.serve(blob.PageChunks)
+		honest.replies(list)
+		honest.serve(0)
+	}
+	r.Expect(r.placeOfNew() >= 0, "the later letter still waits")
+	r.hasUnplaced("new")
+	r.Expect(len(r.in.Gaps()) == 1, "the gaps are %v", r.in.Gaps())
+}
+
+func TestAnOwnerThatCannotReadABodyIsWaitedForOnlySoLong(t *testing.T) {
+	r := start(t)
+	list, holders := bodyBeforeABreak(r)
+	holders[0].mending = true
+	for ; r.placeOfNew() < 0 && r.Now() < time.Hour; r.wait(100 * milli) {
+		for _, h := range holders {
+			h.replies(list)
+			h.serve(0)
+		}
+	}
+	r.Expect(r.Now() > 5*time.Minute && r.Now() < 6*time.Minute, "the later letter comes after %v", r.Now())
+	r.hasUnplaced("new")
+	r.Expect(len(r.in.Gaps()) == 1, "the gaps are %v", r.in.Gaps())
 }

@@ -4,11 +4,9 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/roster"
 )
 
 // A state is what a held letter waits for. They are tested in this order, at each review.
@@ -61,9 +59,9 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 	next := in.turnOf(q, h)
 	ungreeted := in.awaitsGreetings(h) // that wait runs beside any other
 	if next == ready {
-		h.message.OrderUnknown, h.message.MayRepeat = !in.isPlacedByOwners(h), in.mayBeRepeat(h)
+		h.mayPassEarlier, h.message.MayRepeat = !in.leavesNothingOut(h), in.mayBeRepeat(h)
 		if h.isInStretch() && !h.wentAhead {
-			in.unbroken.Put(stretchOf(h.letter), standIn{in.standsInUntil(h), h.message.OrderUnknown})
+			in.unbroken.Put(stretchOf(h.letter), standIn{in.standsInUntil(h), h.mayPassEarlier})
 		}
 		next = in.decide(q, h, ungreeted)
 	}
@@ -146,7 +144,7 @@ func (in *Inbox) checkHeldAfter(q *queue, h, before *held) state {
 		return awaitsAfter
 	case !in.files.lacksBody(before):
 		return awaitsAfter
-	case !before.givenUp && !h.hasWaitedEnough() && !in.hasRunOut(q, h, true):
+	case !before.givenUp && !h.hasWaitedEnough() && (in.files.awaitsMending(before) || !in.hasRunOut(q, h, true)):
 		return awaitsSealing
 	}
 	if !before.givenUp {
@@ -211,7 +209,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	if show {
 		from := in.ledger.correspondent(q.name)
 		was := from
-		in.mark(q, h, &from)
+		in.mark(h, &from)
 		from.takenAfter = in.history.rollbacks
 		if in.history.Copied() {
 			from.gapAfter = 0 // the copy may take the next one
@@ -233,25 +231,21 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.files.took(h, show)
 }
 
-// precedes reports whether a phone had its name before another did. Their cards say so, whatever the dates of their letters.
-func (in *Inbox) precedes(phone *card.Card, other roster.Key) bool {
-	if phone.Key == other || phone.Serial == 0 {
-		return false
-	}
-	next := in.cards.View(phone.Name).Proof(other)
-	return next != nil && !next.Revoked && next.Serial > phone.Serial
-}
-
 // formerPhoneTook returns an earlier phone's acks of a message and then of each of its files, or nil if none has given them all.
 func (in *Inbox) formerPhoneTook(h *held) []wire.Answer {
 	if !h.letter.Again || h.contents != opened {
 		return nil
 	}
+	return in.formerAcks(h, h.ownIDs()...)
+}
+
+// ownIDs are those of a letter's message, and then of its claims.
+func (h *held) ownIDs() []wire.ID {
 	ids := []wire.ID{h.ref.ID}
 	for _, b := range h.message.Fields.Blobs() {
 		ids = append(ids, letter.ClaimID(h.from.Key, h.ref.ID, b))
 	}
-	return in.formerAcks(h, ids...)
+	return ids
 }
 
 func (in *Inbox) answerAsFormerPhone(q *queue, h *held, ofClaims []wire.Answer) {

@@ -34,6 +34,8 @@ type detours struct {
 
 	byCell map[string]*detour
 	paths  []*Path
+
+	timekeepers []*Path // see noteClock
 }
 
 // Ways lists the paths for mail to a cell, the best first. The caller must not change or keep the list.
@@ -65,14 +67,23 @@ func (ds *detours) to(cell string) *Path {
 // list has every detour's path, open or not. The caller must not change or keep it.
 func (ds *detours) list() []*Path { return ds.paths }
 
-func (ds *detours) open(cell *roster.Cell) {
-	d := ds.byCell[cell.Name]
+// due returns a cell's detour if it may be tried now, or nil.
+func (ds *detours) due(cell string) *detour {
+	d := ds.byCell[cell]
 	if d == nil {
 		// The devices of a cell all meet a cut at once, and must not all dial at once.
-		d = &detour{cell: cell.Name, nextAt: ds.env.Now() + ds.crowd.spread(0)}
-		ds.byCell[cell.Name] = d
+		d = &detour{cell: cell, nextAt: ds.env.Now() + ds.crowd.spread(0)}
+		ds.byCell[cell] = d
 	}
-	if d.path != nil || ds.env.Now() < d.nextAt || len(ds.paths) == mostDetours || cell.Name == ds.env.Home().Name {
+	if d.path != nil || ds.env.Now() < d.nextAt || len(ds.paths) == mostDetours {
+		return nil
+	}
+	return d
+}
+
+func (ds *detours) open(cell *roster.Cell) {
+	d := ds.due(cell.Name)
+	if d == nil || cell.Name == ds.env.Home().Name {
 		return
 	}
 	through := *cell
@@ -81,11 +92,13 @@ func (ds *detours) open(cell *roster.Cell) {
 		through = thirds[ds.env.Chance.IntN(len(thirds))]
 	}
 	relay := through.Relays[ds.env.Chance.IntN(len(through.Relays))]
-	d.path = ds.dial(relay)
-	if d.path == nil {
-		return
+	if p := ds.dial(relay); p != nil {
+		ds.begin(d, p)
 	}
-	d.path.detour = d
+}
+
+func (ds *detours) begin(d *detour, p *Path) {
+	d.path, p.detour = p, d
 	ds.paths = append(ds.paths, d.path)
 	trial := timers.DetourTrial + ds.dialGrace()
 	d.nextAt = ds.env.Now() + pace.Backoff(trial, d.tries/2, timers.SlowestDetour)

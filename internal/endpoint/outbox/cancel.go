@@ -122,6 +122,7 @@ func (o *Outbox) WentBack() {
 	o.unsealUnsent()
 	for _, s := range o.active {
 		for _, m := range s.between(0, o.loaded) {
+			m.forgetWriting(o.env.Store)
 			if !m.left || (s.via == nil && m.stage < vouchedFor && !m.saved && m.where.Place == report.NotCarried) {
 				m.left, m.mayBeCancelled = true, true
 				m.save(o.env.Store)

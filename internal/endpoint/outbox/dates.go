@@ -6,24 +6,24 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // Dates order one name's letters across restores and replacements, so they come from the relays and not from a phone's
 // clock. But a device that has rebooted may reach only one of its home relays, and its mail must leave all the same.
-// It then guesses.
+// It then guesses. A letter with a guessed date is not called saved until two relays have shown that the date is not too high.
 
 const (
 	// clockSlack is how far a clock may differ from the relays' and still count as right.
 	clockSlack = 2 * time.Second
-	// breakLead is added to the dates that follow a break. The lost store heard the time at another moment, perhaps
-	// from other relays, and its last letter must still come first.
-	breakLead = 5 * time.Second
+	breakLead  = letter.BreakLead
 	// relaysSlack is how far the time that relays agree on may move between two boots, and still be right.
 	relaysSlack = 2 * time.Minute
-	// secondOpinion, and two retry timeouts, is how long a device whose clock differs from one relay's waits for another.
+	// secondOpinion, and two retry timeouts, is how long a device waits for a second relay, if its clock differs from the
+	// first's or it has not heard the time since a break.
 	secondOpinion = 3 * time.Second
-	// otherCellsOpinion is how much longer it waits for a relay of another cell, if it has not heard the time since a break.
+	// otherCellsOpinion is how much longer it waits for a relay of another cell, if both are so.
 	otherCellsOpinion = 20 * time.Second
 )
 
@@ -36,7 +36,8 @@ type dater struct {
 
 	guessAt  time.Duration // when it stops waiting for the time; zero until it has had to wait
 	alarm    host.Alarm
-	guessing bool // it has guessed, and has not had the time since
+	seeking  host.Alarm // see hasSoundDates
+	guessing bool       // it has guessed, and has not had the time since
 }
 
 // agreed is the relays' time. Two agree if they are within a minute, and the earlier counts, which is too rough for
@@ -56,22 +57,36 @@ func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
 		d.guessAt = 0
 		return wire.DateOf(agreed), false, true
 	}
-	if d.links.ClockOffset().Abs() > clockSlack || !d.heardAnyClock() {
+	differs := d.links.ClockOffset().Abs() > clockSlack || !d.heardAnyClock()
+	if differs || breakUndated {
 		if d.guessAt == 0 {
-			d.guessAt = d.env.Now() + secondOpinion + 2*d.links.Budget().RetryTimeout()
+			d.guessAt = d.env.Now() + d.secondOpinionTime()
 			d.alarm.Set(d.env.Host, d.guessAt, d.resume)
 		}
 		if d.env.Now() < d.guessAt {
 			return 0, false, false
 		}
-		_, seconded := d.links.SecondedClock(clockSlack)
-		if breakUndated && !seconded && len(d.env.Roster().Cells) > 1 && d.env.Now() < d.guessAt+otherCellsOpinion {
-			d.env.After(&d.alarm, time.Second, d.resume)
-			return 0, false, false
-		}
+	}
+	if _, seconded := d.seconded(); differs && breakUndated && !seconded && len(d.env.Roster().Cells) > 1 && d.env.Now() < d.guessAt+otherCellsOpinion {
+		d.links.SeekClock()
+		d.env.After(&d.alarm, time.Second, d.resume)
+		return 0, false, false
 	}
 	d.guessing = true
 	return d.guess(breakUndated), true, true
+}
+
+func (d *dater) secondOpinionTime() time.Duration {
+	return secondOpinion + 2*d.links.Budget().RetryTimeout()
+}
+
+// seconded is the time by the home relays or, failing that, by any two. Those may both lie, so it stays within what the device knows.
+func (d *dater) seconded() (wire.Date, bool) {
+	if agreed, known := d.agreed(); known {
+		return wire.DateOf(agreed), true
+	}
+	said, found := d.links.SecondedClock()
+	return max(wire.DateOf(d.env.Keeper.Told()), min(wire.DateOf(said), wire.DateOf(d.env.Roster().Expires))), found
 }
 
 // atOnce is now for a letter that may never have relays to wait for.
@@ -90,10 +105,12 @@ func (d *dater) atOnce(breakUndated bool) (date wire.Date, guessed bool) {
 // later clock counts. Mail leaves only under a current roster, whose expiry bounds what a liar can add. But if any two relays
 // agree, its own clock has no say.
 func (d *dater) guess(breakUndated bool) wire.Date {
-	if said, seconded := d.links.SecondedClock(clockSlack); seconded && breakUndated {
-		return max(wire.DateOf(d.env.Keeper.Told()), min(wire.DateOf(said), wire.DateOf(d.env.Roster().Expires)))
-	}
 	own := wire.DateOf(d.env.Keeper.Latest())
+	if said, seconded := d.seconded(); seconded && breakUndated {
+		return said
+	} else if seconded {
+		return min(own, said)
+	}
 	relays := min(wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset())), wire.DateOf(d.env.Roster().Expires))
 	heard := d.heardAnyClock()
 	if other, met := d.members(); met && !heard { // a member of the camp stands in for the one relay
@@ -136,8 +153,12 @@ func (o *Outbox) checkDates(s *stream, now wire.Date) {
 	if !s.guessed && s.lastDate <= now.Add(relaysSlack) {
 		return
 	}
-	s.guessed = false
-	if limit := now.Add(breakLead + clockSlack); s.lastDate > limit {
+	_, agreed := o.dater.agreed()
+	if !agreed && s.lastDate <= highestTrueDate(now) {
+		return
+	}
+	s.guessed = !agreed
+	if limit := highestTrueDate(now); s.lastDate > limit {
 		s.lastDate = now.Add(breakLead) // no true date so far is above this
 		for _, m := range s.queue {
 			if m.ref.Date > limit {
@@ -148,6 +169,43 @@ func (o *Outbox) checkDates(s *stream, now wire.Date) {
 		}
 	}
 	s.save(o.env.Store)
+}
+
+func highestTrueDate(now wire.Date) wire.Date { return now.Add(breakLead + clockSlack) }
+
+// hasSoundDates reports whether no later store can date its mail below a stream's. If that is not known, it has the time sought,
+// and the stream's receipts counted again.
+func (o *Outbox) hasSoundDates(s *stream) bool {
+	if !s.guessed {
+		return true
+	}
+	d := &o.dater
+	if now, seconded := d.seconded(); seconded && s.lastDate <= highestTrueDate(now) {
+		return true
+	}
+	d.seeking.NoLater(o.env.Host, o.env.Now()+d.secondOpinionTime(), func() {
+		if _, seconded := d.seconded(); !seconded {
+			d.links.SeekClock()
+		}
+		o.reviewDates()
+	})
+	return false
+}
+
+// FollowClocks follows a relay's word of the time.
+func (o *Outbox) FollowClocks() {
+	if !o.dater.seeking.IsSet() {
+		return
+	}
+	if _, seconded := o.dater.seconded(); seconded {
+		o.dater.seeking.Stop()
+		o.reviewDates()
+	}
+}
+
+func (o *Outbox) reviewDates() {
+	o.eachActive(o.sealNext)
+	o.CountReceipts()
 }
 
 // A letter also says when its message was written. That orders nothing, so it may rest on the device's own clock. But only
@@ -173,27 +231,37 @@ func (o *Outbox) noteWriting(m *message) {
 func (o *Outbox) Restored() {
 	for _, s := range o.active {
 		for _, m := range s.queue {
-			if m.writtenAt == 0 || m.byOwnClock {
-				m.writtenAt, m.byOwnClock = 1, false
+			if !m.timedByRelays() {
+				m.writtenAt, m.byOwnClock, m.byGuess = 1, false, false
 				m.save(o.env.Store)
 			}
 		}
 	}
 }
 
+func (m *message) timedByRelays() bool { return m.writtenAt != 0 && !m.byOwnClock && !m.byGuess }
+
+// forgetWriting follows the news that the store went back, for a message from before this run. Only the relays' time could
+// have told whether it was in the old copy, or was written after that was put back.
+func (m *message) forgetWriting(store host.Store) {
+	if !m.timedByRelays() {
+		m.writtenAt, m.byOwnClock, m.byGuess = 0, false, true
+		m.save(store)
+	}
+}
+
 // settleWriting returns a message's time of writing by the relays' clocks, for its next letter. It has no part of
 // breakLead, or mail that the next store wrote within that would hide that this is late.
-func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date) wire.Date {
+func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guessed bool) (wire.Date, letter.Timing) {
 	latest, sinceBreak := min(now, l.Date), l.Break && m.pos > o.loaded
-	if m.writtenAt == 0 || (m.byOwnClock && sinceBreak) {
-		m.writtenAt, m.byOwnClock = latest, false
-	}
-	if m.byOwnClock {
+	switch {
+	case m.writtenAt == 0 && m.byGuess:
+		return 0, letter.Untimed
+	case m.writtenAt == 0, m.byOwnClock && sinceBreak, m.byGuess && l.Break && l.Date >= now:
+		m.writtenAt, m.byOwnClock, m.byGuess = latest, false, guessed
+	case m.byOwnClock:
 		// The offset is rounded so that two copies of a store come to the same time.
-		m.writtenAt, m.byOwnClock = m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), false
-		if l.Break && m.writtenAt > now.Add(relaysSlack) { // the clock has been set, and this store was put back by hand
-			m.writtenAt = 1
-		}
+		m.writtenAt, m.byOwnClock, m.byGuess = max(m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), 1), false, guessed
 	}
 	// Whatever the clocks have done, each message of a store was written after the one that it follows.
 	if m.stream.ackedPos < m.pos {
@@ -203,5 +271,8 @@ func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date) wire.D
 		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
 	}
 	m.writtenAt = min(m.writtenAt, l.Date)
-	return m.writtenAt
+	if m.byGuess {
+		return m.writtenAt, letter.Guessed
+	}
+	return m.writtenAt, letter.Timed
 }

@@ -57,6 +57,7 @@ type waitingRow struct {
 
 	writtenAt  wire.Date // or zero if it can't be told; see dates.go
 	byOwnClock bool      // that is not by the relays' time yet
+	byGuess    bool      // it rests on a guess at the relays' time or, if it is zero, will never be known
 
 	left           bool // a letter of it may have left the device
 	saved          bool // its letter and all its claims have had receipts from one set of owners
@@ -80,7 +81,7 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess)
 	m.key.Code(c)
 	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])

@@ -33,7 +33,7 @@ func (o *Outbox) vouch(m *message) bool {
 	if m.state() != report.Queued || (m.stage < vouchedFor && !m.isSavedAhead()) || slices.ContainsFunc(m.claims, lacksReceipts) {
 		return false
 	}
-	if !o.parts.Fresh.Vouched() || !o.parts.Fresh.Searched() {
+	if !o.parts.Fresh.Vouched() || !o.parts.Fresh.Searched() || (m.stage < vouchedFor && !o.hasSoundDates(m.stream)) {
 		return false
 	}
 	if len(m.claims) > 0 && !slices.ContainsFunc(m.claims, (*claim).open) {

@@ -123,7 +123,7 @@ func (x *transmitter) countReceipts(s *stream) {
 		return
 	}
 	upTo := x.outbox.claimer.savable(s)
-	if len(s.between(s.saved, upTo)) > 0 && x.fresh.Searched() {
+	if len(s.between(s.saved, upTo)) > 0 && x.fresh.Searched() && x.outbox.hasSoundDates(s) {
 		x.outbox.markSaved(s, upTo)
 	}
 	for _, m := range s.between(s.confirmed, slices.Max(s.reached[:])) {

@@ -154,8 +154,8 @@ func (o *Outbox) sealNext(s *stream) {
 
 // sealSome seals up to so many of the stream's next messages, until one is held back.
 func (o *Outbox) sealSome(s *stream, room int, heldBack func(*message) bool, now wire.Date, guessed bool) {
-	if !guessed {
-		o.checkDates(s, now)
+	if said, seconded := o.dater.seconded(); seconded {
+		o.checkDates(s, said)
 	}
 	before := s.sealed
 	for ; room > 0; room-- {
@@ -229,7 +229,7 @@ func (o *Outbox) noteSealed(s *stream) {
 func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	s, breaks := m.stream, o.parts.Breaks()
 	if !m.saved && o.bodyIsAway(m) {
-		o.settleWriting(m, &wire.Letter{Date: now - 1}, now) // before the mail that passes it
+		o.settleWriting(m, &wire.Letter{Date: now - 1}, now, guessed) // before the mail that passes it
 		o.setAside(m)
 		return true
 	}
@@ -250,7 +250,8 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	if s.ackedBy == box.Route().ToKey && s.followsAcked(m) {
 		l.Follows = s.ackedID
 	}
-	l.Waited = l.Date - o.settleWriting(m, l, now)
+	writtenAt, timing := o.settleWriting(m, l, now, guessed)
+	letter.SetWriting(l, writtenAt, timing)
 	box.SealUnder(o.keyFor(m, box.Route(), now), l, m.salt, m.label(m.text(o.env.Store)))
 	if l.ID != m.ref.ID { // the disk has damaged its text
 		o.abandon(m)

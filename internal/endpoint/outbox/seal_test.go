@@ -92,10 +92,13 @@ func TestADateThatWasGuessedTooHighIsForgotten(t *testing.T) {
 	r.write("text")
 	guess := await[*wire.Upload](r, 15*second)
 	r.vouchFor(guess, 0, 1)
+	r.wantStates(queued)
 	r.sent()
 	r.tellTime(2, 0)
-	next := r.uploads()[0].Letter
+	resealed := r.uploads()[0]
+	next := resealed.Letter
 	r.Expect(next.ID == guess.Letter.ID && next.Date < guess.Letter.Date.Add(-20*time.Second), "it is dated %v and then %v", guess.Letter.Date, next.Date)
+	r.vouchFor(resealed, 0, 1)
 	r.wantStates(saved)
 }
 
@@ -310,4 +313,28 @@ func TestNoLetterLeavesBeforeItIsOnDisk(t *testing.T) {
 	r.CountReceipts() // or any other event that gives the stream a turn
 	r.Expect(len(only[*wire.Upload](r.sent())) == 0, "it has left before its sync")
 	r.wantChain(r.uploads(), 1)
+}
+
+func TestAGuessedDateIsSavedOnlyOnceASecondRelayBearsItOut(t *testing.T) {
+	r := connect(t)
+	r.bilal = r.enrol(1)
+	r.tellTime(1, 0)
+	r.vouchFor(r.write("text")[0], 0, 1)
+	r.wantStates(queued)
+	r.tellTime(2, 0)
+	r.FollowClocks()
+	r.Expect(len(r.uploads()) == 0, "a date that was right is sealed again")
+	r.wantStates(saved)
+}
+
+func TestALetterAfterABreakSaysWhetherRelaysTimedIt(t *testing.T) {
+	for relays, want := range map[int]letter.Timing{1: letter.Guessed, 2: letter.Timed} {
+		r := connect(t)
+		r.bilal, r.breaks, r.undated = r.enrol(1), 1, true
+		r.tellTime(1, 0)
+		r.write("text")
+		r.tellTime(relays, 0)
+		_, timing := letter.Writing(&await[*wire.Upload](r, 15*second).Letter)
+		r.Expect(timing == want, "with %d relays its timing is %d", relays, timing)
+	}
 }

@@ -8,6 +8,8 @@ const (
 	LongestHold = 55 * time.Second
 	// LongestLag is how far earlier mail that does move may fall behind the pace of the thinnest link, before the wait for it ends.
 	LongestLag = 4 * time.Minute
+	// LongestMending is how long in all an owner is waited for that cannot read a body which the other two lack.
+	LongestMending = 5 * time.Minute
 	// HoldLook is how often those waits are counted.
 	HoldLook = 250 * time.Millisecond
 	// LongestTurn is how long other names' mail may keep a name's earlier mail from arriving, before that time counts.

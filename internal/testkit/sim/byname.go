@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -57,7 +58,7 @@ func (k *keeping) onlyHome(n *Network, name string) bool {
 
 // checkOrderByName fails if a saved message comes after one that its name sent later. That may
 // happen only if the later one's sender did not know of the break, the wait ran out, or a disaster struck the relays.
-// The message must then be shown as late, unless the relays' clocks hide that.
+// The message must then be shown as late or, if no time of writing shows that, as of unknown order.
 func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 	n := d.Net
 	m.orderUnknown = in.OrderUnknown
@@ -80,26 +81,20 @@ func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 		if later.AfterBreak && !waitedOut && couldOpen && !n.mayBeLost(m) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
-		if !in.Late && !n.clocksHideOrder(m, later) {
+		if !in.Late && !(in.OrderUnknown && !m.timedBefore(later)) {
 			n.Failf("P2: %s received %s after %s, and does not show it as late", d, m, later)
 		}
 	}
 }
 
-// clocksHideOrder reports whether wrong clocks have dated a message above a later one. That takes two of them: those of two
-// relays that have spoken to the sender, or of one and its own. Between two phones their cards tell the order, whatever the dates.
-func (n *Network) clocksHideOrder(m, later *Message) bool {
-	wrong := len(m.From.heardWrongClocks)
-	if m.From.skewed {
-		wrong++
-	}
-	return m.From == later.From && wrong >= 2 && m.datedAbove(later)
-}
-
-// datedAbove reports whether some letter of the message is dated no earlier than some letter of another.
-func (m *Message) datedAbove(other *Message) bool {
-	return slices.ContainsFunc(m.Letters, func(l *Letter) bool {
-		return slices.ContainsFunc(other.Letters, func(o *Letter) bool { return l.Ref.Date >= o.Ref.Date })
+// timedBefore reports whether all letters of two messages have times of writing, and those put this one first.
+func (m *Message) timedBefore(other *Message) bool {
+	return !slices.ContainsFunc(m.Letters, func(l *Letter) bool {
+		return slices.ContainsFunc(other.Letters, func(o *Letter) bool {
+			own, ownTiming := letter.Writing(&l.Sent)
+			others, othersTiming := letter.Writing(&o.Sent)
+			return own >= others || ownTiming != letter.Timed || othersTiming != letter.Timed
+		})
 	})
 }
 
@@ -108,14 +103,14 @@ func (m *Message) datedAbove(other *Message) bool {
 func (d *Device) checkLate(m *Message, in report.Incoming) {
 	n, from := d.Net, m.From
 	overtook := func(other *Message) bool { return other.follows(m) }
-	excused := d.Restored && slices.ContainsFunc(d.Inbox, overtook)
+	excused := (d.Restored || d.waitedForSealing(m)) && slices.ContainsFunc(d.Inbox, overtook)
 	if in.Late && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !excused && n.namesakes(d) == 1 {
 		n.Failf("%s shows %s as late", d, m)
 	}
 	if in.OrderUnknown && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !d.Restored && n.namesakes(d) == 1 && len(d.Gaps()) == 0 {
 		n.Failf("%s does not know the place of %s", d, m)
 	}
-	if in.MayRepeat && !d.Restored {
+	if in.MayRepeat && !d.Restored && !n.replaced(d) && !m.cameUngreeted {
 		n.Failf("%s shows %s as a possible repeat", d, m)
 	}
 }
@@ -141,13 +136,15 @@ func (n *Network) isVoid(key wire.KeyID) bool {
 	return !slices.ContainsFunc(n.Published, func(c *card.Card) bool { return c.HasKey() && c.KeyID() == key && c.Verify(n.Bundle.Roster) == nil })
 }
 
-// checkOnceByName fails if a replacement gets what the owners knew that the old phone had.
-func (d *Device) checkOnceByName(m *Message) {
+// checkOnceByName fails if a replacement gets what the owners knew that the old phone had. If the cell has changed since, or an owner
+// has been silent, too few may be left to say so. The message must then be marked, unless the cell was lost with all its acks.
+func (d *Device) checkOnceByName(m *Message, in report.Incoming) {
 	n, k := d.Net, m.finalIn
-	if k == nil || d.Card.Serial <= m.finalAt.Card.Serial || m.From.Restored || !k.intact(n, m.To) || !k.onlyHome(n, m.To) {
+	if k == nil || d.Card.Serial <= m.finalAt.Card.Serial || n.mayBeLost(m) {
 		return
 	}
-	if gaveUp := m.Letters[len(m.Letters)-1].leftAt-k.at >= longestQuestion; !gaveUp {
+	gaveUp := m.Letters[len(m.Letters)-1].leftAt-k.at >= longestQuestion
+	if mayNotKnow := gaveUp || !k.intact(n, m.To) || !k.onlyHome(n, m.To); !mayNotKnow || !in.MayRepeat {
 		n.Failf("P2: %s received %s, which the phone before it had acknowledged", d, m)
 	}
 }

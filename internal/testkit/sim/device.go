@@ -47,7 +47,6 @@ type Device struct {
 	Restored bool
 
 	toldOfRestore bool            // of its latest, by the command
-	skewed        bool            // it has written with a wrong clock
 	sealedBefore  [][]byte        // the rows of letters that this run began with
 	gotGarbled    map[string]bool // by the sender's name
 
@@ -57,8 +56,8 @@ type Device struct {
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
 
-	heardSlowClock   bool     // from a member of its camp
-	heardWrongClocks []*Relay // that have spoken to it while theirs were
+	heardSlowClock bool         // from a member of its camp
+	greetedBy      []roster.Key // the relays that have answered its greeting in this run
 
 	lives      lifeWatch
 	copyDiedAt time.Duration // its last copy, whose links then look alive
@@ -129,6 +128,7 @@ func (d *Device) Start() {
 		d.watchLives(p)
 		d.beginUnmarkedLives()
 		d.noteSealed()
+		d.greetedBy = nil
 		watch := &Meddler{Hear: d.noteArrival, Speak: host.Link.Send}
 		return adversary.Stack(d.Hold.Layer, d.Layer, watch.Layer)(p, func(h host.Host) host.Machine {
 			config := endpoint.Config{
@@ -199,7 +199,7 @@ func (d *Device) send(to *Device, size int, files []*File) *Message {
 func (d *Device) handOver(m *Message) {
 	d.Do(func() {
 		late := !m.handed && d.pastExpiry()
-		m.handed, d.skewed = true, d.skewed || d.Skew != 0
+		m.handed = true
 		files, drafts := d.storeFiles(m)
 		for _, draft := range drafts {
 			defer draft.Close()

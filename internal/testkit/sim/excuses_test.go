@@ -64,33 +64,6 @@ func TestOnlyABodyThatIsGoneAndWasWaitedForMayBeSkipped(t *testing.T) {
 	}
 }
 
-func TestOneWrongClockExcusesNoDisorder(t *testing.T) {
-	n, from, to := Script(t, Config{Cells: 2})
-	low, high := from.Send(to, 100), from.Send(to, 100)
-	n.Settle()
-	for i, r := range from.Home()[:2] {
-		r.Skew = time.Minute
-		n.Run(time.Minute)
-		if excused := n.clocksHideOrder(high, low); excused != (i == 1) {
-			t.Errorf("with %d wrong clocks it is excused: %v", i+1, excused)
-		}
-	}
-}
-
-func TestWrongClocksThatASenderNeverHeardExcuseNoDisorder(t *testing.T) {
-	n, from, to := Script(t, Config{Cells: 2})
-	low, high := from.Send(to, 100), from.Send(to, 100)
-	n.Settle()
-	from.Kill()
-	for _, r := range n.Relays {
-		r.Skew = time.Minute
-	}
-	n.Run(time.Minute)
-	if n.clocksHideOrder(high, low) {
-		t.Error("it is excused")
-	}
-}
-
 func TestRotAndASecondFaultExcuseOnlyABlobThatHadNoThirdCopy(t *testing.T) {
 	n, from, to := Script(t, Config{Cells: 2})
 	to.Kill()

@@ -11,10 +11,13 @@ import (
 
 // These checks say when a phone may report a gap, leave one, or fill one.
 
-// noteArrival notes each word of the time, and each truly signed letter that reaches the device and does not open.
+// noteArrival notes each word of the time, each answer to a greeting, and each truly signed letter that does not open.
 func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 	if _, tellsTime := f.(*wire.Welcome); tellsTime {
 		d.noteWelcome(d.Net.ByKey[link.Peer()])
+	}
+	if _, greets := f.(*wire.Shown); greets && link != nil && !slices.Contains(d.greetedBy, link.Peer()) {
+		d.greetedBy = append(d.greetedBy, link.Peer())
 	}
 	deliver, ok := f.(*wire.Deliver)
 	if !ok || deliver.Letter.Form == wire.KeyAsk || deliver.Letter.Form == wire.KeyGrant {
@@ -23,6 +26,9 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 	l := &deliver.Letter
 	d.noteKeyless(l)
 	for _, known := range d.Net.byID[l.ID] {
+		if link != nil && len(d.greetedBy) < 2 {
+			known.Message.cameUngreeted = true
+		}
 		if _, came := known.Message.garbledAt[d]; !came && known.garbled() && known.Sent.Sig == l.Sig {
 			d.gotGarbled[l.From], known.Message.garbledAt[d] = true, d.Net.Elapsed()
 		}
@@ -42,11 +48,11 @@ func (d *Device) opens(l *wire.Letter, from *Device) bool {
 	return err == nil
 }
 
-// checkGap fails if a phone that was never restored reports a gap. It may suspect one if it replaces another, or if
-// a letter from that name did not open.
+// checkGap fails if a phone that was never restored reports a gap. It may suspect one if it replaces another, if
+// a letter from that name did not open, or if a lost phone of that name has left one that it cannot take.
 func (d *Device) checkGap(g report.Gap) {
 	d.Net.Logf("%s reports a gap from %s", d, g.From)
-	if !d.Restored && !(g.Unsure && (d.mayLackMailFrom(g.From) || d.gotGarbled[g.From])) {
+	if !d.Restored && !(g.Unsure && (d.mayLackMailFrom(g.From) || d.gotGarbled[g.From] || d.isLeftMailFrom(g.From))) {
 		d.Net.Failf("%s reports a gap from %s, and was never restored", d, g.From)
 	}
 }
@@ -58,6 +64,18 @@ func (d *Device) mayLackMailFrom(name string) bool {
 	return slices.ContainsFunc(d.Net.thievesRoutes, toFormer) || slices.ContainsFunc(d.Net.Messages, func(m *Message) bool {
 		return m.To == d.Identity.Name && m.From.Identity.Name == name && slices.ContainsFunc(m.Letters, elsewhere)
 	})
+}
+
+// isLeftMailFrom reports whether a letter to the device has not been received, and its sender no longer has the message or was robbed.
+func (d *Device) isLeftMailFrom(name string) bool {
+	return d.Net.robbed(name) || slices.ContainsFunc(d.Net.Messages, func(m *Message) bool {
+		return m.From.Identity.Name == name && !m.isKept() && !slices.Contains(d.Inbox, m) && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == d })
+	})
+}
+
+// isKept reports whether the message's sender can still send it.
+func (m *Message) isKept() bool {
+	return !m.From.Destroyed && !m.From.Revoked && slices.Contains(m.From.outbox, m)
 }
 
 // checkSkipped allows a message to be missing only if the recipient had it, or had begun to take
@@ -78,12 +96,11 @@ func (d *Device) checkSkipped(missing, next *Message) {
 // the phone has had time to wait for it. Its letter must then be passed over, or it would hold up that name's mail for good.
 func (d *Device) waitedForLostBody(m *Message) bool {
 	n := d.Net
-	kept := !m.From.Destroyed && !m.From.Revoked && slices.Contains(m.From.outbox, m)
 	gone := slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
 		return c.file < 0 && c.letter.To == d && !slices.ContainsFunc(c.on, (*Relay).Honest)
 	})
 	carriedPast := m.From.Camp != nil && !m.Saved // in a camp later letters leave before a body is saved
-	return gone && (n.mayBeLost(m) || carriedPast) && !kept && n.Elapsed()-m.sentAt >= longestHold
+	return gone && (n.mayBeLost(m) || carriedPast) && !m.isKept() && n.Elapsed()-m.sentAt >= longestHold
 }
 
 // mayTakeLate reports whether the phone may pass over a message that can still come. If one owner that saved a body lies or has

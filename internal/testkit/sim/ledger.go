@@ -111,9 +111,6 @@ func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 		}
 	case *Relay:
 		n.slowRelays = n.slowRelays || sender.Skew < 0
-		if d, ok := to.Role.(*Device); ok && sender.Skew != 0 && !slices.Contains(d.heardWrongClocks, sender) {
-			d.heardWrongClocks = append(d.heardWrongClocks, sender)
-		}
 		if mate, ok := to.Role.(*Relay); ok && mate.Cell == sender.Cell {
 			_, finished := f.(*wire.Finished)
 			mate.caughtUp = mate.caughtUp || finished

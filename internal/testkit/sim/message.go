@@ -38,6 +38,7 @@ type Message struct {
 
 	sentAt, receivedAt time.Duration
 	orderUnknown       bool     // as its recipient has marked it
+	cameUngreeted      bool     // it has reached a phone whose greeting fewer than two relays had answered
 	sentUnder          uint64   // the version that its sender held
 	AfterBreak         bool     // its sender marked it
 	savedIn, finalIn   *keeping // when it was seen saved, and when its recipient was replaced after having it
@@ -170,8 +171,7 @@ func (d *Device) read(in report.Incoming) {
 		n.Failf("P2: %s received %s twice", d, m)
 	}
 	for _, earlier := range d.Inbox {
-		// A replacement can't always tell what a restored sender had given to the device before it.
-		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		if earlier.follows(m) && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -187,7 +187,7 @@ func (d *Device) read(in report.Incoming) {
 	}
 	d.checkOrderByName(m, in)
 	d.checkLate(m, in)
-	d.checkOnceByName(m)
+	d.checkOnceByName(m, in)
 	d.checkPositionByName(m, in.Pos)
 	d.checkOnceAcrossRestore(m, in.Pos)
 	d.checkFiles(m, in)

@@ -1,0 +1,47 @@
+package inbox
+
+import "tideline.example/driftwood/internal/endpoint/timers"
+
+// Only an owner that has been handed all of the mailbox can say that it has no such letter or ack. One that is still being
+// handed it has said "not yet", and one that has ceased to expect the rest has said "unknown".
+
+// A count is how many owners have given each kind of reply about a letter.
+type count struct {
+	whole, notYet, unknown int
+	sure                   int // of the whole ones, those that have all its answers too
+}
+
+func (in *Inbox) countTakeovers(h *held) (c count) {
+	for _, owner := range in.env.Home().Relays {
+		switch r := h.replies[owner.Key]; {
+		case !h.hasReplyFrom(owner.Key):
+		case !r.Incomplete:
+			c.whole++
+			if !r.unsure {
+				c.sure++
+			}
+		case r.UnderWay:
+			c.notYet++
+		default:
+			c.unknown++
+		}
+	}
+	return c
+}
+
+// awaitsTakeover reports whether a letter needs the word of two owners that have all of the mailbox, and may yet get it. While two keep
+// saying "not yet", one of them is honest and the move is under way. Only timers.LongestLag ends that wait.
+func (in *Inbox) awaitsTakeover(q *queue, h *held) bool {
+	c := in.countTakeovers(h)
+	mayBeOld := in.lostStoreMayHave(h) && h.letter.Written().Add(timers.DateMargin) < in.history.brokeAt
+	if h.overruled || h.hasWaitedEnough() || !(h.isAfterBreak() || mayBeOld) || c.whole >= 2 || c.unknown >= 2 || c.notYet+c.unknown == 0 {
+		return false
+	}
+	if c.notYet >= 2 && len(in.owners.ways()) >= 2 {
+		in.stopwatchOf(q).credit(timers.LongestHold)
+	}
+	if h.overruled = in.hasRunOut(q, h, false); !h.overruled {
+		in.forgetRepliesBefore(q, in.env.Now()-in.replyLife())
+	}
+	return !h.overruled
+}
