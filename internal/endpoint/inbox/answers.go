@@ -25,6 +25,7 @@ type subject struct {
 	kind wire.AnswerKind
 	from string
 	ref  wire.Ref
+	sum  wire.ID // of a keyMark
 }
 
 // A batch is what waits for one sync.
@@ -49,16 +50,16 @@ func newAnswers(in *Inbox) *answers {
 
 // ack acknowledges the id of a letter.
 func (as *answers) ack(from string, ref wire.Ref, ways ...Way) {
-	as.give(subject{wire.Acked, from, wire.Ref{ID: ref.ID}}, ref.Date, ways)
+	as.give(subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: ref.ID}}, ref.Date, ways)
 }
 
 func (as *answers) refuse(from string, ref wire.Ref, ways ...Way) {
-	as.give(subject{wire.Refused, from, ref}, ref.Date, ways)
+	as.give(subject{kind: wire.Refused, from: from, ref: ref}, ref.Date, ways)
 }
 
 // isFresh reports whether an id was acknowledged so lately that its letter may have crossed the ack.
 func (as *answers) isFresh(from string, id wire.ID) bool {
-	_, made := as.made.Get(subject{wire.Acked, from, wire.Ref{ID: id}})
+	_, made := as.made.Get(subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: id}})
 	return made
 }
 
@@ -68,7 +69,7 @@ func (as *answers) sign(s subject) *wire.Answer {
 	today := wire.DayOf(in.now().Time())
 	a, made := as.made.Get(s)
 	if !made || a.Day != today || (s.kind == wire.Refused && a.Serial <= in.serials.noted) {
-		a = &wire.Answer{Kind: s.kind, From: s.from, To: in.env.Identity.Name, ToKey: in.keyID, Ref: s.ref, Serial: in.serials.next(), Day: today}
+		a = &wire.Answer{Kind: s.kind, From: s.from, To: in.env.Identity.Name, ToKey: in.keyID, Ref: s.ref, RunSum: s.sum, Serial: in.serials.next(), Day: today}
 		if from := in.ledger.correspondent(s.from); s.kind == wire.Acked && from.last == s.ref.ID {
 			a.RunSum = from.runSum
 		}

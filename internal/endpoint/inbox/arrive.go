@@ -212,6 +212,7 @@ func (in *Inbox) open(h *held) {
 			h.ids = append(h.ids, letter.ClaimID(h.from.Key, l.ID, b))
 		}
 	}
+	h.readKeyMark()
 	in.consultLegacy(h)
 }
 

@@ -22,6 +22,7 @@ import (
 type inquiry struct {
 	ids      []wire.ID // its own first, then those of its claims and Legacy's
 	isLegacy bool
+	keyMark  keyMark
 	// predecessorHad says that Legacy has found that an earlier phone had all of the message.
 	predecessorHad bool
 	replies        map[roster.Key]reply
@@ -142,7 +143,7 @@ func (in *Inbox) mustAsk(h *held) bool {
 }
 
 func (in *Inbox) mayBeKnownElsewhere(h *held) bool {
-	return h.isLegacy || in.history.mayRepeat(h.letter)
+	return h.isLegacy || in.history.mayRepeat(h.letter) || in.mayBeResentToAnother(h)
 }
 
 func (in *Inbox) countReplies(h *held) (count int) {
@@ -321,6 +322,7 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 			r.listing, h.lastLists[owner] = list, list
 		}
 		h.replies[owner] = r
+		in.noteKeyMarks(h, f)
 		for _, id := range h.ids {
 			if acks := counted[id]; acks != nil {
 				h.formers[ownerAndID{owner, id}] = acks

@@ -50,7 +50,7 @@ func (f *Files) answer(from string, claim wire.ID, kind wire.AnswerKind, asker W
 		carriers, _ := f.carriers.Get(from)
 		ways = slices.Concat(owners[:min(len(owners), 2)], carriers)
 	}
-	f.in.answers.give(subject{kind, from, wire.Ref{ID: claim}}, 0, ways)
+	f.in.answers.give(subject{kind: kind, from: from, ref: wire.Ref{ID: claim}}, 0, ways)
 }
 
 // fillBody puts a large body into its message, and reports false while that is still to come.

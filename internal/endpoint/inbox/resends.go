@@ -49,8 +49,11 @@ func (in *Inbox) absorbResend(h *held) bool {
 	var trace rows.Trace
 	var note firstSend
 	m, key := &h.message, gistKey(&h.message)
-	if key == nil || !record.Get(in.env.Store, key, &trace) {
+	if key == nil {
 		return false
+	}
+	if !record.Get(in.env.Store, key, &trace) {
+		return in.lostStoreShowed(h)
 	}
 	if record.Read(trace.Note, &note); m.SentMs-note.sentMs > resendsWithin.Milliseconds() {
 		return false

@@ -44,9 +44,19 @@ func (r *unreportedRow) Code(c *wire.Coder) {
 	wire.Int(c, &r.kind, wire.FileMissed)
 	r.ref.Code(c)
 	r.date.Code(c)
+	if r.ref.ID.IsMark() && c.More() {
+		c.Fixed(r.sum[:])
+	}
 }
 
+// keyMarkRows sorts behind every name. A keyMark waits there for a link, since in a pouch it would take an ack's place. It is
+// filed under two bytes of its id, which bounds those of a device that never has a link.
+const keyMarkRows = 0xff
+
 func (s subject) unreportedKey() []byte {
+	if id := s.ref.ID; id.IsMark() && s.sum != (wire.ID{}) {
+		return append([]byte{rows.UnreportedTable, keyMarkRows}, id[len(id)-2:]...)
+	}
 	return s.ref.Append(rows.NamePrefix(rows.UnreportedTable, s.from))
 }
 
@@ -79,7 +89,7 @@ func (u *unreported) send() {
 		in.env.After(&u.alarm, wait, u.send)
 		return
 	}
-	in.Unreported(reportedAtOnce, func(acks []*wire.Acknowledge) {
+	u.sign(reportedAtOnce, true, func(acks []*wire.Acknowledge) {
 		if len(acks) == 0 {
 			return
 		}
@@ -113,16 +123,24 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 	return true
 }
 
-// Unreported signs up to so many answers that the owners may lack, and calls done once they may leave.
+// Unreported signs up to so many answers that the owners may lack, for a pouch, and calls done once they may leave.
 func (in *Inbox) Unreported(most int, done func([]*wire.Acknowledge)) {
+	in.unreported.sign(most, false, done)
+}
+
+func (u *unreported) sign(most int, withKeyMarks bool, done func([]*wire.Acknowledge)) {
 	var owed []unreportedRow
-	for _, row := range record.Values[unreportedRow](in.env.Store, []byte{rows.UnreportedTable}, nil) {
+	in := u.in
+	u.none = true
+	for key, row := range record.Values[unreportedRow](in.env.Store, []byte{rows.UnreportedTable}, nil) {
+		if u.none = false; key[1] == keyMarkRows && !withKeyMarks {
+			break
+		}
 		owed = append(owed, *row)
 		if len(owed) >= most {
 			break
 		}
 	}
-	in.unreported.none = len(owed) == 0
 	if len(owed) == 0 {
 		in.env.Host.After(0, func() { done(nil) })
 		return
@@ -137,6 +155,6 @@ func (in *Inbox) Unreported(most int, done func([]*wire.Acknowledge)) {
 // Reported forgets answers that two owners have been given.
 func (in *Inbox) Reported(acks []*wire.Acknowledge) {
 	for _, ack := range acks {
-		in.env.Store.Delete(subject{from: ack.Answer.From, ref: ack.Answer.Ref}.unreportedKey())
+		in.env.Store.Delete(subject{from: ack.Answer.From, ref: ack.Answer.Ref, sum: ack.Answer.RunSum}.unreportedKey())
 	}
 }

@@ -1,0 +1,71 @@
+package inbox
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A store that went back has lost the gists of the mail that it lacks, and a new phone never had them. So each message that was sent
+// under a key also leaves a mark with the owners, who keep it like any ack. Its id covers only the key. Its sum is a hash of the gist under
+// this device's secret, since a relay and the sender's phone could otherwise test a guess at the text. So a restored device knows a
+// resend, and a new phone knows only that the key has been used.
+
+// A keyMark is what a held letter needs of that. It is zero for one that was sent under no key.
+type keyMark struct {
+	id       wire.ID
+	resent   bool      // its sender may not know which keys it has used
+	lostSums []wire.ID // of this device's own marks with that id, as owners have shown them
+}
+
+// readKeyMark follows the opening of a letter.
+func (h *held) readKeyMark() {
+	tag, found := h.message.Fields.SendTag()
+	if !found {
+		return
+	}
+	sum := sha256.Sum256(append([]byte("driftwood/3 used key\x00"), tag[:]...))
+	h.keyMark.id, h.keyMark.resent = wire.MarkOf(wire.StartID(sum[:])), h.letter.Break || h.message.Fields.Has(label.Forgetful)
+	if h.keyMark.resent {
+		h.askAbout([]wire.ID{h.keyMark.id})
+	}
+}
+
+// mayBeResentToAnother reports whether another store of this name may have taken a letter's message under another id.
+func (in *Inbox) mayBeResentToAnother(h *held) bool { return h.keyMark.resent && in.history.wary() }
+
+func (in *Inbox) noteKeyMarks(h *held, f *wire.Reply) {
+	for _, kept := range f.Answers {
+		a, mark := &kept.Answer, &h.keyMark
+		if mark.resent && a.Ref.ID == mark.id && !slices.Contains(mark.lostSums, a.RunSum) && in.isOwn(a) {
+			mark.lostSums = append(mark.lostSums, a.RunSum)
+		}
+	}
+}
+
+func (in *Inbox) gistSum(h *held) wire.ID {
+	return wire.ID(in.ledger.sum(h.message.Peer, label.Gist(h.message.Fields, h.message.Body)))
+}
+
+// lostStoreShowed is for a whole message whose gist this store lacks. If no other has shown it, it leaves the message's mark.
+func (in *Inbox) lostStoreShowed(h *held) bool {
+	from, sum := h.message.Peer, in.gistSum(h)
+	if slices.Contains(h.keyMark.lostSums, sum) {
+		in.reportLost(from)
+		return true
+	}
+	if in.formerAcks(h, h.keyMark.id) != nil && in.formerAcks(h, h.ref.ID) == nil { // or it has come again only for its files
+		h.message.MayRepeat = true
+	}
+	mark := subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: h.keyMark.id}, sum: sum}
+	if links := slices.DeleteFunc(slices.Clone(h.carriers()), func(way Way) bool { return !isLink(way) }); len(links) > 0 {
+		// The message's own ack leaves first, and has the later serial, so that it is the one which owners show to a store that went back.
+		in.answers.sign(mark)
+		in.answers.afterCommit(func() { in.answers.give(mark, 0, links) })
+	} else {
+		in.unreported.add(mark, 0)
+	}
+	return false
+}

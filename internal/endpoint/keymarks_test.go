@@ -1,0 +1,61 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func TestARecipientThatHasLostItsStoreKnowsAStandbysRepeat(t *testing.T) {
+	for how, want := range map[string][]string{
+		"restored": {"Go south", "Hold"},
+		"put back": {"Go south", "Hold"},
+		"replaced": {"One truck?", "A report. ?", "Go south?", "Hold"},
+	} {
+		for _, idle := range []time.Duration{0, time.Hour} {
+			t.Run(fmt.Sprint(how, " ", idle), func(t *testing.T) {
+				n, hq, her := sim.Script(t, sim.Config{Cells: 2})
+				hq.Unwatched, her.Unwatched, n.ByCommand = true, true, how == "restored"
+				send := func(key, text string) {
+					n.On(hq, func() {
+						hq.Endpoint.SendWith(her.Identity.Name, []byte(text), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+					})
+					n.Run(second)
+					n.Await("its delivery", 2*minute, func() bool { return hq.Status().Undelivered == 0 })
+				}
+				script := func(reused string) {
+					send("order", "One truck")
+					send("report", strings.Repeat("A report. ", 2000))
+					send("reused", reused)
+				}
+				standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+				script("Go north")
+				if how == "replaced" {
+					her.Destroy()
+					her = her.Replace()
+					her.Unwatched = true
+					n.PublishCards(her.Card)
+				} else {
+					her.Restore(hers)
+				}
+				hq.Restore(standby)
+				n.Run(idle)
+				script("Go south")
+				send("new", "Hold")
+				var got []string
+				for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {
+					got = append(got, fmt.Sprintf("%.10s", m.Body)+map[bool]string{true: "?"}[m.MayRepeat])
+				}
+				if !slices.Equal(got, want) {
+					t.Errorf("she has %q, where ? marks a possible repeat", got)
+				}
+			})
+		}
+	}
+}
