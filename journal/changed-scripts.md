@@ -208,3 +208,13 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 - The tests that 652472a2, 6ae5f026 and 2d0db6e3 changed. Two tests of short wakes, and the stall of several disks at once, became expected failures.
 - The test of a stolen phone's newcomer now posts as package `device` does, after a catch-up. `TestARevokedKeyRemovesNobodyThroughAMembersPhone` has the manager decline last, since her answer now reaches the member.
   The random tests of teams judge a doubt about a newcomer by the changes of its signer, under the same rule as any other.
+
+## The rule of places
+
+| Test or check | Change |
+| --- | --- |
+| `TestASavedBodyIsWaitedForOnTheThinnestLink` | While the third owner is down, the liar now admits that it has the body, and sends none. A liar that denies it then [cannot be told from a trickle](bugs/a-liar-trickles-an-unsaved-body.md). |
+| `TestADateThatWasGuessedTooHighIsForgotten` | It required `saved` for the date that was too high. It now forbids that, and requires it for the new letter. |
+| `TestATextInAFolderThatIsPutBackByHandIsMarked` | As an open bug it asked for `late`. It [accepts `order_unknown`](bugs/a-backups-text-passed-for-new.md). |
+| The simulation's `checkLate` and `checkGap` | They [allow true marks and gaps](bugs/checks-forbade-true-marks.md), and `may_repeat` at a replacement or before a second greeting. |
+| The simulation's `checkOrderByName` | It accepts `order_unknown` in place of `late` where the letters' times do not show the order. `clocksHideOrder`, which accepted no mark at all, is gone with its two tests. |

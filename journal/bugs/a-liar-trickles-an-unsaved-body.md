@@ -29,8 +29,10 @@ The key allowed one more way. A letter always waited for an earlier one that was
 - The link's measured rate would be a tighter pace. But it is too high on a link that has just slowed or that loses packets, and order comes before delay.
 - Asking whether two owners have *more* of the body than the device lets the liar trickle it through them.
 
-**What no rule can bound.** With a second owner silent, a liar that keeps the pace sends the very frames of an honest owner on a thin link whose cellmate lies. Promise 2 requires that wait.
-
 **Tests.** `inbox/trickle_test.go`. Five of its tests fail without the fix. Two show that a saved body and a backlog are still waited for at 2 kbit/s, when only one owner brings them.
 
-**Open (K30).** `TestKnownALiarBesideASilentOwnerCannotHoldMailWithABody` shows the wait that no rule bounds. Ending it would fail `TestASavedBodyIsWaitedForOnTheThinnestLink`.
+**Beside a silent owner (K30).** A liar that kept the pace could still hold mail for 13 hours. A body now earns time only while two owners say that they have all of it, or have had no time to say.
+Any other is waited for for four minutes. `TestALiarBesideASilentOwnerCannotHoldMailWithABody` shows that.
+
+**Its cost.** That liar sends the very frames of an honest owner on a thin link, whose one cellmate is down while the other denies the body. No rule can tell the two apart. So with those two faults in one cell, a long text
+that needs over four minutes is now overtaken. Both messages are marked, and a gap is reported.

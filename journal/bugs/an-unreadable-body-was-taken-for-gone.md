@@ -17,4 +17,6 @@ So the phone still gives up if one of the two owners that saved a body lies or h
 
 **Tests.** `TestARestoredPhoneWaitsForABodyThatItsOwnersCannotRead`. `TestAnUnreadableBodyMayComeLateOnlyAfterASecondFault` shows where the excuse ends.
 
-**Open (K16).** `TestKnownARestoredPhoneWaitsForTheLastHolderOfABody` shows those two faults.
+**Those two faults (K16).** The phone gave up after 55 s, and the later message had no mark. One owner's `Mending` now counts for five minutes, in all and for all names, which is what a liar can gain by it.
+After that the later mail is marked `order_unknown`, behind a gap, and the long text is `late` if it ever comes. No longer wait is safe, since a liar can say the same for ever.
+`TestARestoredPhoneWaitsForTheLastHolderOfABody` and `TestAnOwnerThatCannotReadABodyIsWaitedForOnlySoLong` show the two sides.

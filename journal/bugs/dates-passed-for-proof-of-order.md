@@ -11,7 +11,6 @@ Any other message is marked `late` if there is a sign of that, and otherwise `or
 
 **Cost.** 17 more bytes for each correspondent. The first message of a store that went back unawares is marked, and so is the mail of two running copies whenever they alternate.
 
-**Left.** The rule decides the marks. The waits in `turnOf` still have their own clauses, and the model of letters does not have the rule. Two letters that each follow a break are
-sorted by their dates, and a wrong date that is already past when they arrive earns no mark.
+**A second fix.** Two letters that each followed a break were still sorted by their dates alone (`Harsh` 1799481428 at 17cefac5). And a letter that named a marked one passed for proved. [The rule](../order.md) now covers both.
 
 **Tests.** `place_test.go` in `internal/endpoint/inbox`. The simulation forbids both new marks where no store was lost.

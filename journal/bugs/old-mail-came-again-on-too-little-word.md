@@ -13,8 +13,7 @@ At any start, a relay's letters wait up to 5 s for a second owner to answer the 
 
 **The check.** `checkOnceAcrossRestore` looked only at the first 10 s. After those it now forbids an unmarked repeat whose ack two honest owners have.
 
-**Left.** A folder that is put back by hand, and reaches only a liar for over 5 s, still takes a replay unmarked.
+**A second fix.** A folder that was put back by hand, and reached only a liar for over 5 s, still took a replay unmarked. It cannot know that it went back. So any device marks a relay's letter until two owners have
+answered its greeting, unless the relays' time shows that the letter is of this run. A phone that reaches one home relay after a reboot thus marks all its mail. A replacement marks old mail for which two sure owners cannot speak.
 
-**Tests.** The last four in `inbox/place_test.go`.
-
-**Open.** `TestKnownAReplayIsMarkedThoughOnlyALiarAnswersAtAStart` shows what is left.
+**Tests.** `TestAReplayIsMarkedThoughOnlyALiarAnswersAtAStart`, and the four before it in `inbox/place_test.go`.

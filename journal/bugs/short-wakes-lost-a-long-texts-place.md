@@ -10,8 +10,7 @@
 
 **Cost.** About a dozen more small writes in the first 20 s of a download.
 
-**Open.** With wakes of 6 s the text is still overtaken. It seems to fall behind the pace of 1 kbit/s that bounds [a liar's trickle](a-liar-trickles-an-unsaved-body.md), but that was not traced.
+**A second cause.** With wakes of 6 s the text was still overtaken. The guess was that it fell behind the pace of 1 kbit/s, and that was wrong. No wake was long enough for two owners' lists, so no chunk counted as sure
+progress. Each wake then left a second on the stopwatch, which ran out after 55 wakes. Chunks of a body that others wait for now start it again, unless two owners lack that body.
 
-**Tests.** `TestALongTextKeepsItsPlaceOverShortWakesOnAThinLink`, and `TestKnownALongTextKeepsItsPlaceOverTheShortestWakes`.
-
-Wakes of 8 s still lose the order with about 3 seeds of 10: `TestKnownALongTextKeepsItsPlaceOverWakesOfEightSeconds`.
+**Test.** `TestALongTextKeepsItsPlaceOverShortWakesOnAThinLink`, with wakes of 6, 8 and 10 s.

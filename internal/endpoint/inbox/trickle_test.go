@@ -230,13 +230,15 @@ func TestAnOwnerThatCannotReadABodyIsWaitedForOnlySoLong(t *testing.T) {
 	r := start(t)
 	list, holders := bodyBeforeABreak(r)
 	holders[0].mending = true
+	began := r.Now()
 	for ; r.placeOfNew() < 0 && r.Now() < time.Hour; r.wait(100 * milli) {
 		for _, h := range holders {
 			h.replies(list)
 			h.serve(0)
 		}
 	}
-	r.Expect(r.Now() > 5*time.Minute && r.Now() < 6*time.Minute, "the later letter comes after %v", r.Now())
+	waited := r.Now() - began
+	r.Expect(waited > 5*time.Minute && waited < 5*time.Minute+15*second, "the later letter comes after %v", waited)
 	r.hasUnplaced("new")
 	r.Expect(len(r.in.Gaps()) == 1, "the gaps are %v", r.in.Gaps())
 }

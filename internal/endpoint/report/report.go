@@ -134,7 +134,7 @@ type Incoming struct {
 	// OrderUnknown marks a message whose place among its sender's could not be proved. Its sender was restored or replaced,
 	// and mail that was sent before it may be missing, or may yet come.
 	OrderUnknown bool
-	// MayRepeat marks a message that this device may have shown before it was restored. Too few relays could say.
+	// MayRepeat marks a message that an earlier copy of this device, or a former phone, may have shown. Too few relays could say.
 	MayRepeat bool
 	// KeyChanged marks the first message from a key, if this device has known the name by another.
 	KeyChanged bool
