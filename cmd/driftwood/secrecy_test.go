@@ -19,7 +19,7 @@ func TestShortCommandsAloneGetAGrantAndSayHowFarThatIs(t *testing.T) {
 		bilal.run(0, "send", "chen", "Here")
 		time.Sleep(time.Second)
 	}
-	contains(t, amina.run(0, "secrecy", "bilal").out, "sending:   protected\nreceiving: not yet")
+	contains(t, amina.run(0, "secrecy", "bilal").out, "sending:   protected, unless a phone has been replaced: no relay has said\nreceiving: not yet")
 	contains(t, amina.run(0, "conversations").out, "[protected: sending]")
 	contains(t, bilal.run(0, "conversations").out, "[protected: receiving]")
 }
