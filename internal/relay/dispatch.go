@@ -119,7 +119,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.Answers().TakePage(c, f)
 	case *wire.RecordsOffered:
 		r.cards.TakeOffered(c, f)
-		r.replicator.ResumeMail()
+		r.replicator.EndsOffered()
 	case *wire.CardList:
 		r.cards.AnswerList(c, f)
 	case *wire.FirstCardsOffered:

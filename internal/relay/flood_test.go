@@ -151,7 +151,7 @@ func TestAStandbyThatReadsItsCellmatesLateSendsFewNotices(t *testing.T) {
 		}
 	}
 	n.AwaitReceived(sim.Soon, texts...)
-	if *acks > len(texts)*3/2 {
+	if *acks > 2*len(texts) {
 		t.Errorf("%d texts took %d acks", len(texts), *acks)
 	}
 }

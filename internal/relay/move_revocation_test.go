@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -167,4 +168,49 @@ func TestANewCellPutsOffMailThatComesAheadOfItsSendersEnds(t *testing.T) {
 			wantSaid(version, version-1, version)
 		})
 	}
+}
+
+// The cell before it in the roster, which supplies its ends, was down as well.
+func TestAWholeCellThatMissedARevocationHearsTheOthersBeforeItTakesMail(t *testing.T) {
+	n, stolen, to := sim.Script(t, sim.Config{Cells: 3})
+	sim.AwaitDelivered(n, stolen.Send(to, 100))
+	cells := n.Bundle.Roster.Cells
+	informed := n.Cell(cells[(n.Bundle.Roster.Home(to.Name)+1)%3].Name)
+	down := slices.DeleteFunc(n.Seated(), func(r *sim.Relay) bool { return slices.Contains(informed, r) })
+	th := sim.Steal(n, stolen)
+	to.Kill()
+	for _, r := range down {
+		r.Kill()
+	}
+	n.PublishCardsVia(informed, stolen.Revoke())
+	n.Run(sim.Soon)
+	for _, r := range informed {
+		r.Delay = second / 10
+	}
+	for _, r := range down {
+		r.Start()
+	}
+	owner, upload := to.Home()[0], th.Write(to, wire.Ref{}, nil)
+	phone := sim.DialAs(n, stolen.Key, owner)
+	phone.Link.Send(&wire.Hello{Card: stolen.Card.Bytes()})
+	before := rowsOf(owner, node.IndexTable)
+	for i := 0; i < 100 && !phone.Dropped; i++ {
+		phone.Link.Send(upload)
+		n.Run(second / 10)
+	}
+	n.Run(sim.Soon)
+	if rowsOf(owner, node.IndexTable) > before {
+		t.Error("the cell took the revoked phone's mail")
+	}
+}
+
+func TestAWholeCellThatRestartsServesThoughTheOthersAreDown(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 3})
+	for _, r := range n.Relays {
+		r.Kill()
+	}
+	for _, r := range to.Home() {
+		r.Start()
+	}
+	n.Await("the cell to be ready", 5*second, func() bool { return to.Home()[0].Status().Ready })
 }

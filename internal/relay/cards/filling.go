@@ -66,6 +66,16 @@ func (d *Directory) AwaitsOffer(from *mesh.Contact) bool {
 	return !offered && !d.Complete()
 }
 
+// UnheardCells lists the other cells of which no two relays have offered their records since this one started.
+func (d *Directory) UnheardCells() (cells []int) {
+	for cell, heard := range d.witnesses.bySeat(d.node.Roster()) {
+		if cell != d.node.Cell() && heard.offered < 2 {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
 // TakeOffered hears that a relay or a desk has offered all its records.
 func (d *Directory) TakeOffered(from *mesh.Contact, f *wire.RecordsOffered) {
 	switch key := from.Link().Peer(); {

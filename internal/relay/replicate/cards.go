@@ -39,7 +39,7 @@ func (c *courier) endOffer(rd *round) {
 		mail.behind, mail.ahead = mail.behind || rd.behind, mail.ahead || rd.ahead
 	}
 	if !rd.behind {
-		c.cardsOffered = rd.cardsCompared
+		c.cardsOffered, c.wasApart = rd.cardsCompared, false
 		c.peer.Contact().Send(&wire.RecordsOffered{Complete: rd.vouches, Lost: !rd.vouches && c.owner.cards.HasLostAStore()})
 	}
 	if !rd.vouches {

@@ -39,6 +39,7 @@ type courier struct {
 	notedHandOver uint64 // the version under which the peer stored that this relay, which is removed, has settled
 
 	sawStamp bool // see witness.go
+	wasApart bool // the link has been down since the ends were last offered; see outage.go
 
 	heard wire.Finished  // the peer's last
 	told  *wire.Finished // what the last round on this link came to
@@ -95,7 +96,7 @@ func (c *courier) suppliesCards() bool {
 
 func (c *courier) abandon() {
 	c.round, c.ends, c.awaiting, c.told = nil, nil, nil, nil
-	c.firstCards = firstCardOffer{}
+	c.firstCards, c.wasApart = firstCardOffer{}, true
 	c.deadline.Stop()
 	c.next.Stop()
 	c.changes.end()
@@ -110,7 +111,7 @@ func (c *courier) restart() {
 	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
 	c.answers.due = newLinkOrRoster
-	if c.suppliesCards() || c.handingOff() {
+	if c.suppliesCards() || c.handingOff() || c.wasApart {
 		c.offerEnds()
 	}
 	c.startRound()

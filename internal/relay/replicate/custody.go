@@ -48,7 +48,7 @@ func (r *Replicator) handOverIsNoted() bool {
 
 // ChangeCell follows a roster that gives the relay a seat in another cell, or none.
 func (r *Replicator) ChangeCell() {
-	r.phase = unsettled
+	r.phase, r.outage.mate = unsettled, ""
 	if r.node.Seated() {
 		r.phase = catchingUp
 	}
@@ -152,6 +152,7 @@ func (r *Replicator) TakeFinished(from *mesh.Contact, f *wire.Finished) {
 	key := from.Link().Peer()
 	if old := r.node.Removed(key); old != nil && f.Version >= old.Version && !f.LostStore {
 		r.noteHandOver(*old)
+		r.noteLastWord(*old, f.Mended)
 	}
 	r.learnMended(key, f.Mended)
 	r.learnHandOvers(key, f.HandOvers)
@@ -164,9 +165,7 @@ func (r *Replicator) TakeFinished(from *mesh.Contact, f *wire.Finished) {
 		c.finished = f.Version
 	}
 	if r.phase == catchingUp {
-		r.phase = unsettled
-		r.node.Log.Info("ready", "caught_up_with", c.peer.Name())
-		r.onReady()
+		r.catchUpWith(c.peer.Name(), f)
 	}
 	r.checkSettled()
 }

@@ -104,13 +104,38 @@ func (r *Replicator) allHandedOver(last wire.Removal) bool {
 	for _, old := range slices.Backward(r.node.Roster().Removed) {
 		switch {
 		case old.Cell != last.Cell:
-		case old.Version < last.Version && r.isMended(removalOf(old)):
+		case old.Version < last.Version && (r.isMended(removalOf(old)) || r.mendedByLastWords(removalOf(old))):
 			return true
 		case !r.hasHandedOver(old):
 			return false
 		}
 	}
 	return true
+}
+
+// noteLastWord keeps which earlier removals a relay of this cell called mended as it handed over. Those that left may be the only ones to know.
+func (r *Replicator) noteLastWord(speaker roster.Removed, said []wire.Removal) {
+	for _, old := range r.node.Roster().Removed {
+		ofThisCell := old.Cell == r.node.CellName() && speaker.Cell == old.Cell
+		if ofThisCell && old.Version < speaker.Version && !r.isMended(removalOf(old)) && slices.Contains(said, removalOf(old)) {
+			r.node.Store.Put(lastWordRow(removalOf(old), speaker.Key), []byte{1})
+		}
+	}
+}
+
+func lastWordRow(removal wire.Removal, speaker roster.Key) []byte {
+	return append(mendedRow(removal), speaker[:]...)
+}
+
+// mendedByLastWords reports whether two such relays have said so. That is good only where their hand-overs are
+// believed too, since a false one of those would do the same harm.
+func (r *Replicator) mendedByLastWords(removal wire.Removal) bool {
+	speakers := 0
+	r.node.Store.Scan(mendedRow(removal), nil, func(_, _ []byte) bool {
+		speakers++
+		return speakers < 2
+	})
+	return speakers >= 2
 }
 
 // Mended lists the removals after which this relay knows that the cell settled, before its next.

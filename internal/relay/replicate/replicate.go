@@ -39,6 +39,7 @@ type Replicator struct {
 	unlisted []span     // letters that are not yet among the cellmates' changes
 
 	deferrals []*deferral // see endsfirst.go
+	outage    outage
 
 	phase       phase
 	handOffs    []bool          // by cell: this relay holds mail that now belongs there
@@ -68,6 +69,7 @@ func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailb
 		answers:    answersync.New(n, links, directory, mail),
 		saidMended: make(map[roster.Key][]wire.Removal), saidHandOvers: make(map[roster.Key][]wire.HandOver)}
 	r.loadTakeover()
+	r.awaitOtherCells()
 	links.Observe(r)
 	mail.Observe(r)
 	return r
@@ -81,7 +83,7 @@ func (r *Replicator) FollowRoster() {
 	for _, p := range r.mesh.Peers() {
 		c := known[p]
 		if c == nil {
-			c = &courier{owner: r, node: r.node, mail: r.mail, peer: p}
+			c = &courier{owner: r, node: r.node, mail: r.mail, peer: p, wasApart: known == nil && r.cards.Complete()}
 		}
 		r.couriers[p] = c
 		if c.toMate() {

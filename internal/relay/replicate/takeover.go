@@ -40,7 +40,8 @@ type debt struct {
 type holders struct {
 	relays []roster.Key
 	spare  int
-	rival  string // if it is set, they had only the mailboxes for which a cell of this name ranks above this relay's
+	// They can have only the mailboxes for which, in each of these lists of cells, one ranks above this relay's.
+	rivals [][]string
 }
 
 func takeoverKey(kind cargo) []byte { return []byte{node.TakeoverTable, byte(kind)} }
@@ -126,11 +127,11 @@ func (r *Replicator) takeoverOf(kind cargo, name string) (state wire.Takeover) {
 }
 
 func (r *Replicator) mayHaveHad(group holders, name string) bool {
-	if name == anyName || group.rival == "" {
-		return true
+	outranks := func(rival string) bool {
+		both := roster.Roster{Cells: []roster.Cell{{Name: rival}, {Name: r.node.CellName()}}}
+		return both.Home(name) == 0
 	}
-	both := roster.Roster{Cells: []roster.Cell{{Name: group.rival}, {Name: r.node.CellName()}}}
-	return both.Home(name) == 0
+	return name == anyName || !slices.ContainsFunc(group.rivals, func(cells []string) bool { return !slices.ContainsFunc(cells, outranks) })
 }
 
 // countOwing counts the relays that may owe this one some mail, and those of them that are not in touch. One of
@@ -150,12 +151,24 @@ func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent int) {
 	return owing, silent
 }
 
-// holdersSince lists who may have mail for a relay that had all under some roster. A cell that has lasted gains mailboxes
-// only from cells that were removed. A new store may be that of a new cell, whose mailboxes come from any other.
+// holdersSince lists who may have mail for a relay that had all under some roster. A new store may be that of a new cell,
+// whose mailboxes come from any other. A cell that has lasted gains mailboxes only from cells that were removed. But those may
+// never have been handed the mail, so it may be with any cell that was a mailbox's home before them.
 func (r *Replicator) holdersSince(done uint64) (groups []holders) {
 	current := r.node.Roster()
-	isNew := done == 0 && current.Version > 1
+	isNew, isOriginal := done == 0 && current.Version > 1, current.Cells[r.node.Cell()].Added.IsZero()
 	replaces := isNew && slices.ContainsFunc(current.Removed, func(old roster.Removed) bool { return old.Cell == r.node.CellName() && !old.Awaited })
+	var left []string // since then
+	removed := make(map[string][]roster.Key)
+	for _, old := range current.Removed {
+		if old.Awaited {
+			removed[r.node.WitnessCell(old.Key)] = append(removed[r.node.WitnessCell(old.Key)], old.Key)
+		}
+		if old.Awaited && old.Version > done {
+			left = append(left, old.Cell)
+		}
+	}
+	left = slices.Compact(left)
 	for cell := range current.Cells {
 		var others []roster.Key
 		for _, relay := range current.Cells[cell].Relays {
@@ -163,23 +176,25 @@ func (r *Replicator) holdersSince(done uint64) (groups []holders) {
 				others = append(others, relay.Key)
 			}
 		}
-		if cell != r.node.Cell() && isNew {
-			groups = append(groups, holders{relays: others, spare: 1})
-		} else if cell == r.node.Cell() && (replaces || r.stamps.StoreLost()) {
+		switch own := cell == r.node.Cell(); {
+		case own && (replaces || r.stamps.StoreLost()):
 			groups = append(groups, holders{relays: others}) // the store that is gone was the spare one
+		case !own && isNew:
+			groups = append(groups, holders{relays: others, spare: 1})
+		case !own && left != nil && !isOriginal:
+			groups = append(groups, holders{others, 1, [][]string{left}})
 		}
 	}
-	removed := make(map[string][]roster.Key)
-	for _, old := range current.Removed {
-		if old.Awaited && old.Version > done {
-			removed[r.node.WitnessCell(old.Key)] = append(removed[r.node.WitnessCell(old.Key)], old.Key)
-		}
+	if left == nil {
+		return groups
 	}
-	hasLasted := done != 0 || current.Cells[r.node.Cell()].Added.IsZero()
 	for _, relays := range removed {
 		group := holders{relays: relays, spare: 1}
-		if hasLasted {
-			group.rival = r.node.Removed(relays[0]).Cell
+		if done != 0 {
+			group.rivals = append(group.rivals, left)
+		}
+		if isOriginal { // no mailbox has ever lived in a cell that ranks below it
+			group.rivals = append(group.rivals, []string{r.node.Removed(relays[0]).Cell})
 		}
 		groups = append(groups, group)
 	}

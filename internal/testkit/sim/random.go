@@ -65,7 +65,11 @@ func (s *storm) rage(chosen []func(*storm)) {
 	s.span = length / time.Duration(1+s.IntN(4))
 	if s.OneIn(3) || s.sly {
 		for _, cell := range s.Bundle.Roster.Cells {
-			s.turn(pick(s, s.Cell(cell.Name)))
+			// Setting up can take long enough for a move to cost a cell a disk, which is its one fault.
+			hasLostADisk := slices.ContainsFunc(s.Relays, func(r *Relay) bool { return r.Cell == cell.Name && r.meddledWith })
+			if r := pick(s, s.Cell(cell.Name)); !hasLostADisk || s.mayLose(r) {
+				s.turn(r)
+			}
 		}
 	}
 	if s.OneIn(2) { // mail that waits is the mail that can be lost
