@@ -1,6 +1,9 @@
 package roster
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // index makes Home and Find fast. A roster that was never signed has none, and builds one at
 // each call.
@@ -71,6 +74,16 @@ func (r *Roster) Keepers(name string) []int {
 			places = places[:min(len(places), KeepingCells)]
 		}
 	}
+	return places
+}
+
+// CellsInLine is Keepers, followed by all the other cells in the same order.
+func (r *Roster) CellsInLine(name string) []int {
+	hash, seeds, places := fnv(name), r.seeds(), make([]int, len(r.Cells))
+	for i := range places {
+		places[i] = i
+	}
+	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(mix(hash^seeds[b]), mix(hash^seeds[a])) })
 	return places
 }
 

@@ -233,13 +233,10 @@ func (e *enroller) reporting(doing string) ops.Client {
 
 // remarkLeft warns of all that a command has left undone without failing.
 func remarkLeft(outcomes []desk.Outcome) {
-	names, unkept := make(map[string][]string), make(map[string][]string)
+	names := make(map[string][]string)
 	for _, o := range outcomes {
 		if o.Unwiped != nil && o.Err == nil {
 			cli.Remarkf("Warning: %s: %v.", o.Name, o.Unwiped)
-		}
-		if o.UnkeptBy != "" {
-			unkept[o.UnkeptBy] = append(unkept[o.UnkeptBy], o.Name)
 		}
 		if o.Unnamed {
 			cli.Remarkf("Warning: %s gets no display name, since another desk or a copy of this one has changed it. Run driftwood-ops names with today's list.", o.Name)
@@ -247,10 +244,6 @@ func remarkLeft(outcomes []desk.Outcome) {
 		for _, relay := range o.Missing {
 			names[relay] = append(names[relay], o.Name)
 		}
-	}
-	for _, cell := range slices.Sorted(maps.Keys(unkept)) {
-		cli.Remarkf("Warning: cell %s has no copy yet of the card of %s, and gets one when it is back. "+
-			"If another cell is lost before that, run driftwood-ops republish at this desk.", cell, desk.Some(unkept[cell]))
 	}
 	for _, relay := range slices.Sorted(maps.Keys(names)) {
 		cli.Remarkf("Warning: %s has not confirmed this for %s, and may serve an old device until it has. "+

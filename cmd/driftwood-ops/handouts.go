@@ -6,13 +6,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/qrcode"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/deal"
+	"tideline.example/driftwood/roster"
 )
 
 // The files that the desk hands to people. Each takes the place only of another of its kind.
@@ -75,4 +79,51 @@ func sheetPath(dir string, list *staff.List) (string, error) {
 		cli.Remarkf("%s is of another list, and is left as it is.", path)
 		path = filepath.Join(dir, fmt.Sprintf("invitations-%d.csv", number))
 	}
+}
+
+// pruneSheets takes out of the sheets beside a new one the invitations that the desk has replaced, so that no mail merge sends a dead one.
+func pruneSheets(d *desk.Desk, b *roster.Bundle, newest string) error {
+	dir := filepath.Dir(newest)
+	names, err := fs.Glob(os.DirFS(dir), "invitations*.csv")
+	for _, name := range names {
+		if name != filepath.Base(newest) {
+			err = errors.Join(err, pruneSheet(d, b, filepath.Join(dir, name)))
+		}
+	}
+	return err
+}
+
+func pruneSheet(d *desk.Desk, b *roster.Bundle, path string) error {
+	sheet, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	heading, rows := staff.SplitSheet(sheet)
+	ids := make([]invite.ID, len(rows))
+	for i, row := range rows {
+		if invitation, err := invite.Parse(row.Invitation); err == nil {
+			ids[i] = invitation.Secret.ID()
+		}
+	}
+	superseded, err := d.Superseded(b, ids)
+	if err != nil {
+		return err
+	}
+	kept := slices.Clone(heading)
+	var dropped []string
+	for i, row := range rows {
+		if superseded[ids[i]] {
+			dropped = append(dropped, row.Name)
+		} else {
+			kept = append(kept, row.Bytes...)
+		}
+	}
+	if dropped == nil {
+		return nil
+	}
+	if err := durable.WriteFile(path, kept, 0o600); err != nil {
+		return err
+	}
+	cli.Remarkf("Took %s out of %s, since those invitations have been replaced.", desk.Some(dropped), path)
+	return nil
 }

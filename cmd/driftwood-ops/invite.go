@@ -107,6 +107,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := forEach("Drawing QR codes", len(invitations), func(i int) error { return invitationHandout(c.Out, invitations[i].Name).write(invitations[i].Text()) }); err != nil {
 		return err
 	}
+	if err := pruneSheets(e.Desk, e.bundle, sheet); err != nil {
+		cli.Remarkf("Warning: other sheets may have invitations that no longer work: %v.", err)
+	}
 	cli.Remarkf("Made %s from the column %s. Keep driftwood-ops redeem running while people join.", count(len(invitations), "invitation"), list.Source())
 	if !c.JSON {
 		return c.print(nil, "%s", sheet)

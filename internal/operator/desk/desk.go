@@ -97,7 +97,6 @@ type Outcome struct {
 	Withdrew bool       // a noted revocation has killed the name's invitations, also any that were made since
 	Unnamed  bool       // the new device got no display name, since another desk has changed that
 	Held     bool       // a device has the name, which a withdrawal leaves alone
-	UnkeptBy string     // a cell that should have a copy of the first card, and has not shown it
 	Unwiped  error      // why an earlier order to wipe stays open
 	Missing  []string   // the relays that have yet to confirm an end: until they do, the ended key may be served
 	Err      error      // why it did not take effect, or may not have

@@ -273,3 +273,17 @@ func (l *ledger) enrollerHasLeft() bool {
 	}
 	return slices.Contains(l.roster.RetiredEnrollers, key) || slices.Contains(l.roster.FormerEnrollers, key.Start())
 }
+
+// Superseded says which of some invitations this desk made, and has since replaced with another for the same name.
+func (d *Desk) Superseded(b *roster.Bundle, ids []invite.ID) (map[invite.ID]bool, error) {
+	superseded := make(map[invite.ID]bool)
+	return superseded, inspect(d.folder, b, func(l *ledger) error {
+		for _, id := range ids {
+			if issued := l.issued(id); issued != nil {
+				latest := l.invitation(issued.Name)
+				superseded[id] = latest != nil && latest.salt != issued.salt
+			}
+		}
+		return nil
+	})
+}

@@ -10,7 +10,6 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
@@ -97,34 +96,37 @@ func TestANameOutlivesAHomeCellThatWasCutOffWhenItWasEnrolled(t *testing.T) {
 	}
 }
 
-// enrolWithoutLastKeeper leaves that cell switched off, and returns its relays.
-func (s *scene) enrolWithoutLastKeeper() (down []*sim.Relay) {
+// stopLastKeeper switches off that cell of a newcomer, and returns its relays.
+func (s *scene) stopLastKeeper() (down []*sim.Relay) {
 	s.name, s.first = "newcomer", s.NewDevice("newcomer", 1)
 	keepers := s.Bundle.Roster.Keepers(s.name)
 	down = s.Cell(s.Bundle.Roster.Cells[keepers[len(keepers)-1]].Name)
 	for _, r := range down {
 		r.Kill()
 	}
-	s.Must(s.enrol(s.there, sim.Online, s.first))
 	return down
 }
 
-func TestOneCellThatIsDownStopsNoEnrolmentElsewhere(t *testing.T) {
-	for _, cells := range []int{2, 3} {
-		newScene(t, cells).enrolWithoutLastKeeper()
+// Another cell stands in for the keeper. If there is none, the pass waits.
+func TestANameOutlivesAllItsKeepersButOneThatWasDown(t *testing.T) {
+	for _, cells := range []int{2, 3, 4, 6} {
+		s := newScene(t, cells)
+		down := s.stopLastKeeper()
+		restart := func() {
+			for _, r := range down {
+				r.Start()
+			}
+			s.Run(sim.Soon)
+		}
+		if cells <= roster.KeepingCells {
+			s.want(s.enrol(s.there, sim.Online, s.first), desk.ErrNotStored)
+			restart()
+		}
+		s.Must(s.enrol(s.there, sim.Online, s.first))
+		s.loseKeepers(min(cells, roster.KeepingCells) - 1)
+		restart()
+		s.revokeAtADeskThatKnowsNothing()
 	}
-}
-
-func TestKnownANameOutlivesAllItsKeepersButOneThatWasDown(t *testing.T) {
-	known.Bug(t, "A name can be lost with its cells", desk.ErrUnknown.Error())
-	s := newScene(t, 3)
-	down := s.enrolWithoutLastKeeper()
-	s.loseKeepers(2)
-	for _, r := range down {
-		r.Start()
-	}
-	s.Run(sim.Soon)
-	s.revokeAtADeskThatKnowsNothing()
 }
 
 func TestTheLastDeskStandsInForLostKeepersThatAreRetired(t *testing.T) {

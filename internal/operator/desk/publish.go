@@ -3,7 +3,6 @@ package desk
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
@@ -115,41 +114,6 @@ func absent(cell roster.Cell, there seats) (names []string) {
 		}
 	}
 	return names
-}
-
-// leaveWithKeepers gives the first cards that their owners have stored to their other keepers. A new store takes any
-// keeper's silence to mean that a name has no card, so a device could otherwise be forgotten with its home cell, and never be revoked.
-// One keeper may fail to show the card, so that no single cell can stop every enrolment.
-func (c *command) leaveWithKeepers() {
-	errands, owed := make(map[int]*errand), make(map[string][]*card.Card)
-	for _, name := range c.names {
-		records := c.entries[name].read(c.roster).Records()
-		if c.results[name].Err != nil || slices.ContainsFunc(records, endsSomething) {
-			continue
-		}
-		owed[name] = records
-		for _, cell := range c.roster.Keepers(name)[1:] {
-			if errands[cell] == nil {
-				errands[cell] = new(errand)
-			}
-			errands[cell].give, errands[cell].names = append(errands[cell].give, records...), append(errands[cell].names, name)
-		}
-	}
-	if len(errands) == 0 {
-		return
-	}
-	s := c.visit(errands)
-	for _, cell := range slices.Sorted(maps.Keys(errands)) {
-		for _, name := range errands[cell].names {
-			switch result, keeper := c.results[name], c.roster.Cells[cell].Name; {
-			case s.showing(cell, owed[name]).quorate():
-			case result.UnkeptBy == "":
-				result.UnkeptBy = keeper
-			default:
-				result.Err = fmt.Errorf("%w. Cell %s or %s must keep a copy of its card", notStored(s.failure[cell]), result.UnkeptBy, keeper)
-			}
-		}
-	}
 }
 
 // forOwnersOnly reports whether a record is a first card or a notice. Owners pass those to whoever needs them.

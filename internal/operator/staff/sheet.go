@@ -3,6 +3,7 @@ package staff
 import (
 	"bytes"
 	"encoding/csv"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -42,15 +43,40 @@ func (l *List) Covers(sheet []byte) bool {
 	for _, person := range l.People {
 		listed[person.Name] = true
 	}
-	isOfAnother := func(row []string) bool { return len(row) < len(added) || !listed[row[len(row)-len(added)]] }
+	heading, rows := SplitSheet(sheet)
+	return heading != nil && !slices.ContainsFunc(rows, func(row SheetRow) bool { return !listed[row.Name] })
+}
+
+// A SheetRow is one person's part of a Sheet. A part that cannot be read has only its bytes.
+type SheetRow struct {
+	Name, Invitation string
+	Bytes            []byte
+}
+
+// SplitSheet cuts a file into its heading and its rows. It returns none if the file is no Sheet.
+func SplitSheet(sheet []byte) (heading []byte, rows []SheetRow) {
+	unmarked := bytes.TrimPrefix(sheet, []byte("\ufeff"))
 	for _, comma := range ",;" {
-		r := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(sheet, []byte("\ufeff"))))
+		r := csv.NewReader(bytes.NewReader(unmarked))
 		r.Comma, r.FieldsPerRecord = comma, -1
-		if rows, _ := r.ReadAll(); len(rows) > 0 && slices.Contains(rows[0], added[0]) {
-			return !slices.ContainsFunc(rows[1:], isOfAnother)
+		if fields, _ := r.Read(); !slices.Contains(fields, added[0]) {
+			continue
+		}
+		heading = sheet[:len(sheet)-len(unmarked[r.InputOffset():])]
+		for {
+			from := r.InputOffset()
+			fields, err := r.Read()
+			if err == io.EOF {
+				return heading, rows
+			}
+			row := SheetRow{Bytes: unmarked[from:r.InputOffset()]}
+			if at := len(fields) - len(added); err == nil && at >= 0 {
+				row.Name, row.Invitation = fields[at], fields[at+1]
+			}
+			rows = append(rows, row)
 		}
 	}
-	return false
+	return nil, nil
 }
 
 // inert keeps a spreadsheet from running a field as a formula. Telephone numbers stay as they are.

@@ -1,0 +1,54 @@
+package desk
+
+import (
+	"fmt"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/roster"
+)
+
+// A new store takes it that a name has no card once all cells but two have shown none, or any one in a small network. A
+// device whose card was in fewer cells could thus be forgotten, and never be revoked.
+
+// leaveWithKeepers gives the first cards that their owners have stored to their other keepers, and fails each name whose
+// card is then in too few cells. The next cell in line stands in for a keeper that does not show the card, and passes it on later.
+func (c *command) leaveWithKeepers() {
+	owed := make(map[string][]*card.Card)
+	names := slices.DeleteFunc(slices.Clone(c.names), func(name string) bool {
+		owed[name] = c.entries[name].read(c.roster).Records()
+		return c.results[name].Err != nil || slices.ContainsFunc(owed[name], endsSomething)
+	})
+	failed := make(map[int]error) // by cell
+	for len(names) > 0 && len(c.roster.Cells) > 1 {
+		errands, chosen := make(map[int]*errand), make(map[string][]int)
+		for _, name := range names {
+			chosen[name], c.results[name].Err = c.otherKeepers(name, failed)
+			for _, cell := range chosen[name] {
+				if errands[cell] == nil {
+					errands[cell] = new(errand)
+				}
+				errands[cell].give, errands[cell].names = append(errands[cell].give, owed[name]...), append(errands[cell].names, name)
+			}
+		}
+		s := c.visit(errands)
+		names = slices.DeleteFunc(names, func(name string) bool {
+			lacking := slices.DeleteFunc(chosen[name], func(cell int) bool { return s.showing(cell, owed[name]).quorate() })
+			for _, cell := range lacking {
+				failed[cell] = notStored(s.failure[cell])
+			}
+			return len(lacking) == 0
+		})
+	}
+}
+
+// otherKeepers picks the cells that are to have a name's card besides its home, and passes over those that have failed.
+func (c *command) otherKeepers(name string, failed map[int]error) ([]int, error) {
+	line := c.roster.CellsInLine(name)[1:]
+	needed := min(len(line), roster.KeepingCells-1)
+	if sound := slices.DeleteFunc(slices.Clone(line), func(cell int) bool { return failed[cell] != nil }); len(sound) >= needed {
+		return sound[:needed], nil
+	}
+	cell := line[slices.IndexFunc(line, func(cell int) bool { return failed[cell] != nil })]
+	return nil, fmt.Errorf("%w. Cell %s must keep a copy of its card: bring that cell back, or replace it", failed[cell], c.roster.Cells[cell].Name)
+}
