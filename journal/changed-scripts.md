@@ -204,6 +204,8 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 
 ## Changes that nobody else has checked yet
 
+- A storm no longer begins by turning a relay hostile in a cell that has lost a disk and is not yet safe, and its operator no longer writes off files that only failed for a while ([why](bugs/four-seeds-of-moves.md)).
+- `TestOneCellThatIsDownStopsNoEnrolmentElsewhere` now holds only with four cells or more, under another name ([why](bugs/a-lost-cell-took-a-name-with-it.md)).
 - The simulation's check of order skips a message that its sender gave up, and its audit of blobs rests during `Skip`.
 - The tests that 652472a2, 6ae5f026 and 2d0db6e3 changed. Two tests of short wakes, and the stall of several disks at once, became expected failures.
 - The test of a stolen phone's newcomer now posts as package `device` does, after a catch-up. `TestARevokedKeyRemovesNobodyThroughAMembersPhone` has the manager decline last, since her answer now reaches the member.

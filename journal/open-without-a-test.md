@@ -29,10 +29,4 @@ Many other files in `bugs/` end with what their fix leaves.
 ## Seeds that fail
 
 Each replays at its commit. At b4cf4746, 1,500 fresh seeds each of `Random`, `Harsh`, `Fickle` and `Moving` gave one failure, which 2fb2cc64 fixed.
-
-| Seed | Commit | What happens |
-| --- | --- | --- |
-| `Moving` 61000146 | f81e3639 | After many burns and a lost disk, every relay is settled, but a cell is never called safe to burn. Not traced. |
-| `Moving` 61000374 | f81e3639 | A saved file is on no honest disk. One holder had lost its disk, and the storm then turned both others hostile, which looks like more faults than the promise covers. |
-| `Harsh` 7400018 | 9a36ad60 | A new cell is called safe to burn while a saved file is still only in the old one. The storm's operator had just written that loss off, and the seed passes if she waits. |
-| `Random` 620081 | near 3a77827b | After a replacement and a move, a sender never gets a usable card. Not traced. |
+Four older failures are [traced and fixed](bugs/four-seeds-of-moves.md).

@@ -8,14 +8,16 @@ Covers OP7.
 
 **Cause.** The desk gave a first card to its owners alone, and left the other two keepers to them. A new store takes a keeper's silence for proof that a name has no card.
 
-**Fix.** `enrol` and `redeem` give a first card to all three keepers, and write a pass only once all but one show it at two relays. `enrol` names the one that does not.
+**Fix.** `enrol` and `redeem` write a first pass only once three cells show the card at two relays each, or all cells if there are fewer. The next cell in line stands in for a keeper that is
+down (`operator/desk/keepers.go`). Relays needed no change: each stores what a desk gives it, offers that to the card's keepers, and waits for all cells but two.
 
-**Tried, and taken back.** Waiting for every keeper. With up to three cells, any cell that was down then stopped all first enrolments.
+**Tried first.** Letting one keeper be missed, so that no single cell could stop enrolments. That keeper denied the name if the others were lost before it had heard from them.
 
-**Open.** The keeper that was missed denies the name if the others are lost before it has heard from them. `republish` at the enrolling desk mends that.
-`TestKnownANameOutlivesAllItsKeepersButOneThatWasDown` shows it.
+**Why a small network must wait.** A cell that is cut off hears the same silence whether the others were seized at once, or enrolled someone first. So without a stand-in, either the pass waits for
+that cell, or every desk must be heard after every seizure. We chose the first, which can be ended at one desk.
 
-**Cost.** A desk uploads each first card to nine relays, and not three. While both of a name's other keepers are down, it gets no first pass.
+**Cost.** A desk uploads each first card to nine relays, and not three. While fewer than three cells answer, or one of two, nobody gets a first pass. Replacing the cell ends that.
 Revocations and replacements do not wait.
 
-**Tests.** `TestANameOutlivesAHomeCellThatWasCutOffWhenItWasEnrolled`. `TestAFirstCardGoesToItsOwnersOnly` asserted the old rule, and now allows the three keepers.
+**Tests.** `TestANameOutlivesAHomeCellThatWasCutOffWhenItWasEnrolled` and `TestANameOutlivesAllItsKeepersButOneThatWasDown`. The second replaces `TestOneCellThatIsDownStopsNoEnrolmentElsewhere`, which
+asserted the first attempt. `TestAFirstCardGoesToItsOwnersOnly` asserted the oldest rule, and now allows the three keepers.

@@ -265,6 +265,8 @@ func (n *Network) Survey() *ops.Survey {
 	for _, r := range s.Relays {
 		// Writing off a removed relay gives up what it holds, so the operator lets it hand that on first.
 		lost := !r.Status.LostStore.IsZero() && (!r.StillHandsOn() || !n.ByKey[r.Key].Honest())
+		// Files that only failed for a while come back by themselves, so she waits for those.
+		lost = lost && (n.ByKey[r.Key].meddledWith || !n.ByKey[r.Key].filesFailed)
 		gone := r.Gone() && n.ByKey[r.Key].Destroyed
 		if (n.Operator.givesUp && (lost || gone)) || (n.Operator.givesUpRemoved && lost && r.Removed && n.ByKey[r.Key].meddledWith) {
 			n.Must(s.WriteOff([]string{r.Name}))

@@ -46,7 +46,7 @@ func (s *storm) failFiles() {
 		for _, r := range owners[s.IntN(2)*s.IntN(3):] {
 			disk, kind := r.Disk, s.IntN(4)
 			s.Logf("the files of %s fail (%d)", r, kind)
-			disk.FilesUnreadable, disk.FilesUnwritable, r.meddledWith = kind > 0, kind < 2, true
+			disk.FilesUnreadable, disk.FilesUnwritable, r.filesFailed = kind > 0, kind < 2, true
 			s.mend(func() { s.Logf("the files of %s work", r); disk.FilesUnreadable, disk.FilesUnwritable = false, false })
 		}
 	})

@@ -36,7 +36,8 @@ type Relay struct {
 	Note        relay.Note // which a new disk leaves alone
 	volume      *Relay     // see Unmount
 	copies      int
-	meddledWith bool // its disk was changed or copied, or its files were made to fail
+	meddledWith bool // its disk was changed or copied, or its files were damaged
+	filesFailed bool // for a while, which lost nothing
 	caughtUp    bool // a cellmate has told it since it started that it has offered everything
 	heldRows
 	putUnder map[string]uint64 // the roster that it held when it last wrote each row
