@@ -19,7 +19,7 @@ changes only a manager. A manager who gets those from a member takes back what t
 **Forgotten additions.** `team set` after a restore must drop whom the lost store had added. That was a stored mark, which twice came back out of a backup. It is now a signed
 cutoff that only cancels the same manager's unseen additions, so it cannot bring anyone back. It is no removal, though: someone whom another manager also added stays.
 
-**The history is not compacted,** so after 4,000 changes a team only takes removals, and says so. No simple rule is safe.
+**The history was at first not compacted,** since no simple rule is safe. [A cut in two steps](bugs/an-old-team-can-add-nobody.md) came later.
 
 | Rule | Why not |
 | --- | --- |

@@ -123,3 +123,16 @@ func TestAManagerWhoIsRemovedAndAddedAgainStillKnowsWhomSheRemoved(t *testing.T)
 		t.Error("she lists someone whom she has removed")
 	}
 }
+
+func TestARestoredManagerWhoHasSteppedDownTakesNoLateRemoval(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.ByCommand = true
+	late := w.signAfter(w.list(w.a).Heads(), w.a, team.Remove, w.c)
+	backup, away := sim.BackUpAndRestart(w.a), w.Confine(w.a)
+	w.a.Restore(backup)
+	w.Must(w.update(w.a, team.Update{Demote: just(w.a)}))
+	away.Heal()
+	w.awaitList(w.a, w.manager, w.b)
+	w.offer(w.b, w.a, late)
+	w.Never("the member to be out", minute, func() bool { return !w.includes(w.a, w.c) })
+}

@@ -10,12 +10,20 @@ Row REC2. An independent check of a record of clients' requests found it.
 acknowledges a second such message without showing it. It fetches the repeat's files, since the first ones may never have left. Each takes the first one's place if it has the hash that both messages gave.
 
 **Cost.** A send under a key takes 10 bytes more, and 16 for each file. Its recipient keeps one more small row for half a year. A repeat crosses the network again, files and all.
-Someone with both phones, who also guesses the key, can test a guess at a deleted text. One phone is not enough.
 
-**What is left.** The repeat still shows twice at a recipient that runs 3.0.0, or that lacks the first message's row after a restore or a replacement. The standby shows its own id for the message.
-A roll call that is started again on a standby is a new roll call.
+**A second fix.** A recipient that had been restored or replaced lacked that row, and showed the repeat with no mark. It now also leaves a mark with its owners for each such message (`inbox/keymarks.go`).
+A restored one hides the repeat and reports its gap. That costs one more ack for each message with a key, and one question for each that a restored sender writes to such a recipient.
+At first the marks went by pouch too, where they halved the acks of a trip. They now wait for a link. [Roll calls](a-standby-started-a-second-roll-call.md) have their own fix.
 
-**Tests.** `TestASendThatIsRepeatedOnAStandbyArrivesOnce`, `TestAPhotoThatAStandbySendsAgainArrivesOnceAndTrue`, `TestAPostThatAStandbyRepeatsReachesEachMemberOnce` and `TestAKeyThatItsSenderHasForgottenServesAgain`.
+**What cannot be had.** Suppose that the recipient no longer has the first text, and yet hides a repeat and shows any other text under that key. Whoever holds all that the two ends use for this
+can restore the sender, send a guess, and see whether it is shown. So that behaviour is itself a test of a guess. Hiding both texts would lose saved mail, and showing both is no longer once.
+
+- With the recipient's own secret in the hash, that takes both phones and the key. We chose this, since no single seized phone can test anything, even with a relay's recording.
+- A new phone has no secret of the old one, so the sender's phone and a relay would be enough. It therefore shows either text, marked `may_repeat`.
+
+A recipient that runs 3.0.0 shows the repeat. So does a restored one whose owners lack the mark, because it is over 30 days old or never left a camp.
+
+**Tests.** `TestASendThatIsRepeatedOnAStandbyArrivesOnce`, `TestAPhotoThatAStandbySendsAgainArrivesOnceAndTrue`, `TestAPostThatAStandbyRepeatsReachesEachMemberOnce` and `TestAKeyThatItsSenderHasForgottenServesAgain`; `TestARecipientThatHasLostItsStoreKnowsAStandbysRepeat`.
 
 | Also considered | Why not |
 | --- | --- |

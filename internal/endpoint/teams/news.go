@@ -266,7 +266,10 @@ func (s *Set) isDue(n *news) bool {
 		return true
 	}
 	h := s.teams[n.ref.ID]
-	return h != nil && n.standing != declined && h.ref.Version != n.judgedBy && (n.needs.parent == nil || h.list.Holds(*n.needs.parent))
+	if h == nil || n.standing == declined || h.ref.Version == n.judgedBy {
+		return false
+	}
+	return n.needs.parent == nil || h.list.Holds(*n.needs.parent) || team.IsCutVersion(h.ref.Version) // its parent may never come
 }
 
 // waits reports whether news still lacks something that it needs, and asks for that.

@@ -88,6 +88,8 @@ func (s *Set) correct(h *held, from string, theirs team.Ref) {
 	switch {
 	case h.hasFarewell(): // she has not heard of the removal, or else she answers with the list that undoes it
 		s.answer(h, from)
+	case team.IsCutVersion(theirs.Version) && h.ref.Version < theirs.Version: // her cut does not count here, and she would never ask
+		s.answer(h, from)
 	case h.ref.Version <= theirs.Version || !s.mayHint(h.list, from):
 	case !h.has(from):
 		s.answer(h, from)

@@ -30,11 +30,16 @@ func (s *Set) judge(n *news) (work int) {
 		return work
 	}
 	fresh = slices.DeleteFunc(fresh, s.unproven(h))
+	var justSent []*team.Change
+	if n.standing == unjudged && !s.sourceOf(n).Ended {
+		justSent = fresh
+	}
 	// A farewell may come ahead of its signer's appointment.
 	byUnknownManager := func(c *team.Change) bool { return !h.list.Holds(c.Hash()) && c.Takes() }
 	switch lacked := h.list.Lacked(slices.Concat(fresh, batch.Changes)); {
 	case batch.Partial && lacked != nil:
 		s.awaitParents(h, n, fresh)
+		s.repeatMissed(h, n, h.list, justSent)
 		n.needs.parent = lacked
 	case h.list.Changes == nil:
 		work += s.takeFirst(h, n, fresh, batch.Changes)
@@ -49,12 +54,25 @@ func (s *Set) judge(n *news) (work int) {
 		}
 		s.drop(n)
 	default:
+		before := h.list
 		work += s.merge(h, n, fresh)
+		s.repeatMissed(h, n, before, justSent)
 	}
 	if len(fresh) > 0 {
 		work += h.list.Work()
 	}
 	return work
+}
+
+// repeatMissed has a manager sign again the removals that came too late for a cut of the history.
+func (s *Set) repeatMissed(h *held, n *news, before *team.List, fresh []*team.Change) {
+	if !team.IsCutVersion(h.ref.Version) || h.state != report.Accepted || !h.list.Manages(s.self()) {
+		return
+	}
+	u := h.list.With(fresh...).Missed(before, n.from, fresh)
+	if u.Remove = slices.DeleteFunc(u.Remove, func(name string) bool { return !h.has(name) }); len(u.Remove) > 0 {
+		s.publishOrLog(h, h.list, u, 0)
+	}
 }
 
 // needsOf says what must be known before some changes are judged.
@@ -162,10 +180,10 @@ func (s *Set) join(h *held, from string, list *team.List) {
 	}
 }
 
-// isKnownTo reports whether a list has the start of the farewell that is held.
+// isKnownTo reports whether a list has the start of the farewell that is held, or may have cut it.
 func (h *held) isKnownTo(list *team.List) bool {
 	farewell := h.changes()
-	return farewell == nil || list.Holds(farewell[0].Hash())
+	return farewell == nil || list.Holds(farewell[0].Hash()) || team.IsCutVersion(list.Version)
 }
 
 // trusts reports whether a new team needs no accepting: the user already deals with a manager of it, and it
@@ -223,7 +241,7 @@ func (s *Set) follow(h *held, n *news, merged *team.List, verdict team.Verdict, 
 	// A manager who has lost her store cannot tell a thief's changes from true ones. The user, or the next member, must confirm them.
 	isAnew := s.startedAnew(before, merged) && before.Has(n.from) && (!from.Ended || verdict == team.TakeBack)
 	isRestored := h.unsure && s.isWanted(before.ID, n.from) && verdict == team.TakeBack
-	wasDismissedFirst := h.dismissedBlind && before.Has(n.from) && !merged.Manages(s.self()) && !merged.Exceeds(before)
+	wasDismissedFirst := h.dismissedBlind && before.Manages(s.self()) && before.Has(n.from) && !merged.Manages(s.self()) && !merged.Exceeds(before)
 	switch {
 	case verdict == team.Take || isAnew || isRestored || wasDismissedFirst:
 		s.drop(n)

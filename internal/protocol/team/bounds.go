@@ -3,7 +3,9 @@ package team
 // Any enrolled phone can found a team and send its changes to anyone, and they travel compressed. So their bytes on the
 // link say nothing of what they cost a device. These bounds are on all of a team's changes together.
 const (
-	// Managers stop adding at half of either, which leaves room to remove everyone.
+	// If cuts do not keep a history below this share of the bounds, managers stop adding. That leaves room to remove everyone.
+	fullest = 7.0 / 8
+
 	maxChanges = 8000
 	maxSize    = 4 << 20
 	// An edit can take one byte, so edits are counted too. Those of real names reach half of maxSize first.
@@ -50,20 +52,22 @@ func (l *List) Fits() bool {
 	return !l.unfinished && len(l.Members) <= maxListed && len(l.Managers) <= maxAppointed
 }
 
-// withinBounds is the part of Fits that needs no merge.
-func withinBounds(changes map[Hash]*Change) bool {
+// withinBounds is the part of Fits that needs no merge, for so many times the bounds.
+func withinBounds(changes map[Hash]*Change, times int) bool {
 	size, edits, signers := 0, 0, make(map[string]bool)
 	for _, c := range changes {
 		size, edits, signers[c.Signer()] = size+c.size, edits+len(c.Edits), true
 	}
-	return len(changes) <= maxChanges && size <= maxSize && edits <= maxEdits && len(signers) <= maxSigners
+	return len(changes) <= times*maxChanges && size <= times*maxSize && edits <= times*maxEdits && len(signers) <= maxSigners
 }
 
-// isHalfFull reports whether the team has had so many changes that the rest of its room is kept for removals.
-func (l *List) isHalfFull() bool {
+// fullness is the largest share that some changes take of any bound.
+func fullness(changes []*Change) float64 {
 	size, edits := 0, 0
-	for _, c := range l.Changes {
+	for _, c := range changes {
 		size, edits = size+c.size, edits+len(c.Edits)
 	}
-	return len(l.Changes) > maxChanges/2 || size > maxSize/2 || edits > maxEdits-maxListed || l.mergeSteps > maxSteps/2
+	return max(float64(len(changes))/maxChanges, float64(size)/maxSize, float64(edits)/maxEdits)
 }
+
+func (l *List) fullness() float64 { return max(fullness(l.Changes), float64(l.mergeSteps)/maxSteps) }

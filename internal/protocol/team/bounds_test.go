@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 var odd = ID{Name: "odd", Founder: "thief"}
@@ -47,7 +46,16 @@ func TestNoHistoryCostsMoreThanTheBounds(t *testing.T) {
 		"all at once":              func(_, i int, c *Change) { c.Parents, c.Edits = nil, editsOf([]Verb{Demote, Add}[i%2], 1) },
 		"cutoffs":                  func(_, _ int, c *Change) { c.Parents, c.Cutoff, c.Edits = nil, 1<<40, editsOf(Add, 40) },
 		"dismissals":               func(_, i int, c *Change) { c.Edits = []Edit{{[]Verb{Demote, Appoint}[i%2], Member{Name: odd.Founder}}} },
-		"edits of one byte":        func(_, _ int, c *Change) { c.Edits = slices.Repeat([]Edit{{Verb: Open}}, 300) },
+		"cuts": func(_, i int, c *Change) {
+			c.Edits = []Edit{{Demote, Member{restated, fmt.Sprint(i)}}, {[]Verb{Demote, Appoint}[i%2], Member{Name: odd.Founder}}}
+			if i > 0 {
+				c.Edits = append(c.Edits, cutAt(&Change{hash: c.Parents[0], size: 1}).edit())
+			}
+			if i%3 == 0 {
+				c.Parents = nil
+			}
+		},
+		"edits of one byte": func(_, _ int, c *Change) { c.Edits = slices.Repeat([]Edit{{Verb: Open}}, 300) },
 	} {
 		for _, n := range []int{maxChanges / 10, maxChanges} {
 			changes := history(n, func(i int, c *Change) { shape(n, i, c) })
@@ -74,8 +82,7 @@ func TestTheLongestTrueHistoriesFit(t *testing.T) {
 	}
 }
 
-func TestKnownATeamWithALongHistoryTakesANewMember(t *testing.T) {
-	known.Bug(t, "A team with a long history can add nobody", "changed so often")
+func TestATeamWithALongHistoryTakesANewMember(t *testing.T) {
 	changes := history(maxChanges/2, func(i int, c *Change) { c.Edits = editsOf([]Verb{Remove, Add}[i%2], 1) })
 	if _, err := Merge(odd, changes...).Plan(Update{Add: []Member{{Name: "dara"}}}, changes[0].Card, 1, 0); err != nil {
 		t.Error(err)

@@ -100,6 +100,11 @@ func (c *Change) IsLegacyFarewell() bool {
 	return c.legacy && len(c.Edits) > 0 && c.Edits[0].Verb == Remove
 }
 
+// isByNextPhone reports whether c's signer made it on a later phone than another change.
+func (c *Change) isByNextPhone(other *Change) bool {
+	return c.Signer() == other.Signer() && c.Card.Key != other.Card.Key && c.Serial > other.Serial
+}
+
 // overrules reports whether c's cutoff covers another change. A manager's next phone overrules the last one
 // whatever the clock said, since a thief may have set that.
 func (c *Change) overrules(other *Change) bool {

@@ -26,6 +26,7 @@ type List struct {
 	Managers      []string  // in order
 	Announcements bool      // only managers post
 
+	base      *Change // the restatement at which the history is cut, or nil
 	places    map[Hash]int
 	ancestors []big.Int         // for each change, a bit for itself and for each that it follows
 	parents   [][]int           // for each change, those of its parents that the list has, in order
@@ -53,21 +54,53 @@ const founding = -1
 // Merge applies the rule. It leaves out changes by anyone who was never made a manager. It stops at the bounds, so
 // whoever merges what others have sent must ask whether the result Fits.
 func Merge(id ID, changes ...*Change) *List {
-	l := &List{Ref: Ref{ID: id}, places: make(map[Hash]int), did: make(map[action][]int), namedBy: make(map[string]string)}
-	byHash, digest := byManagers(changes, l.hasAppointed), sha256.New()
-	if !withinBounds(byHash) {
-		return &List{Ref: Ref{ID: id}, unfinished: true}
+	if !slices.ContainsFunc(changes, (*Change).restates) {
+		return placed(id, nil, changes, 1).finished()
 	}
-	for _, hash := range slices.SortedFunc(maps.Keys(byHash), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) }) {
+	all := placed(id, nil, changes, 2) // a history from before a cut may meet one from after it
+	if left := all.cut(); left != nil && !all.isSpent() {
+		left.mergeSteps = all.steps
+		return left
+	}
+	return all.finished()
+}
+
+// placed puts changes in order, if they are within so many times the bounds.
+func placed(id ID, base *Change, changes []*Change, times int) *List {
+	l := &List{Ref: Ref{ID: id}, base: base, places: make(map[Hash]int), did: make(map[action][]int), namedBy: make(map[string]string)}
+	byHash := byManagers(changes, l.hasAppointed)
+	if l.unfinished = !withinBounds(byHash, 1); l.unfinished && !withinBounds(byHash, times) {
+		return l
+	}
+	for _, hash := range slices.SortedFunc(maps.Keys(byHash), compareHashes) {
 		l.place(byHash[hash], byHash)
+	}
+	if base != nil && l.Holds(base.Hash()) { // what its parents follow is not missed
+		for at, c := range l.Changes {
+			hasAll := len(l.parents[at]) == len(c.Parents) && !slices.ContainsFunc(l.parents[at], func(parent int) bool { return !l.whole[parent] })
+			l.whole[at] = hasAll || l.isNamedByBase(at)
+		}
+	}
+	return l
+}
+
+func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
+
+// finished gives placed changes their version and their list.
+func (l *List) finished() *List {
+	if l.unfinished || !l.giveRights() {
+		return &List{Ref: Ref{ID: l.ID}, unfinished: true, mergeSteps: l.steps}
+	}
+	digest := sha256.New()
+	for _, hash := range slices.SortedFunc(maps.Keys(l.places), compareHashes) {
 		digest.Write(hash[:])
 	}
-	if len(l.Changes) > 0 {
-		const hashBits = 40 // so that a version fits a number of JavaScript
-		l.Version = uint64(len(l.Changes))<<hashBits | binary.BigEndian.Uint64(digest.Sum(nil))>>(64-hashBits)
-	}
-	if !l.giveRights() {
-		return &List{Ref: Ref{ID: id}, unfinished: true, mergeSteps: l.steps}
+	const hashBits = 40 // so that a version fits a number of JavaScript
+	switch sum := binary.BigEndian.Uint64(digest.Sum(nil)); {
+	case l.base != nil:
+		l.Version = cutVersion(l.base.generation(), len(l.Changes), sum)
+	case len(l.Changes) > 0:
+		l.Version = uint64(len(l.Changes))<<hashBits | sum>>(64-hashBits)
 	}
 	l.mergeSteps = l.steps
 	return l
@@ -88,7 +121,7 @@ func (l *List) giveRights() bool {
 		if l.isSpent() {
 			return false
 		}
-		l.gives = append(l.gives, l.inOffice(at))
+		l.gives = append(l.gives, !l.isLate(at) && l.inOffice(at))
 		if !l.gives[at] || !c.Gives() {
 			continue
 		}
@@ -127,7 +160,7 @@ func (l *List) isSpent() bool { return l.steps > maxSteps }
 func (l *List) Unknown(changes []*Change) (fresh []*Change) {
 	changes = slices.DeleteFunc(slices.Clone(changes), func(c *Change) bool { return l.Holds(c.Hash()) })
 	picked := byManagers(changes, l.hasAppointed)
-	if !withinBounds(picked) {
+	if !withinBounds(picked, 1) {
 		return nil
 	}
 	for _, c := range changes {
@@ -239,6 +272,9 @@ func (l *List) sawAll(later int, earlier []int) bool {
 }
 
 func (l *List) cancels(by, at int) bool {
+	if l.Changes[at] == l.base && !l.Changes[by].isByNextPhone(l.base) { // it also has those whom a restored manager remembers
+		return false
+	}
 	return !l.saw(by, at) && !l.follows(at, by) && l.Changes[by].overrules(l.Changes[at])
 }
 

@@ -82,8 +82,12 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 	}
 	var changes []*Change
 	parents, gapped := l.Heads(), slices.Contains(l.whole, false)
-	for _, part := range [][]Edit{taken, given, resigned} {
-		if part == nil && cutoff == 0 {
+	parts := [][]Edit{taken, given, resigned}
+	if edits != nil && u.undo == nil && cutoff == 0 { // a list that is being put right must not be restated
+		parts = append(l.upkeep(), parts...)
+	}
+	for _, part := range parts {
+		if len(part) == 0 && cutoff == 0 {
 			continue
 		}
 		c := &Change{Team: l.ID, Serial: manager.Serial, Made: now, Gapped: gapped, Cutoff: cutoff, Edits: part, Card: manager}
@@ -92,6 +96,11 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 		}
 		for _, parent := range parents {
 			c.Parents = append(c.Parents, parent.Hash())
+		}
+		for _, landmark := range l.landmarks(c, changes) {
+			if !slices.Contains(parents, landmark) {
+				parents, c.Parents = append(parents, landmark), append(c.Parents, landmark.Hash())
+			}
 		}
 		changes, parents, cutoff = append(changes, c), []*Change{c}, 0
 	}
@@ -105,8 +114,8 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 		return nil, fmt.Errorf("a team may have %d members, and this would have %d: split it", MaxMembers, len(next.Members))
 	case len(next.Managers) > MaxManagers:
 		return nil, fmt.Errorf("a team may have %d managers, and this would have %d", MaxManagers, len(next.Managers))
-	case next.isHalfFull():
-		return nil, errors.New("it has been changed so often that members can only be removed: make a team with another name")
+	case next.fullness() > fullest:
+		return nil, errors.New("its managers have been changed so often that members can only be removed: make a team with another name")
 	}
 	return changes, nil
 }
