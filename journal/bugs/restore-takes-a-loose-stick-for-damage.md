@@ -1,0 +1,11 @@
+# A restore takes a loose stick for damage
+
+Open. Release 3.0.0 fails, and can be repeated.
+
+**Who found it.** An independent test of backups.
+
+**How it shows.** The stick with a sound backup stops answering once `restore` has opened the file. The command calls the backup damaged, exits with 0, and makes a device that lacks some of its mail. A second `restore` is refused until `mail.db` is moved away.
+
+**Cause.** `patchyFile.ReadAt` in `app/devicedir/archive.go` takes a failed read for a bad sector if either end of the file can be read. Both ends were just read, so the page cache answers. It is the same mistake as in [the short outage of a card](short-outage-of-a-card-erases-mail.md).
+
+**Script.** `cases/bug-ops-restore-takes-a-loose-stick-for-damage`.
