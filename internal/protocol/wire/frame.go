@@ -107,6 +107,7 @@ var frameTypes = [...]func() Frame{
 	117: blank[Postpone],
 	118: blank[Knock],
 	119: blank[Owing],
+	66:  blank[SignedHandOvers],
 
 	120: blank[LegacyAcks],
 	121: blank[WantLegacyAcks],

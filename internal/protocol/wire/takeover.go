@@ -15,3 +15,16 @@ type Takeover struct {
 	Incomplete bool // others may hold mail for it
 	UnderWay   bool // and it still expects that; otherwise nobody knows whether any will come
 }
+
+// SignedHandOvers are removed relays' own statements that they have settled. Any relay may pass them on.
+type SignedHandOvers struct{ Items []SignedHandOver }
+
+// A SignedHandOver bears the signature of the relay that it names.
+type SignedHandOver struct {
+	HandOver
+	Sig Signature
+}
+
+func (f *SignedHandOvers) Code(c *Coder) {
+	List(c, &f.Items, MaxBatch, func(h *SignedHandOver, c *Coder) { c.Fixed(h.Relay[:]); c.Uint(&h.Version); c.Fixed(h.Sig[:]) })
+}
