@@ -60,7 +60,7 @@ func (n *network) enrol(devices ...string) {
 	for _, name := range devices {
 		n.run("driftwood init --dir %[1]s --name %[1]s --out %[1]s.request", name)
 	}
-	n.run("driftwood-ops enrol --dir desk --roster v1.roster --out passes *.request" + unlocked)
+	n.run("driftwood-ops enrol --dir desk --roster v1.roster --patience 2m --out passes *.request" + unlocked)
 	for _, name := range devices {
 		n.run("driftwood join --dir %[1]s passes/%[1]s.pass --root %s", name, n.fingerprint)
 	}

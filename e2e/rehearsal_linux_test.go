@@ -172,6 +172,12 @@ func (r *rehearsal) restartService(machine string) {
 		r.services[machine] = r.start("bash -eu %s.sh", machine)
 	}
 	r.awaitListener(r.address(machine))
+	if service == "gate" { // it listens before it can know its URL
+		r.eventually(machine+" has its URL", func() bool {
+			_, err := os.Stat(r.dir + "/machines/" + machine + "/var/lib/driftwood-gate/url")
+			return err == nil
+		})
+	}
 }
 
 // commandOf is the command line of a system service, such as relay.
