@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/recent"
@@ -274,12 +275,13 @@ func (p *peer) endFirst(cancelled bool) (copies []uint64) {
 
 func (s *Set) tellCaller(c *call, p *peer) {
 	repeated := p.answers.repeated()
-	for i, a := range slices.Backward(repeated) { // so that no corrected one counts, even for a moment
+	sure := !p.unsure && s.Hindrance() != endpoint.CopyRunning // she may have answered since, on the copy
+	for i, a := range slices.Backward(repeated) {              // so that no corrected one counts, even for a moment
 		latest := i == len(repeated)-1
-		s.tell(c, p, &note{kind: answerNote, answer: a, current: latest && !p.unsure, overtaken: !latest, replies: p.askedAgain}, a.body(), quietly)
+		s.tell(c, p, &note{kind: answerNote, answer: a, current: latest && sure, overtaken: !latest, replies: p.askedAgain}, a.body(), quietly)
 	}
 	if len(repeated) == 0 {
-		s.tell(c, p, &note{kind: silenceNote, seen: p.seen, current: !p.unsure, replies: p.askedAgain}, "", quietly)
+		s.tell(c, p, &note{kind: silenceNote, seen: p.seen, current: sure, replies: p.askedAgain}, "", quietly)
 	}
 	p.askedAgain = false
 }

@@ -47,3 +47,23 @@ func TestAStandbysEndIsNotDoneUntilAPhoneHasSaidHowManyWereAsked(t *testing.T) {
 		t.Errorf("the standby has %+v", call)
 	}
 }
+
+func TestAPhoneThatHasACopyVouchesForNoEarlierAnswer(t *testing.T) {
+	s := newScene(t)
+	s.ByCommand = true
+	s.start(0)
+	s.awaitRow(rollcall.Reached, rollcall.NoDoubt)
+	backup, first := sim.BackUpAndRestart(s.caller), s.her
+	second := first.Copy(sim.BackUpAndRestart(first))
+	s.Run(time.Minute)
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	s.her = second
+	s.answer(rollcall.Help)
+	s.Await("her call for help", 2*time.Minute, func() bool { return s.row().State == rollcall.Help })
+	second.Kill()
+	s.her = first
+	s.caller.Restore(backup)
+	s.Never("her to be safe", 2*time.Minute, func() bool { return s.row().State == rollcall.Safe })
+	s.awaitOwed()
+}

@@ -42,7 +42,7 @@
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
  *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean,
- *   recovered?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
+ *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {Record<string, string | number | undefined>} Query
  */
 

@@ -81,7 +81,7 @@ export function openTable(id, done) {
     /** @type {[RollCall[], Person[]]} */
     const [[roll], people] = await Promise.all([call(rollCallPath(id)), call(address(`${rollCallPath(id)}/people`, { state: only, match: match.value.trim(), limit: limit + 1 }))]);
     const countOf = (/** @type {typeof states[number]} */ state) => roll.counts?.[state] ?? 0;
-    const isComplete = !roll.recovered && !countOf("unknown");
+    const isComplete = !roll.recovered && !roll.uncounted && !countOf("unknown");
     arrange(top, [
       { key: [roll.state, roll.text, roll.started, roll.time_by], make: () => box("", origin(roll), textBody(roll.text), ending(roll)) },
       !!roll.unconfirmed && { key: ["unconfirmed"], make: () => box("reason", words.tableUnconfirmed) },
