@@ -105,3 +105,33 @@ func TestAPostThatAStandbyRepeatsReachesEachMemberOnce(t *testing.T) {
 		t.Errorf("a member has it %d times", count)
 	}
 }
+
+func TestARepeatOfAPhotoThatHasComeIsNotFetched(t *testing.T) {
+	r := startResender(t)
+	r.sendPhoto(truePhoto)
+	r.awaitDelivery()
+	r.to.SetFetchLimit(1000)
+	r.from.Restore(r.backup)
+	r.sendPhoto(truePhoto)
+	if file := r.awaitDelivery().Attachments[0]; file.State != report.Complete {
+		t.Errorf("its sender shows %+v", file)
+	}
+}
+
+func TestRecoveredMailThatAStandbyHasRepeatedIsNotShownAgain(t *testing.T) {
+	r := startResender(t)
+	lost, backup := r.to, r.to.Backup()
+	lost.Kill()
+	r.sendPhoto(truePhoto)
+	r.Run(minute)
+	r.from.Kill()
+	r.to = breaks["replaced"](lost, backup)
+	r.to.Unwatched = true
+	r.from.Restore(r.backup)
+	r.sendPhoto(truePhoto)
+	r.awaitDelivery()
+	found, err := r.to.Recover(lost, backup)
+	if count := len(r.to.Endpoint.Inbox(0, 9)); count != 1 || err != nil {
+		t.Errorf("it has %d messages, after a recovery of %+v (%v)", count, found, err)
+	}
+}

@@ -13,7 +13,7 @@ letter that names the last message in its turn for in order, whatever its time.
 
 **A failed attempt.** Leaving the phone's clock out altogether marked new mail from a folder that was put back by hand (`TestABreakDoesNotMoveTheTimeOfWriting`). Only the clock tells that from mail which was in the copy.
 
-**A second fix.** So in such a folder the clock still counted, and a fast one hid the mark. Now a store that finds by itself that it went back gives those messages no time at all, and their letters say so.
-The recipient marks them `order_unknown` unless they name its last message. `late` would be false for those that were written after the folder was put back. A recipient of 3.0.0 does call them `late`.
+**A second fix.** So in such a folder the clock still counted, and a fast one hid the mark. Now a store that finds by itself that it went back says in those letters that no relay timed them.
+A low time still makes one `late`, but a high one proves nothing, and gives `order_unknown`. Always `late` would be false for those that were written after the folder was put back. A recipient of 3.0.0 does call them `late`.
 
 **Tests.** `TestABackupsTextIsLateThoughTheRelaysNeverTimedIt` and `TestATextInAFolderThatIsPutBackByHandIsMarked`.

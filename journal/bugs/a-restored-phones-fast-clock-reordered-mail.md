@@ -11,12 +11,13 @@
 **Cost.** That wait. Two lying relays of different cells can now agree to date such a phone's mail too low. The mail that it overtakes is then marked.
 
 **A second fix.** A phone that reached one relay in all still took the later clock, and that mail became `saved`. `Harsh` 91001473 at 17cefac5 had the same cause: a date from a root thief's relays
-was saved before the sender had heard the true time. Now no guessed date is saved until two relays show that it is not too high (`hasSoundDates`). The phone asks the second through a tunnel.
+was saved before the sender had heard the true time. Now no guessed date is saved until two clocks show that it is not too high (`hasSoundDates`). The phone asks a second relay through a tunnel.
 A letter also says that its date is a guess, so its recipient [marks it](../order.md) where only that date would order it.
 
-**Its cost.** A restored phone's first mail waits up to 3 s for a second home relay. A rebooted phone whose only relay carries no tunnel shows nothing as `saved`, though its mail leaves.
+**Its cost.** A restored phone's first mail waits up to 3 s for a second home relay. If its clock differs from that of its only relay, which carries no tunnel, it shows nothing as `saved`, though its mail leaves.
 
-**Also weighed.** Asking the recipient's owners for the newest date needs a question to each name, and lets one false date push all later ones up. Owners could refuse a date that is ahead, but two slow relays would then stop all mail.
+**Also weighed.** A first version took only relays' clocks, and an ordinary phone with one relay then saved nothing (`TestOneFastClockCannotPutSavedMailBehindTheNextStores`). So a fast phone and a relay that agrees with it
+can still misorder mail, which is marked. Asking the recipient's owners for the newest date needs a question to each name, and lets one false date push all later ones up. Owners could refuse a date that is ahead, but two slow relays would then stop all mail.
 
 **The check (T8).** The simulation no longer excuses unmarked disorder for wrong clocks, however many.
 

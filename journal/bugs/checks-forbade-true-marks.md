@@ -11,4 +11,4 @@
 had no mark. And a replacement's text passed a lost phone's unfinished one with no gap. [The rule of places](../order.md) ends both.
 
 **Excuses that are gone.** `checkOnceByName` was off after any change to the cell, for any restored sender, and once a sender had waited 30 s. It now allows a repeat only if it is marked, and then only after such a change or wait.
-A cell that was lost with its acks is still excused. `read` no longer lets a restored sender repeat mail to a new phone out of order.
+A cell that was lost with its acks is still excused. `read` no longer lets a restored sender repeat mail to a new phone out of order, except after such a loss.

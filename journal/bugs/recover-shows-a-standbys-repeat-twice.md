@@ -1,12 +1,11 @@
-# A recovery shows a standby's repeat twice
+# `recover` showed a standby's repeat twice
 
-Open. Release 3.0.0 has no `recover`.
+**Who found it.** Independent tests of the desk, and of a record of requests. [The fix of REC2](a-repeat-on-the-standby-arrived-twice.md) caused it, so no release had it.
 
-**Who found it.** An independent test of backups.
+**How it showed.** An order was saved for a lost phone, and a standby repeated it to the new one. `recover` then showed it again.
 
-**How it shows.** An order is sent under `--id`, and repeated on a standby. Its recipient is replaced, and runs `recover`. The order is in his inbox twice, and neither is marked `may_repeat`.
-So it is if the repeat went to the new phone, and only the first is recovered.
+**Cause.** It did not look for the message's gist.
 
-**Cause.** `Leftover.Take` in `endpoint/inbox/leftovers.go` does not ask `absorbResend`, as `decide` does.
+**Fix.** It does.
 
-**Script.** `cases/bug-ops-recover-shows-a-standbys-repeat-twice`.
+**Tests.** `TestRecoveredMailThatAStandbyHasRepeatedIsNotShownAgain` and `cases/bug-mail-recover-shows-a-standbys-repeat-twice`.

@@ -1,11 +1,11 @@
-# A repeated photo is never delivered under a fetch limit
+# A repeated photo was never delivered
 
-Open.
+**Who found it.** An independent test of the clients. [The fix of REC2](a-repeat-on-the-standby-arrived-twice.md) caused it, so no release had it.
 
-**Who found it.** An independent test of the clients.
+**How it showed.** A standby repeated a photo that its recipient had fetched. It stayed `saved`.
 
-**How it shows.** A recipient with a fetch limit has fetched a photo, and a standby then repeats it under its id. The repeat stays `saved`, so `--wait delivered` exits with 4. The recipient sees only a complete file.
+**Cause.** The recipient's fetch limit put off the second copy, which no user could see.
 
-**Cause.** `absorbResend` in `inbox/resends.go` awaits the repeat's file although the first is whole. The limit puts it off, and nothing shows it to the user.
+**Fix.** If the first copy is whole and has the right hash, the second is not fetched, and its sender hears that it came.
 
-**Script.** `cases/bug-client-repeated-photo-is-never-delivered`.
+**Tests.** `TestARepeatOfAPhotoThatHasComeIsNotFetched` and `cases/bug-client-repeated-photo-is-never-delivered`.

@@ -1,11 +1,11 @@
-# Repeats of one file freeze a device
+# Repeats of one file froze a device
 
-Open.
+**Who found it.** An independent test of the clients. [The fix of REC2](a-repeat-on-the-standby-arrived-twice.md) caused it, so no release had it.
 
-**Who found it.** An independent test of large and odd input.
+**How it showed.** A stolen phone sent 128 pairs of letters that each named one file of 100 MiB 16 times. Their recipient took no more mail, across restarts.
 
-**How it shows.** A stolen phone sends 128 pairs of short letters, each pair under one tag. Each names one file of 100 MiB 16 times, with false hashes. Once the file has come, the device takes no mail, also after a restart.
+**Cause.** Each review hashed every whole stand-in in one turn of the loop, and a false one stayed to be hashed again.
 
-**Cause.** `promoteStandIns` in `inbox/resends.go` reads and hashes each stand-in on the loop. `dismissWaiters` does that for 32 messages in a turn, which is 50 GiB. A stand-in whose hash is wrong stays, to be hashed again.
+**Fix.** Files are hashed 4 MiB at a time, each once, and a false stand-in goes. One of 100 MiB now takes its place about two seconds after it has come.
 
-**Script.** `cases/bug-input-repeats-of-one-file-freeze-a-device`.
+**Tests.** `TestAStandInIsReadInSeveralTurnsAndOutlastsARestart` and `cases/bug-input-repeats-of-one-file-freeze-a-device`.

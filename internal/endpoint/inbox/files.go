@@ -31,10 +31,11 @@ type Files struct {
 	checks     map[roster.Key]*claimCheck // by owner
 	// carriers are the ways other than relays by which each name's mail has lately come.
 	carriers *recent.Map[string, []Way]
+	judging  judging
 }
 
 func newFiles(in *Inbox, s *shelf.Shelf) *Files {
-	f := &Files{in: in, shelf: s, checks: make(map[roster.Key]*claimCheck), carriers: recent.New[string, []Way](1024)}
+	f := &Files{in: in, shelf: s, judging: newJudging(), checks: make(map[roster.Key]*claimCheck), carriers: recent.New[string, []Way](1024)}
 	f.Fetcher = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
 		Changed: f.changed, Awaited: in.reviewLife, BodyMoved: f.bodyMoved,
 		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c.From, c.ID, kind, nil) },

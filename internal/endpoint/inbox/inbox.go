@@ -107,6 +107,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 func (in *Inbox) Start() {
 	in.serials.start(in.now(), in.env.Chance, in.counts.Inbox())
 	in.history.start()
+	in.files.resumeJudging()
 	in.expiry.AwaitRelays(in.links.ClockOffset, in.revealed)
 }
 

@@ -146,8 +146,8 @@ type correspondent struct {
 	last          wire.ID
 	tip           wire.ID   // the last that came in its turn
 	runSum        wire.ID   // of the letters up to that one that each named the one before; zero if it did not
-	joinedAt      wire.Date // when the chain that leads to the tip began, if that was after a break or with no proof
-	joinedOnGuess bool      // its first letter had no time from the relays
+	joinedAt      wire.Date // when a letter last became the tip after a break, on a guess, or as the first with no proof
+	joinedOnGuess bool      // highest may rest on a guess, up to then
 	unplaced      bool      // the tip's place is not proved
 	lastLate      bool
 	lastTicked    bool

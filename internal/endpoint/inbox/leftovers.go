@@ -41,6 +41,7 @@ func (in *Inbox) OpenLeftover(way Way, f *wire.Deliver, keys *grants.FormerKeys)
 	}
 	h := &held{letter: l, ref: letter.RefOf(l), from: from, message: in.messageOf(l, salt, text), ways: []carrier{{Way: way}}, since: in.env.Now()}
 	h.message.Peer = l.From
+	h.readKeyMark()
 	return &Leftover{in, h}
 }
 
@@ -62,7 +63,10 @@ func (o *Leftover) Take() Taking {
 		h.state = awaitsBody
 		return AwaitsBody
 	}
-	in.take(&queue{name: name}, h, true)
+	resent := in.absorbResend(h)
+	if in.take(&queue{name: name}, h, !resent); resent {
+		return HadAlready
+	}
 	from := in.ledger.correspondent(name)
 	from.lastTicked, from.protected = false, false // the backup still has its key
 	in.ledger.putCorrespondent(name, from)

@@ -155,7 +155,9 @@ func (in *Inbox) planExpiry(pos uint64, m *rows.Message) {
 
 // reviewLife follows an attachment that has ceased to be awaited, or is awaited again.
 func (in *Inbox) reviewLife(pos uint64) {
-	in.files.promoteStandIns(pos)
+	if in.files.standIns(pos) != nil {
+		in.files.judgeLater(pos)
+	}
 	var m rows.Message
 	if !in.find(pos, &m) || m.Fields.Life() == 0 || (m.ExpiresMs == 0) == in.files.awaited(&m) {
 		return

@@ -59,18 +59,18 @@ func (in *Inbox) leavesNothingOut(h *held) bool {
 func (in *Inbox) followsAllShown(h *held, from *correspondent) bool {
 	l := h.letter
 	written, timing := letter.Writing(l)
-	timed := timing == letter.Timed && !in.isDatedAhead(l)
+	vouched := timing == letter.Timed && (l.Break || !l.Again) && !in.isDatedAhead(l) // by the relays' time
 	switch {
 	case from.tip == wire.ID{}, h.isLegacy, namesNothing(l) && from.highest <= old.LastDate: // no letter can name a converted one
 		return true
 	case names(l, from.tip): // a doubt ends with the first message that was written after the doubtful ones had been shown
-		return !from.unplaced || (timed && written > from.joinedAt) || (l.After.IsZero() && timing != letter.Untimed)
-	case !h.isAfterBreak() && !(l.Break && names(l, from.last)) && !in.ledger.followsLost(l):
+		return !from.unplaced || (vouched && written > from.joinedAt) || (l.After.IsZero() && (timing == letter.Guessed || !l.Break))
+	case timing == letter.Untimed, !h.isAfterBreak() && !(l.Break && names(l, from.last)) && !in.ledger.followsLost(l):
 		return false
-	case timing == letter.Guessed: // it is newer than all from before its break, but another store may have broken off since
+	case !vouched: // it is newer than all from before its break, but another store may have broken off since
 		return !in.isDatedAhead(l) && in.now() > from.joinedAt.Add(timers.Wary)
 	}
-	return timed && (!from.joinedOnGuess || written > from.joinedAt)
+	return !from.joinedOnGuess || written > from.joinedAt
 }
 
 // isOvertaken looks for the signs of a late letter that need no time of writing. One is a date that only a root thief's relays
@@ -83,11 +83,12 @@ func (in *Inbox) isOvertaken(h *held, from *correspondent) bool {
 		(misdated && !l.Break && !names(l, from.tip) && !in.followsAllShown(h, from))
 }
 
-// showsLater reports whether a letter's time of writing is below that of mail which has been shown.
+// showsLater reports whether a letter's time of writing is below that of mail which has been shown. A guess at
+// the time does not tell which of two stores that broke off came first.
 func (v *correspondent) showsLater(l *wire.Letter, now wire.Date) bool {
 	written, timing := letter.Writing(l)
 	inTurn := names(l, v.tip) || (names(l, v.last) && !v.lastLate)
-	return timing == letter.Timed && written < min(v.highest, now.Add(timers.DateMargin)) && !inTurn
+	return timing != letter.Guessed && written < min(v.highest, now.Add(timers.DateMargin)) && !inTurn && !(l.Break && v.joinedOnGuess)
 }
 
 // precedes reports whether a phone had its name before another did. Their cards say so, whatever the dates of their letters.
@@ -124,16 +125,17 @@ func (in *Inbox) mark(h *held, from *correspondent) {
 	}
 	from.last, from.lastLate, from.lastTicked = l.ID, at == late, l.Form == wire.Ticked
 	if at != late {
-		from.moveTip(h, at, in.now())
+		from.moveTip(h, at, in.now(), in.isDatedAhead(l))
 	}
 }
 
 // moveTip remembers no time above now, or a thief's could make all true mail late. But a sender adds some seconds after a break.
-func (v *correspondent) moveTip(h *held, at place, now wire.Date) {
+func (v *correspondent) moveTip(h *held, at place, now wire.Date, ahead bool) {
 	l := h.letter
 	written, timing := letter.Writing(l)
-	if (l.Break && !h.continues) || (at == unproved && !(v.unplaced && names(l, v.tip))) {
-		v.joinedAt, v.joinedOnGuess = now, timing != letter.Timed
+	isGuess := timing != letter.Timed || ahead
+	if isGuess || (l.Break && !h.continues) || (at == unproved && !(v.unplaced && names(l, v.tip))) {
+		v.joinedAt, v.joinedOnGuess = now, isGuess || (v.joinedOnGuess && written <= v.joinedAt)
 	}
 	if l.Break {
 		now = now.Add(timers.DateMargin)

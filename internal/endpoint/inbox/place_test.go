@@ -182,7 +182,7 @@ func TestAReplayIsMarkedThoughOnlyALiarAnswersAtAStart(t *testing.T) {
 }
 
 func guessed(l *wire.Letter) { broken(l); letter.SetWriting(l, l.Date, letter.Guessed) }
-func untimed(l *wire.Letter) { broken(l); letter.SetWriting(l, 0, letter.Untimed) }
+func untimed(l *wire.Letter) { broken(l); letter.SetWriting(l, l.Date, letter.Untimed) }
 
 // comes has an owner bring some letters, and all three say that they know of no others.
 func (r *rig) comes(letters ...wire.Frame) {

@@ -12,8 +12,7 @@ import (
 // A restored sender does not know which keys its lost store had used, so a send that is repeated there is a message
 // with another id. The recipient knows such a resend by its gist, and acknowledges it without showing it.
 //
-// The first message's files may never have left the lost store. So those of a resend are fetched as its stand-ins,
-// and each takes the first one's place once it is whole and has the right hash.
+// The first message's files may never have left the lost store, so those of a resend become its stand-ins (standins.go).
 
 const (
 	// resendsWithin is less than the time for which a sender remembers a key. After that the key may serve again.
@@ -79,48 +78,4 @@ func (in *Inbox) absorbResend(h *held) bool {
 	in.files.putStandIns(pos, files)
 	in.reviewLife(pos)
 	return true
-}
-
-// standIns has one for each of a message's attachments, or is nil. One without a size stands for none.
-func (f *Files) standIns(pos uint64) []label.Attachment {
-	var fields label.Fields
-	record.Get(f.in.env.Store, rows.PositionKey(rows.StandInTable, pos), &fields)
-	return fields.Attachments()
-}
-
-func (f *Files) putStandIns(pos uint64, files []label.Attachment) {
-	if key, fields := rows.PositionKey(rows.StandInTable, pos), (label.Fields{label.Attach(files)}); len(fields.Blobs()) > 0 {
-		record.Put(f.in.env.Store, key, &fields)
-	} else {
-		f.in.env.Store.Delete(key)
-	}
-}
-
-// promoteStandIns gives a message those that have come.
-func (f *Files) promoteStandIns(pos uint64) {
-	var m rows.Message
-	standIns := f.standIns(pos)
-	if standIns == nil || !f.in.find(pos, &m) {
-		return
-	}
-	var replaced []wire.Blob
-	for i, a := range m.Fields.Attachments() {
-		if next := standIns[i]; next.Blob.Size > 0 && f.shelf.Whole(next.Blob) && m.Fields.IsFile(i, f.shelf.Read(next.Secret)) {
-			m.Fields, standIns[i], replaced = m.Fields.WithAttachment(i, next), label.Attachment{}, append(replaced, a.Blob)
-		}
-	}
-	record.Put(f.in.env.Store, rows.PositionKey(rows.InboxTable, pos), &m)
-	f.putStandIns(pos, standIns)
-	for _, b := range replaced {
-		f.Release(b, pos)
-	}
-}
-
-// dropStandIn follows an attachment that is declined or erased.
-func (f *Files) dropStandIn(pos uint64, index int) {
-	if standIns := f.standIns(pos); standIns != nil && standIns[index].Blob.Size > 0 {
-		f.Release(standIns[index].Blob, pos)
-		standIns[index] = label.Attachment{}
-		f.putStandIns(pos, standIns)
-	}
 }

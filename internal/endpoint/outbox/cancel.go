@@ -46,6 +46,7 @@ func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
 func (o *Outbox) cancel(m *message) {
 	row := m.row
 	row.Cancelled = true
+	o.writeAfter(m)
 	o.withdraw(m)
 	o.end(m, row)
 }
@@ -122,7 +123,7 @@ func (o *Outbox) WentBack() {
 	o.unsealUnsent()
 	for _, s := range o.active {
 		for _, m := range s.between(0, o.loaded) {
-			m.forgetWriting(o.env.Store)
+			m.doubtWriting(o.env.Store)
 			if !m.left || (s.via == nil && m.stage < vouchedFor && !m.saved && m.where.Place == report.NotCarried) {
 				m.left, m.mayBeCancelled = true, true
 				m.save(o.env.Store)

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -12,7 +13,7 @@ import (
 
 // Dates order one name's letters across restores and replacements, so they come from the relays and not from a phone's
 // clock. But a device that has rebooted may reach only one of its home relays, and its mail must leave all the same.
-// It then guesses. A letter with a guessed date is not called saved until two relays have shown that the date is not too high.
+// It then guesses. A letter with a guessed date is not called saved until two clocks have shown that the date is not too high.
 
 const (
 	// clockSlack is how far a clock may differ from the relays' and still count as right.
@@ -180,7 +181,11 @@ func (o *Outbox) hasSoundDates(s *stream) bool {
 		return true
 	}
 	d := &o.dater
-	if now, seconded := d.seconded(); seconded && s.lastDate <= highestTrueDate(now) {
+	now, seconded := d.seconded()
+	if !seconded && d.heardAnyClock() {
+		now, seconded = d.guess(false), true
+	}
+	if seconded && s.lastDate <= highestTrueDate(now) {
 		return true
 	}
 	d.seeking.NoLater(o.env.Host, o.env.Now()+d.secondOpinionTime(), func() {
@@ -232,22 +237,38 @@ func (o *Outbox) Restored() {
 	for _, s := range o.active {
 		for _, m := range s.queue {
 			if !m.timedByRelays() {
-				m.writtenAt, m.byOwnClock, m.byGuess = 1, false, false
+				m.writtenAt, m.byOwnClock, m.byGuess, m.untimed = 1, false, false, false
 				m.save(o.env.Store)
 			}
 		}
 	}
 }
 
-func (m *message) timedByRelays() bool { return m.writtenAt != 0 && !m.byOwnClock && !m.byGuess }
+func (m *message) timedByRelays() bool {
+	return m.writtenAt != 0 && !m.byOwnClock && !m.byGuess && !m.untimed
+}
 
-// forgetWriting follows the news that the store went back, for a message from before this run. Only the relays' time could
+// doubtWriting follows the news that the store went back, for a message from before this run. Only the relays' time could
 // have told whether it was in the old copy, or was written after that was put back.
-func (m *message) forgetWriting(store host.Store) {
+func (m *message) doubtWriting(store host.Store) {
 	if !m.timedByRelays() {
-		m.writtenAt, m.byOwnClock, m.byGuess = 0, false, true
+		m.untimed = true
 		m.save(store)
 	}
+}
+
+// writeAfter follows a cancel. A backup may still send that message, so no later one may bear an earlier time, whatever the clock says.
+func (o *Outbox) writeAfter(cancelled *message) {
+	s := cancelled.stream
+	upTo := s.between(0, cancelled.pos)
+	for _, m := range slices.Backward(upTo) {
+		if m.timedByRelays() {
+			s.ackedWritten = max(s.ackedWritten, m.writtenAt)
+			break
+		}
+	}
+	s.ackedWritten += wire.Date(len(upTo) + 1)
+	s.save(o.env.Store)
 }
 
 // settleWriting returns a message's time of writing by the relays' clocks, for its next letter. It has no part of
@@ -255,15 +276,14 @@ func (m *message) forgetWriting(store host.Store) {
 func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guessed bool) (wire.Date, letter.Timing) {
 	latest, sinceBreak := min(now, l.Date), l.Break && m.pos > o.loaded
 	switch {
-	case m.writtenAt == 0 && m.byGuess:
-		return 0, letter.Untimed
-	case m.writtenAt == 0, m.byOwnClock && sinceBreak, m.byGuess && l.Break && l.Date >= now:
+	case m.writtenAt == 0, m.byOwnClock && sinceBreak, m.byGuess && !m.untimed && l.Break && l.Date >= now:
 		m.writtenAt, m.byOwnClock, m.byGuess = latest, false, guessed
 	case m.byOwnClock:
 		// The offset is rounded so that two copies of a store come to the same time.
 		m.writtenAt, m.byOwnClock, m.byGuess = max(m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), 1), false, guessed
 	}
 	// Whatever the clocks have done, each message of a store was written after the one that it follows.
+	own := m.writtenAt
 	if m.stream.ackedPos < m.pos {
 		m.writtenAt = max(m.writtenAt, m.stream.ackedWritten+1)
 	}
@@ -271,7 +291,13 @@ func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guesse
 		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
 	}
 	m.writtenAt = min(m.writtenAt, l.Date)
-	if m.byGuess {
+	if raised := m.writtenAt > own; raised && l.Break && !m.byGuess && (guessed || (m.left && own > 1)) {
+		m.untimed = true // the time that raised it may be no relay's
+	}
+	switch {
+	case m.untimed:
+		return m.writtenAt, letter.Untimed
+	case m.byGuess:
 		return m.writtenAt, letter.Guessed
 	}
 	return m.writtenAt, letter.Timed

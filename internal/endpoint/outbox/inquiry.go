@@ -235,7 +235,7 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 
 // noteReply returns how many more owners have now replied.
 func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners int) {
-	if q.conclude == nil && x.outbox.parts.InCamp() && x.isUnaware(q, f) {
+	if q.conclude == nil && x.isUnaware(q, f) {
 		return 0
 	}
 	checkable := *f
@@ -256,7 +256,7 @@ func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners i
 }
 
 // isUnaware reports whether a reply has a former key's ack without its card. That owner has yet to hear of the key's end,
-// which a member of the camp can show first. It is asked again.
+// or had not when a pouch was with it. It is asked again.
 // An ack of a key that this device has never heard of shows nothing of the kind.
 func (x *inquirer) isUnaware(q *inquiry, f *wire.Reply) bool {
 	var checkable []wire.KeyID
@@ -267,7 +267,8 @@ func (x *inquirer) isUnaware(q *inquiry, f *wire.Reply) bool {
 	}
 	view := x.outbox.parts.Cards.View(q.stream.to)
 	return slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool {
-		return view.Gone(k.Answer.ToKey) && !slices.Contains(checkable, k.Answer.ToKey)
+		wasAddressed := slices.ContainsFunc(q.messages, func(m *message) bool { return m.toKey == k.Answer.ToKey && m.toKey != q.next })
+		return (view.Gone(k.Answer.ToKey) || wasAddressed) && !slices.Contains(checkable, k.Answer.ToKey)
 	})
 }
 

@@ -114,3 +114,19 @@ func TestOnlyAnOwnersProvedWordThatAnAckCountsDelivers(t *testing.T) {
 	r.wantChain(r.uploads(), 1)
 	r.wantStates(queued)
 }
+
+func TestRepliesFromBeforeAKeysEndDoNotSayThatItHadNothing(t *testing.T) {
+	r := start(t)
+	taken := r.bilal.sign(wire.Acked, refOf(r.saveMany(1)[0]))
+	r.enrol(2)
+	ask := await[*wire.Ask](r, second)
+	for seat := range 3 {
+		f := &wire.Reply{Question: ask.Question, Answers: []wire.KeptAnswer{{Answer: taken, Counts: true}}}
+		f.Vouches = []wire.Vouch{{Seat: seat, Proof: r.pair(seat).Reply(ask, f)}}
+		r.hear(f)
+	}
+	r.Expect(len(r.uploads()) == 0, "the message goes to the new phone")
+	r.reply(ask, 0, taken)
+	r.reply(ask, 1, taken)
+	r.wantStates(delivered)
+}

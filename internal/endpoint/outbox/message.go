@@ -57,7 +57,8 @@ type waitingRow struct {
 
 	writtenAt  wire.Date // or zero if it can't be told; see dates.go
 	byOwnClock bool      // that is not by the relays' time yet
-	byGuess    bool      // it rests on a guess at the relays' time or, if it is zero, will never be known
+	byGuess    bool      // it rests on a guess at the relays' time
+	untimed    bool      // no relay's time shows whether it was in the copy that the store went back to
 
 	left           bool // a letter of it may have left the device
 	saved          bool // its letter and all its claims have had receipts from one set of owners
@@ -81,7 +82,7 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed)
 	m.key.Code(c)
 	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])

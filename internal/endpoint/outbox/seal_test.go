@@ -317,11 +317,12 @@ func TestNoLetterLeavesBeforeItIsOnDisk(t *testing.T) {
 
 func TestAGuessedDateIsSavedOnlyOnceASecondRelayBearsItOut(t *testing.T) {
 	r := connect(t)
-	r.bilal = r.enrol(1)
-	r.tellTime(1, 0)
-	r.vouchFor(r.write("text")[0], 0, 1)
+	r.bilal, r.breaks, r.undated = r.enrol(1), 1, true
+	r.tellTime(1, time.Hour)
+	r.write("text")
+	r.vouchFor(await[*wire.Upload](r, 15*second), 0, 1)
 	r.wantStates(queued)
-	r.tellTime(2, 0)
+	r.tellTime(2, time.Hour)
 	r.FollowClocks()
 	r.Expect(len(r.uploads()) == 0, "a date that was right is sealed again")
 	r.wantStates(saved)
@@ -337,4 +338,16 @@ func TestALetterAfterABreakSaysWhetherRelaysTimedIt(t *testing.T) {
 		_, timing := letter.Writing(&await[*wire.Upload](r, 15*second).Letter)
 		r.Expect(timing == want, "with %d relays its timing is %d", relays, timing)
 	}
+}
+
+func TestNoClockPutsAMessageBeforeOneThatWasCancelled(t *testing.T) {
+	r := start(t)
+	r.gate.shut = true
+	r.write("order", "correction")
+	ordered := r.waiting[1].writtenAt
+	r.waiting[2].writtenAt, r.waiting[2].byOwnClock = ordered.Add(-time.Hour), true
+	r.Expect(r.cancel(1) == nil, "the order can't be cancelled")
+	r.gate.shut = false
+	r.Resume()
+	r.Expect(r.uploads()[0].Letter.Written() > ordered, "a backup's copy of the order would pass for newer than its correction")
 }

@@ -60,7 +60,7 @@ type addresseeRow struct {
 	ackedID      wire.ShortID
 	ackedPos     uint64
 	ackedBy      wire.KeyID
-	ackedWritten wire.Date // its time of writing
+	ackedWritten wire.Date // its time of writing, or a later one that a cancel has left
 
 	inquired inquired // see inquiry.go
 }

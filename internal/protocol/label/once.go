@@ -31,11 +31,11 @@ func (f Fields) SendTag() (tag SendTag, found bool) {
 	return tag, found
 }
 
-// IsFile reports whether some contents are what the field Once says of an attachment.
-func (f Fields) IsFile(index int, contents []byte) bool {
+// IsFile reports whether a hash is what the field Once says of an attachment.
+func (f Fields) IsFile(index int, sum [sha256.Size]byte) bool {
 	value, _ := f.Get(Once)
 	given := fileSumIn(value, index)
-	return len(given) > 0 && slices.Equal(given, tagSum(value[:len(SendTag{})], sha256.Sum256(contents)))
+	return len(given) > 0 && slices.Equal(given, tagSum(value[:len(SendTag{})], sum))
 }
 
 // tagSum keeps a file's plain hash out of both stores, where it could be looked up among known files.

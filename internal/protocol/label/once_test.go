@@ -7,10 +7,10 @@ import (
 )
 
 func TestADeclinedFileLeavesNoHashToTestAGuessAgainst(t *testing.T) {
-	north, south := []byte("north"), []byte("south")
-	sent := Fields{Attach(make([]Attachment, 2)), SentOnce(SendTag{1}, [][32]byte{sha256.Sum256(north), sha256.Sum256(south)})}
+	north, south := sha256.Sum256([]byte("north")), sha256.Sum256([]byte("south"))
+	sent := Fields{Attach(make([]Attachment, 2)), SentOnce(SendTag{1}, [][32]byte{north, south})}
 	left := sent.WithoutKey(0)
-	if !sent.IsFile(0, north) || left.IsFile(0, north) || !left.IsFile(1, south) || left.IsFile(2, nil) {
+	if !sent.IsFile(0, north) || left.IsFile(0, north) || !left.IsFile(1, south) || left.IsFile(2, north) {
 		t.Errorf("%v has become %v", sent, left)
 	}
 }

@@ -10,8 +10,8 @@ import (
 // from other relays, and its last letter must still come first.
 const BreakLead = 5 * time.Second
 
-// A Timing is how much a letter's sender knew of when the message was written. It is carried by two values of Waited, which
-// release 3.0.0 reads as the time of sealing and as the earliest time.
+// A Timing is how much a letter's sender knew of when the message was written. It is carried by a Waited that is zero, or
+// above the date. Release 3.0.0 reads those as the time of sealing, and as the earliest time.
 type Timing uint8
 
 const (
@@ -19,7 +19,7 @@ const (
 	Timed Timing = iota
 	// Guessed says that it was written after its sender's break, and that the letter's date is a guess.
 	Guessed
-	// Untimed says that it may have been written before that break, at any time.
+	// Untimed says that it may have been written before that break, and that only its sender's own clock says when.
 	Untimed
 )
 
@@ -27,7 +27,7 @@ const (
 func SetWriting(l *wire.Letter, written wire.Date, timing Timing) {
 	switch {
 	case timing == Untimed:
-		l.Waited = l.Date
+		l.Waited = l.Date + written
 	case !l.Break:
 		l.Waited = l.Date - written
 	case timing == Guessed:
@@ -37,11 +37,11 @@ func SetWriting(l *wire.Letter, written wire.Date, timing Timing) {
 	}
 }
 
-// Writing reads what SetWriting has entered. For a letter that is not Timed, it gives the time of sealing.
+// Writing reads what SetWriting has entered. For a letter that is Guessed, it gives the time of sealing.
 func Writing(l *wire.Letter) (written wire.Date, timing Timing) {
 	switch {
 	case l.Waited != 0 && l.Written() == 0:
-		return l.Date.Add(-BreakLead), Untimed
+		return min(l.Waited-l.Date, l.Date), Untimed
 	case l.Break && l.Waited == 0 && l.Form != wire.Converted:
 		return l.Date.Add(-BreakLead), Guessed
 	}

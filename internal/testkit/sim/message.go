@@ -171,7 +171,8 @@ func (d *Device) read(in report.Incoming) {
 		n.Failf("P2: %s received %s twice", d, m)
 	}
 	for _, earlier := range d.Inbox {
-		if earlier.follows(m) && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		// Once the acks are lost, nobody knows what the phone before this one had.
+		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && n.mayBeLost(m); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}

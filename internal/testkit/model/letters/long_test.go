@@ -54,3 +54,5 @@ func TestThePromisesHoldInLargerWorlds(t *testing.T) {
 }
 
 func TestEveryFaultAtOnceAtLength(t *testing.T) { walkAtRandom(t, 1_200_000) }
+
+func TestPlacesWithMoreLetters(t *testing.T) { placesHold(t, places{rollbacks: 2, letters: 3}) }

@@ -80,6 +80,9 @@ func (m *model) judge(s *state, l letter, late bool, v visit) fault {
 		if s.happened&senderCopied != 0 && s.happened&phoneRestored != 0 {
 			return lateNeedlessly
 		}
+		if s.happened&senderCopied != 0 && m.wrongDate == fast {
+			return lateByAClock
+		}
 		return falseLate
 	}
 	return worst
