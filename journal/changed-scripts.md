@@ -204,6 +204,7 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 
 ## Changes that nobody else has checked yet
 
+- Four tests relied on a full disk erasing a lost phone's mail ([what replaces them](bugs/passing-full-disk-erases-a-lost-phones-mail.md)).
 - A storm no longer begins by turning a relay hostile in a cell that has lost a disk and is not yet safe, and its operator no longer writes off files that only failed for a while ([why](bugs/four-seeds-of-moves.md)).
 - `TestOneCellThatIsDownStopsNoEnrolmentElsewhere` now holds only with four cells or more, under another name ([why](bugs/a-lost-cell-took-a-name-with-it.md)).
 - The simulation's check of order skips a message that its sender gave up, and its audit of blobs rests during `Skip`.

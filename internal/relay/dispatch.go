@@ -132,6 +132,8 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.oldAcks.TakePage(c, f)
 	case *wire.Adoptions:
 		r.adoptions.Take(c, f)
+	case *wire.SignedHandOvers:
+		r.replicator.TakeSignedHandOvers(c, f)
 	case *wire.Finished:
 		r.replicator.TakeFinished(c, f)
 	}

@@ -157,14 +157,32 @@ func TestOnlyANamesPresentPhoneIsGivenItsLeftovers(t *testing.T) {
 	}
 }
 
-func TestALostPhonesFilesHoldUpNoVerdictWhereThereIsNoRoomForThem(t *testing.T) {
-	for _, room := range []int64{200 << 20, 300 << 20} { // it purges the letters, or only refuses the blobs
+func TestACellIsNotSafeUntilItHasRoomForALostPhonesMail(t *testing.T) {
+	for _, room := range []int64{50 << 20, 300 << 20} { // it refuses the letters, or only the blobs
 		l := leaveMail(t, nil)
-		l.Burn(l.next.Home()[0])
-		l.next.Home()[0].Disk.Capacity = room
+		added := l.Burn(l.next.Home()[0])
+		ample := added.Disk.Capacity
+		added.Disk.Capacity = room
 		l.Publish()
+		l.Never("the cell was called safe", minute, l.Settled)
+		added.Disk.Capacity = ample
 		sim.AwaitSettled(l.Network)
 	}
+}
+
+func TestALostPhonesMailOutlivesFullDisks(t *testing.T) {
+	l := leaveMail(t, nil)
+	ample := l.next.Home()[0].Disk.Capacity
+	for _, owner := range l.next.Home() {
+		owner.Disk.Capacity = 200 << 20
+	}
+	sim.Bystander(l.Network, l.from, l.next).SendFile(l.next, sim.PhotoSize) // for which they try to make room
+	l.Run(minute)
+	for _, owner := range l.next.Home() {
+		owner.Disk.Capacity = ample
+	}
+	l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+	sim.AwaitFiles(l.Network, minute, l.photo)
 }
 
 func TestStrandedMailIsReportedThoughItsOwnersHaveRestarted(t *testing.T) {

@@ -6,6 +6,7 @@
 //
 //	timers     every duration
 //	node       the host, the store, and this relay's place in the roster
+//	sweep      going through a long list a little at a time
 //	hashtree   how two relays find where they differ
 //	mesh       links, their roles, and a dialled link to every other relay
 //	cards      every end, and this cell's part of the first cards
@@ -138,7 +139,7 @@ func New(config Config) (*Relay, error) {
 		Changed: r.stampsChanged,
 	})
 	r.adoptions = adoption.New(r.node, r.mesh)
-	r.replicator = replicate.New(r.node, r.mesh, r.cards, r.mail, r.stamps, r.caughtUp)
+	r.replicator = replicate.New(r.node, r.mesh, r.cards, r.mail, r.stamps, config.Key, r.caughtUp)
 	r.owner = owner.New(owner.Config{
 		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Replicator: r.replicator, Key: config.Key,
 		Local:   func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },

@@ -66,3 +66,23 @@ func TestStrandedMailIsReportedThoughItsRestoredSenderWritesOn(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileThatALostPhoneAwaitedIsReportedUnlessItComesAgain(t *testing.T) {
+	for _, senderStays := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		to.SetFetchLimit(1000)
+		photo := from.SendFile(to, sim.PhotoSize)
+		n.AwaitReceived(sim.Soon, photo)
+		n.AwaitSaved(sim.Soon, photo)
+		n.Run(sim.Soon)
+		if !senderStays {
+			from.Destroy()
+		}
+		next := replaced(n, to)
+		next.Start()
+		n.Run(2 * minute)
+		if told := len(next.Gaps()) > 0; told == senderStays {
+			t.Errorf("its sender stays: %v. The gaps are %+v", senderStays, next.Gaps())
+		}
+	}
+}

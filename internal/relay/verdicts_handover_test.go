@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -64,5 +65,41 @@ func TestSafeToDestroyReachesACellThatIsAddedLater(t *testing.T) {
 	}
 	if s := ops.Judge(n.Bundle, n.Statuses(), n.Time()); !s.Relay(first.Name).SafeToDestroy || !s.Settled() {
 		t.Errorf("the first relay is %s", s.Relay(first.Name).Fate())
+	}
+}
+
+func TestAHandOverOutlivesReplacementsOfEveryRelay(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 2})
+	for range 3 {
+		old := n.Seated()
+		n.ReplaceCell("c1")
+		n.ReplaceCell("c2")
+		n.Publish()
+		sim.AwaitSettled(n)
+		sim.DestroyAll(old)
+	}
+	if s := ops.Judge(n.Bundle, n.Statuses(), n.Time()); !s.Settled() {
+		t.Errorf("another operator waits: %s", s.Cells[0].Holdups())
+	}
+	if word := askForTakeover(t, sim.Steal(n, to), to.Name); word.Incomplete {
+		t.Errorf("an owner says %+v", word)
+	}
+}
+
+func TestCapturedRelaysCannotMakeUpAHandOver(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1})
+	old := n.Seated()
+	for _, r := range old {
+		r.Kill()
+	}
+	n.ReplaceCell("c1")
+	n.Publish(n.Seated()...)
+	n.Run(sim.Soon)
+	madeUp, heir := wire.HandOver{Relay: old[0].Key, Version: n.Bundle.Roster.Version}, n.Seated()[0]
+	for _, captured := range old[1:] {
+		sim.DialAs(n, captured.Key, heir).Say(&wire.SignedHandOvers{Items: []wire.SignedHandOver{{HandOver: madeUp}}}, &wire.Finished{HandOvers: []wire.HandOver{madeUp}})
+	}
+	if slices.Contains(heir.Status().HandOvers, madeUp) {
+		t.Error("they are believed")
 	}
 }

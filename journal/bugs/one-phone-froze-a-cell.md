@@ -27,8 +27,11 @@ before there was a limit.
 **Cost.** One more look into the queue for each upload. Housekeeping, and holding a blob with many claims, take a millisecond more for each 256 claims.
 An answer that a waiting letter names is now kept even while the answered letter waits too.
 
-**What is left.** These still pass over all their items in one turn, in memory and once each: a courier's list of claims at a new link or pass (`claims/custody.go`), `claims.TellSenders`, and the blob store's housekeeping.
-`BlobFailed` writes a row for each claim of a blob whose file fails. The limit on a relay's claims bounds them all. Made-up old acks that are already stored stay, and make replies about their own subject partial.
+**A second pass.** Some work still went through all claims or files in one turn: a courier's lists, `TellSenders`, `BlobFailed`, a pouch's reply, and the blob store's housekeeping and clearing of room.
+It now goes through `relay/sweep`, or looks at a stated number. With 1,000 and 10,000 claims on one file, its loss wrote 1,001 and 10,001 rows in a turn, and now writes 257.
+`TestPassesOverClaimsAndFilesGoInShortTurns` also counts allocations and looks at the clock. It does not reach `TellSenders`, a pouch's reply or the clearing.
+
+**What is left.** After a disk fault, a relay searches the claims whose files have failed in one turn. No peer can cause that. Made-up old acks that are already stored stay, and make replies about their own subject partial.
 
 **Read and left alone,** since each has a limit: `cards`, `adoption`, `census`, `pouches`, `answersync`, `keyring`, and the blob store's stages and readers.
 

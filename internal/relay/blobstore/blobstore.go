@@ -20,6 +20,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/sweep"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -58,6 +59,16 @@ type Store struct {
 	stages     lists.Map[roster.Key, *stage] // by sender, the oldest first
 	ration     pace.Account                  // see shed.go
 	started    bool
+
+	// The same copies, stages and readers again, for sweeps.
+	count        uint64 // of all that there have been, which gives each its order
+	allCopies    sweep.Line[*Copy]
+	allStages    sweep.Line[*stage]
+	allReaders   sweep.Line[*reader]
+	copySweeps   *sweep.Sweeper[*Copy]
+	stageSweeps  *sweep.Sweeper[*stage]
+	readerSweeps *sweep.Sweeper[*reader]
+	unswept      []wire.Blob // the strays, and some that have ceased to be
 	intake
 	turns
 	rooms
@@ -86,6 +97,8 @@ func Open(n *node.Node, links *mesh.Mesh, files host.Files, reserve int64, obser
 		copies: make(map[wire.Blob]*Copy), links: make(map[*mesh.Contact]*link),
 		sources: make(map[uint64]*source), lastGains: make(map[roster.Key]gain),
 	}
+	s.copySweeps, s.stageSweeps, s.readerSweeps = sweep.New[*Copy](n.Host), sweep.New[*stage](n.Host), sweep.New[*reader](n.Host)
+	s.unswept = slices.SortedFunc(maps.Keys(found), compareBlobs)
 	s.scrubAt = n.Host.Now() + timers.ScrubRest/12
 	s.unlisted = err != nil
 	return s
@@ -94,11 +107,12 @@ func Open(n *node.Node, links *mesh.Mesh, files host.Files, reserve int64, obser
 // Start checks the files that are not known to be whole.
 func (s *Store) Start() {
 	s.loadStages()
-	for _, c := range s.inOrder() {
+	for _, c := range s.allCopies {
 		if !c.synced && (c.promised || c.isStray()) {
 			c.checkNow()
 		}
 	}
+	s.unswept = slices.DeleteFunc(s.unswept, func(b wire.Blob) bool { return !s.isStray(b) })
 	s.started = true
 }
 
@@ -106,11 +120,35 @@ func (s *Store) Start() {
 // or went back, does not name all that the relay has promised.
 func (s *Store) Sweep() {
 	const aTurn = 1024
-	strays := slices.SortedFunc(maps.Keys(s.strays), compareBlobs)
-	for _, b := range strays[:min(len(strays), aTurn)] {
-		delete(s.strays, b)
-		s.Use(b).Release()
+	for range min(len(s.unswept), aTurn) {
+		b := s.unswept[0]
+		s.unswept = pace.Shift(s.unswept)
+		if s.isStray(b) {
+			delete(s.strays, b)
+			s.Use(b).Release()
+		}
 	}
+}
+
+func (s *Store) isStray(b wire.Blob) bool {
+	_, found := s.strays[b]
+	return found
+}
+
+// An arrival is the place of a copy, a stage or a reader among all.
+type arrival uint64
+
+// Order implements sweep.Item.
+func (a arrival) Order() uint64 { return uint64(a) }
+
+func (s *Store) arrive() arrival {
+	s.count++
+	return arrival(s.count)
+}
+
+// eachCopy takes several turns of the loop if there are many. Done may be nil.
+func (s *Store) eachCopy(job string, visit func(*Copy), done func()) {
+	s.copySweeps.Start(sweep.Sweep[*Copy]{Job: job, Line: s.allCopies.Now, Visit: visit, Done: done}, sweep.ATurn)
 }
 
 // offLoop runs work on the files.
@@ -122,13 +160,6 @@ func (s *Store) offLoop(work, done func()) {
 	})
 }
 
-// inOrder lists the copies so that a simulation replays exactly.
-func (s *Store) inOrder() []*Copy {
-	return slices.SortedFunc(maps.Values(s.copies), compareCopies)
-}
-
-func compareCopies(a, b *Copy) int { return compareBlobs(a.cursor.Blob, b.cursor.Blob) }
-
 func compareBlobs(a, b wire.Blob) int {
 	return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Size, b.Size))
 }
@@ -137,8 +168,8 @@ func compareBlobs(a, b wire.Blob) int {
 func (s *Store) Use(b wire.Blob) *Copy {
 	c := s.copies[b]
 	if c == nil {
-		c = &Copy{store: s, name: FileName(b), cursor: blob.Cursor{Blob: b}}
-		s.copies[b] = c
+		c = &Copy{arrival: s.arrive(), store: s, name: FileName(b), cursor: blob.Cursor{Blob: b}}
+		s.copies[b], s.allCopies = c, append(s.allCopies, c)
 		if s.started && c.isStray() {
 			c.checkNow()
 		}

@@ -11,6 +11,7 @@ const mostUnwritten = 4 << 20 // of one copy; more is dropped, and fetched again
 
 // A Copy is one blob at this relay, whole or not.
 type Copy struct {
+	arrival
 	store *Store
 	name  string
 	users int
@@ -25,6 +26,7 @@ type Copy struct {
 	promised  bool   // it has been synced, so a receipt may rest on its file
 	stale     bool   // the file must go before anything more is written
 	busy      bool   // a job is changing the file, or checking it
+	syncedBy  int    // how many looks had begun when it was synced
 	era       int    // rises when the copy starts again, so that older jobs count for nothing
 
 	uploads []*upload
@@ -54,10 +56,7 @@ func (c *Copy) Promised(wasWhole bool) {
 	}
 }
 
-func (c *Copy) isStray() bool {
-	_, found := c.store.strays[c.cursor.Blob]
-	return found
-}
+func (c *Copy) isStray() bool { return c.store.isStray(c.cursor.Blob) }
 
 // Release undoes Use. The last user's file is removed once the store no longer names it.
 func (c *Copy) Release() {
@@ -159,7 +158,7 @@ func (c *Copy) seal() {
 			c.syncLater()
 			return
 		}
-		c.synced, c.promised = true, true
+		c.synced, c.promised, c.syncedBy = true, true, s.looks
 		s.observer.BlobSynced(b)
 	})
 }
@@ -169,12 +168,16 @@ func (c *Copy) remove() {
 	s, b, stays := c.store, c.cursor.Blob, c.isStray()
 	c.stale = false
 	c.run(func() error { stays = stays || s.files.Remove(c.name) != nil; return nil }, func() {
+		if stays && !s.isStray(b) {
+			s.unswept = append(s.unswept, b)
+		}
 		if stays {
 			s.strays[b] = 0
 		}
-		if c.users == 0 {
+		if c.users == 0 && s.copies[b] == c {
 			c.forgetSources() // or it would go on writing to the file of the blob's next copy
 			delete(s.copies, b)
+			s.allCopies = s.allCopies.Without(c)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -20,13 +19,14 @@ const (
 
 type patrol struct {
 	looking  bool
+	looks    int // that have begun
 	restEnds time.Duration
 	unlisted bool // the last look failed
 
 	scrubbing bool
 	scrubAt   time.Duration
-	unread    []*Copy // in the pass under way
-	readTo    int     // in the first of those
+	unread    uint64 // the order of the copy at which the pass goes on
+	readTo    int    // in that copy
 }
 
 // Unlisted reports whether the folder cannot be read, so that any file may be gone.
@@ -41,32 +41,23 @@ func (s *Store) Look(done func()) {
 	}
 	finish := sync.OnceFunc(done)
 	began, patience := h.Now(), h.After(timers.LongestLook, finish)
-	eras := make(map[*Copy]int)
-	for _, c := range s.copies {
-		if c.synced {
-			eras[c] = c.era
-		}
-	}
 	var sizes map[wire.Blob]int64
 	var err error
-	s.looking = true
+	s.looking, s.looks = true, s.looks+1
 	s.offLoop(func() { sizes, err = listBlobs(s.files) }, func() {
-		var gone []*Copy
-		for c, era := range eras {
-			if err == nil && c.era == era && sizes[c.cursor.Blob] < fileSize(c.cursor.Blob) {
-				gone = append(gone, c)
+		s.eachCopy("look", func(c *Copy) {
+			if err == nil && c.synced && c.syncedBy < s.looks && sizes[c.cursor.Blob] < fileSize(c.cursor.Blob) {
+				c.doubt(errMissing)
 			}
-		}
-		for _, c := range slices.SortedFunc(slices.Values(gone), compareCopies) {
-			c.doubt(errMissing)
-		}
-		s.looking, s.restEnds = false, h.Now()+min(lookRest*(h.Now()-began), timers.Housekeeping)
-		if s.unlisted != (err != nil) {
-			s.unlisted = err != nil
-			s.observer.ListingChanged()
-		}
-		patience.Stop()
-		finish()
+		}, func() {
+			s.looking, s.restEnds = false, h.Now()+min(lookRest*(h.Now()-began), timers.Housekeeping)
+			if s.unlisted != (err != nil) {
+				s.unlisted = err != nil
+				s.observer.ListingChanged()
+			}
+			patience.Stop()
+			finish()
+		})
 	})
 }
 
@@ -85,12 +76,9 @@ func (s *Store) scrub() {
 	if s.scrubbing || now < s.scrubAt {
 		return
 	}
-	if len(s.unread) == 0 {
-		s.unread = s.inOrder()
-	}
 	stretches := s.nextStretches()
-	if len(s.unread) == 0 {
-		s.unread, s.scrubAt = nil, now+timers.ScrubRest
+	if len(s.allCopies.From(s.unread)) == 0 {
+		s.unread, s.scrubAt = 0, now+timers.ScrubRest
 	}
 	s.scrubbing = true
 	s.offLoop(func() {
@@ -110,8 +98,14 @@ func (s *Store) scrub() {
 }
 
 func (s *Store) nextStretches() (stretches []*stretch) {
-	for left := scrubChunks; left > 0 && len(stretches) < scrubFiles && len(s.unread) > 0; {
-		c := s.unread[0]
+	rest, left := s.allCopies.From(s.unread), scrubChunks
+	for _, c := range rest[:min(len(rest), scrubFiles)] {
+		if left == 0 {
+			break
+		}
+		if c.Order() != s.unread {
+			s.unread, s.readTo = c.Order(), 0
+		}
 		until := min(s.readTo+left, c.cursor.Blob.Chunks())
 		if c.synced {
 			stretches = append(stretches, &stretch{copy: c, blob: c.cursor.Blob, era: c.era, from: s.readTo, until: until})
@@ -119,7 +113,7 @@ func (s *Store) nextStretches() (stretches []*stretch) {
 		}
 		s.readTo = until
 		if !c.synced || until == c.cursor.Blob.Chunks() {
-			s.unread, s.readTo = s.unread[1:], 0
+			s.unread, s.readTo = c.Order()+1, 0
 		}
 	}
 	return stretches

@@ -1,10 +1,8 @@
 package blobstore
 
 import (
-	"cmp"
-	"slices"
-
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/sweep"
 )
 
 // A device gives up a blob that two owners lack. So a relay that lacks one also says whether it may yet come, and says
@@ -29,20 +27,11 @@ func (s *Store) prospectsOf(b wire.Blob, awaitsFiles bool) prospects {
 
 // retell serves the devices' readers whose last answer is out of date.
 func (s *Store) retell() {
-	var outdated []*reader
 	awaitsFiles := s.awaitsFiles()
-	for _, l := range s.links {
-		for _, r := range l.readers {
-			if l.contact.Session() != nil && r.answered && r.next < r.blob.Chunks() && r.told != s.prospectsOf(r.blob, awaitsFiles) {
-				outdated = append(outdated, r)
-			}
+	s.readerSweeps.Start(sweep.Sweep[*reader]{Job: "retell", Line: s.allReaders.Now, Visit: func(r *reader) {
+		if r.link.contact.Session() != nil && r.answered && r.next < r.blob.Chunks() && r.told != s.prospectsOf(r.blob, awaitsFiles) {
+			r.answered = false
+			s.serve(r)
 		}
-	}
-	slices.SortFunc(outdated, func(a, b *reader) int {
-		return cmp.Or(cmp.Compare(a.link.number, b.link.number), cmp.Compare(a.handle, b.handle))
-	})
-	for _, r := range outdated {
-		r.answered = false
-		s.serve(r)
-	}
+	}}, sweep.ATurn)
 }

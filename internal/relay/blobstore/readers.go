@@ -23,6 +23,7 @@ const (
 
 // A reader is one transfer from this relay.
 type reader struct {
+	arrival
 	link        *link
 	handle      uint64
 	blob        wire.Blob
@@ -58,8 +59,8 @@ func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 				s.stopReader(l.readers[oldest])
 			}
 		}
-		r = &reader{link: l, handle: f.Handle, blob: *f.Blob}
-		l.readers[f.Handle] = r
+		r = &reader{arrival: s.arrive(), link: l, handle: f.Handle, blob: *f.Blob}
+		l.readers[f.Handle], s.allReaders = r, append(s.allReaders, r)
 		s.readers.Add(r.blob, r)
 		if s.readers.Total() > mostReaders {
 			s.closeLargestLink()
@@ -81,7 +82,7 @@ func (s *Store) closeLargestLink() {
 }
 
 func (s *Store) stopReader(r *reader) {
-	r.stopped = true
+	r.stopped, s.allReaders = true, s.allReaders.Without(r)
 	r.link.leave(r)
 	delete(r.link.readers, r.handle)
 	s.readers.Remove(r.blob, r)

@@ -1,9 +1,8 @@
 package blobstore
 
 import (
-	"cmp"
 	"errors"
-	"slices"
+	"math/bits"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -135,32 +134,50 @@ func (c *Copy) grew() {
 }
 
 func (s *Store) endIdleBookings() {
-	for _, c := range s.copies {
-		if s.node.Host.Now()-c.grewAt > timers.Booking {
+	s.eachCopy("end bookings", func(c *Copy) {
+		if c.booked > 0 && s.node.Host.Now()-c.grewAt > timers.Booking {
 			c.book(0)
 		}
-	}
+	}, nil)
 }
 
-// clear makes room for a blob: from what is set aside, and then from the least of the parts that stand still.
+// clear makes room for a blob: from what is spare, and then from the least of the parts that stand still. One sweep adds those up
+// by their size, to the next power of two. If they are enough, a second empties them.
 func (s *Store) clear(lack int64, wanted wire.Blob) {
+	const job = "clear"
+	if s.copySweeps.Busy(job) {
+		return
+	}
 	s.clearedAt = s.node.Host.Now()
-	lack -= s.observer.GiveUpRoom(lack)
-	var parts []*Copy
-	var total int64
-	for b, c := range s.copies {
-		if b != wanted && c.written > 0 && c.booked == 0 && !c.promised && !c.cursor.Whole() && !c.isStray() {
-			parts, total = append(parts, c), total+b.Bytes(c.written)
+	if lack -= s.observer.GiveUpRoom(lack); lack <= 0 {
+		return
+	}
+	idlePart := func(c *Copy) (bytes int64, class int) {
+		if c.cursor.Blob != wanted && c.booked == 0 && !c.promised && !c.cursor.Whole() && !c.isStray() {
+			bytes = c.cursor.Blob.Bytes(c.written)
 		}
+		return bytes, bits.Len64(uint64(bytes))
 	}
-	slices.SortFunc(parts, func(a, b *Copy) int { return cmp.Or(a.written-b.written, compareCopies(a, b)) })
-	for ; lack > 0 && total >= lack; parts = parts[1:] {
-		c := parts[0]
-		freed := c.cursor.Blob.Bytes(c.written)
-		lack, total = lack-freed, total-freed
-		c.stopSources()
-		c.empty()
-	}
+	var byClass [64]int64
+	s.eachCopy(job, func(c *Copy) {
+		bytes, class := idlePart(c)
+		byClass[class] += bytes
+	}, func() {
+		for class := range byClass {
+			byClass[class] = min(byClass[class], lack)
+			lack -= byClass[class]
+		}
+		if lack > 0 {
+			return
+		}
+		s.eachCopy(job, func(c *Copy) {
+			if bytes, class := idlePart(c); byClass[class] > 0 {
+				byClass[class] -= bytes
+				c.stopSources()
+				c.empty()
+			}
+		}, nil)
+	})
 }
 
 // writeFailed has blobs refused, so that nobody sends one in vain, until a write of the relay's own succeeds.

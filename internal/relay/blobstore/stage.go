@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/sweep"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -27,6 +28,7 @@ const mostStages, stagesAssured = 1 << 16, 16
 
 // A stage is one sender's use of a copy.
 type stage struct {
+	arrival
 	sender  roster.Key
 	blob    wire.Blob
 	copy    *Copy
@@ -60,9 +62,14 @@ type upload struct {
 
 func (s *Store) loadStages() {
 	for _, st := range record.Values[stage](s.node.Store, []byte{node.StageTable}, nil) {
-		st.copy = s.Use(st.blob)
+		s.enterStage(st)
 		s.stages.Add(st.sender, st)
 	}
+}
+
+func (s *Store) enterStage(st *stage) {
+	st.copy, st.arrival = s.Use(st.blob), s.arrive()
+	s.allStages = append(s.allStages, st)
 }
 
 // Stage takes a request from a device that may upload.
@@ -112,7 +119,8 @@ func (s *Store) mayStage(sender roster.Key, b wire.Blob) bool {
 func (s *Store) stageFor(sender roster.Key, b wire.Blob) *stage {
 	st := s.findStage(sender, b)
 	if st == nil {
-		st = &stage{sender: sender, blob: b, copy: s.Use(b)}
+		st = &stage{sender: sender, blob: b}
+		s.enterStage(st)
 	}
 	s.stages.Remove(sender, st)
 	s.stages.Add(sender, st)
@@ -134,6 +142,7 @@ func (s *Store) touch(st *stage) {
 
 func (s *Store) dropStage(st *stage) {
 	s.stages.Remove(st.sender, st)
+	s.allStages = s.allStages.Without(st)
 	for _, u := range slices.Clone(st.copy.uploads) {
 		if u.stage == st {
 			u.end()
@@ -151,22 +160,20 @@ func (s *Store) Unstage(from *mesh.Contact, f *wire.Unstage) {
 }
 
 func (s *Store) expireStages() {
-	now, cramped := s.node.Host.Clock().Wall, s.spare(s.reserve*3/2) < 0
-	for _, sender := range slices.SortedFunc(s.stages.Keys(), func(a, b roster.Key) int { return bytes.Compare(a[:], b[:]) }) {
-		for _, st := range slices.Clone(s.stages.Of(sender)) {
-			life := timers.StagedPart
-			if st.copy.cursor.Whole() || cramped {
-				life = timers.StagedWhole
-			} else if st.carried {
-				life = pouch.LongestTrip
-			}
-			if st.copy.written > st.written {
-				s.touch(st)
-			} else if now.Sub(st.grewAt).Abs() > life {
-				s.dropStage(st)
-			}
+	cramped := s.spare(s.reserve*3/2) < 0
+	s.stageSweeps.Start(sweep.Sweep[*stage]{Job: "expire", Line: s.allStages.Now, Visit: func(st *stage) {
+		life := timers.StagedPart
+		if st.copy.cursor.Whole() || cramped {
+			life = timers.StagedWhole
+		} else if st.carried {
+			life = pouch.LongestTrip
 		}
-	}
+		if st.copy.written > st.written {
+			s.touch(st)
+		} else if s.node.Host.Clock().Wall.Sub(st.grewAt).Abs() > life {
+			s.dropStage(st)
+		}
+	}}, sweep.ATurn)
 }
 
 func (u *upload) end() {

@@ -93,15 +93,19 @@ func (t *Table) LetterRemoved(q *mailbox.Queue, e mailbox.Entry) { t.followLette
 func (t *Table) followLetter(q *mailbox.Queue, e mailbox.Entry) {
 	s := subject{q.Mailbox().Address(), q.From(), e.Ref.ID}
 	if t.bySubject.Of(s) != nil && !q.HoldsOtherSealing(e.Ref) {
-		t.sweep(job{"follow a letter", s}, t.bySubject.at(s), fewClaims, t.followMessage)
+		t.sweep(job{"follow a letter", s}, t.bySubject.At(s), fewClaims, t.followMessage)
 	}
 }
 
 func (t *Table) followMessage(c *claim) {
 	wasNeeded := c.isNeeded()
 	c.message, c.audited = t.findMessage(c), false
-	if c.short && c.isNeeded() != wasNeeded {
-		t.followShortfall()
+	switch {
+	case !c.short || c.isNeeded() == wasNeeded:
+	case wasNeeded:
+		t.reviewSoon()
+	case !t.Stamps.LacksBlobs():
+		t.worsen()
 	}
 	if c.promised() {
 		t.owe(c, t.cellOwed(c))
@@ -117,7 +121,7 @@ func (t *Table) AnswerChanged(k mailbox.Kept) {
 	}
 	s := subject{mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, a.Ref.ID}
 	if a.Kind != wire.Refused && t.bySubject.Of(s) != nil {
-		t.sweep(job{"follow an ack", s}, t.bySubject.at(s), fewClaims, t.followAcks)
+		t.sweep(job{"follow an ack", s}, t.bySubject.At(s), fewClaims, t.followAcks)
 	}
 }
 

@@ -25,7 +25,7 @@ func (t *Table) HeldFor(to mailbox.Address, link *mesh.Contact) (first, others [
 	const mostClaims = 1024
 	var fitting, alone []*claim
 	heads := make(map[string]*claim)
-	for _, c := range t.byName.Of(to.Name) {
+	for _, c := range t.drawStretch(t.byName.Of(to.Name)) {
 		if c.to() != to || c.state() != wire.ClaimHeld || c.message == unopened {
 			continue
 		}
@@ -65,5 +65,14 @@ func (t *Table) HeldFor(to mailbox.Address, link *mesh.Contact) (first, others [
 
 // HoldsFor reports whether a blob waits for a device.
 func (t *Table) HoldsFor(to mailbox.Address, b wire.Blob) bool {
-	return slices.ContainsFunc(t.byName.Of(to.Name), func(c *claim) bool { return c.Blob == b && c.to() == to && c.state() == wire.ClaimHeld })
+	return slices.ContainsFunc(firstOf(t.byHolding.Of(holding{to, b}), claimsATurn), func(c *claim) bool { return c.state() == wire.ClaimHeld })
+}
+
+// drawStretch is as much of a line as one reply looks at. That is all that one sender may leave.
+func (t *Table) drawStretch(claims line) line {
+	if len(claims) <= senderClaims {
+		return claims
+	}
+	stretches := (len(claims) + senderClaims - 1) / senderClaims
+	return firstOf(claims[t.Node.Chance.IntN(stretches)*senderClaims:], senderClaims)
 }

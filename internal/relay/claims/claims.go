@@ -9,7 +9,6 @@
 package claims
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"iter"
 	"maps"
@@ -28,6 +27,7 @@ import (
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
+	"tideline.example/driftwood/internal/relay/sweep"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -66,10 +66,14 @@ type Table struct {
 	byBlob    index[wire.Blob]
 	byName    index[string] // the recipient's
 	bySender  index[roster.Key]
+	byHolding index[holding]
+	byRoute   map[mailbox.Address]index[wire.Route]
 	count     uint64 // of admissions, which gives claims an order
-	sweeps    sweeps
+	sweeps    *sweep.Sweeper[*claim]
+	promised  int // claims
 	quotas
 	couriers   map[*mesh.Peer]*courier
+	relisting  bool // some courier awaits the next listing of debts
 	recipients map[string]*recipient
 	refused    *recent.Map[wire.ID, *claim] // whose acks may still come
 
@@ -136,7 +140,8 @@ func Load(config Config) *Table {
 		claims:   make(map[wire.Ref]*claim),
 		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[string]*recipient), refused: recent.New[wire.ID, *claim](1 << 10),
 	}
-	t.short, t.sweeps.byJob = make(claimSet), make(map[job]*sweep)
+	t.short, t.sweeps = make(claimSet), sweep.New[*claim](t.Node.Host)
+	t.byHolding, t.byRoute = make(index[holding]), make(map[mailbox.Address]index[wire.Route])
 	t.bySubject, t.byBlob, t.byName, t.bySender = make(index[subject]), make(index[wire.Blob]), make(index[string]), make(index[roster.Key])
 	t.blobs = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
 	for _, stored := range record.Values[row](t.Node.Store, []byte{node.ClaimTable}, nil) {
@@ -146,6 +151,7 @@ func Load(config Config) *Table {
 		t.charge(c, true)
 	}
 	promised := slices.DeleteFunc(slices.Clone(t.all), func(c *claim) bool { return !c.promised() })
+	t.promised = len(promised)
 	for _, c := range promised {
 		c.copy.Promised(c.held)
 	}
@@ -176,7 +182,7 @@ func Load(config Config) *Table {
 func (t *Table) Blobs() *blobstore.Store { return t.blobs }
 
 // HasPromised implements stamps.Claims.
-func (t *Table) HasPromised() bool { return anyOf(maps.Values(t.claims), (*claim).promised) }
+func (t *Table) HasPromised() bool { return t.promised > 0 }
 
 // EverHeld implements stamps.Claims.
 func (t *Table) EverHeld() uint64 { return t.everHeld }
@@ -190,19 +196,22 @@ func anyOf(claims iter.Seq[*claim], matches func(*claim) bool) bool {
 	return false
 }
 
-func byOrder(a, b *claim) int { return cmp.Compare(a.order, b.order) }
-
 func (t *Table) enter(c *claim) {
 	t.Mail.RetainSender(c.Route.From, c.Route.FromKey)
 	t.count++
 	c.order, c.owedTo, c.copy, c.box = t.count, -1, t.blobs.Use(c.Blob), t.Mail.Retain(c.to())
 	t.claims[c.ref] = c
 	t.all = append(t.all, c)
-	t.bySubject.add(c.subject(c.ref.ID), c)
-	t.bySubject.add(c.subject(c.Message), c)
-	t.byBlob.add(c.Blob, c)
-	t.byName.add(c.Route.To, c)
-	t.bySender.add(c.sender, c)
+	t.bySubject.Add(c.subject(c.ref.ID), c)
+	t.bySubject.Add(c.subject(c.Message), c)
+	t.byBlob.Add(c.Blob, c)
+	t.byName.Add(c.Route.To, c)
+	t.bySender.Add(c.sender, c)
+	t.byHolding.Add(holding{c.to(), c.Blob}, c)
+	if t.byRoute[c.to()] == nil {
+		t.byRoute[c.to()] = make(index[wire.Route])
+	}
+	t.byRoute[c.to()].Add(c.Route, c)
 }
 
 func (t *Table) has(c *claim) bool { return t.claims[c.ref] == c }
@@ -211,12 +220,20 @@ func (t *Table) save(c *claim) { record.Put(t.Node.Store, rowKey(c.ref), &c.row)
 
 func (t *Table) drop(c *claim) {
 	delete(t.claims, c.ref)
-	t.all = t.all.without(c)
-	t.bySubject.remove(c.subject(c.ref.ID), c)
-	t.bySubject.remove(c.subject(c.Message), c)
-	t.byBlob.remove(c.Blob, c)
-	t.byName.remove(c.Route.To, c)
-	t.bySender.remove(c.sender, c)
+	t.all = t.all.Without(c)
+	t.bySubject.Remove(c.subject(c.ref.ID), c)
+	t.bySubject.Remove(c.subject(c.Message), c)
+	t.byBlob.Remove(c.Blob, c)
+	t.byName.Remove(c.Route.To, c)
+	t.bySender.Remove(c.sender, c)
+	t.byHolding.Remove(holding{c.to(), c.Blob}, c)
+	t.byRoute[c.to()].Remove(c.Route, c)
+	if len(t.byRoute[c.to()]) == 0 {
+		delete(t.byRoute, c.to())
+	}
+	if c.promised() {
+		t.promised--
+	}
 	t.charge(c, false)
 	t.endLoan(c)
 	t.endShort(c)
@@ -248,6 +265,9 @@ func (t *Table) tryToHold(c *claim) {
 	if !c.copy.Synced() || c.message == absent {
 		return
 	}
+	if !c.short {
+		t.promised++
+	}
 	t.endShort(c)
 	c.held = true
 	t.everHeld++
@@ -261,7 +281,7 @@ func (c *claim) state() wire.ClaimState {
 	switch {
 	case c.message == absent:
 		return wire.LacksLetter
-	case c.held:
+	case c.held && c.copy.Synced(): // a claim may hear of its file's failure some turns later
 		return wire.ClaimHeld
 	}
 	return wire.LacksBlob
@@ -269,32 +289,23 @@ func (c *claim) state() wire.ClaimState {
 
 // BlobSynced implements blobstore.Observer.
 func (t *Table) BlobSynced(b wire.Blob) {
-	t.sweep(job{"hold", b}, t.byBlob.at(b), claimsATurn, t.tryToHold)
+	t.sweep(job{"hold", b}, t.byBlob.At(b), claimsATurn, t.tryToHold)
 }
 
-// GiveUpRoom implements blobstore.Observer. What is set aside goes sooner for room, as letters do. It returns what it
+// GiveUpRoom implements blobstore.Observer. Spare claims go sooner for room, as letters do. It returns what it
 // has freed at once, and may free more afterwards.
 func (t *Table) GiveUpRoom(bytes int64) (freed int64) {
-	t.sweep(job{what: "make room"}, t.everyClaim, claimsATurn, func(c *claim) {
-		sharers := t.byBlob.Of(c.Blob)
-		if bytes <= 0 || sharers[0] != c || slices.ContainsFunc(sharers, func(c *claim) bool { return !c.box.SetAside() }) {
+	t.sweep(job{what: "make room"}, t.all.Now, claimsATurn, func(c *claim) {
+		sharers := firstOf(t.byBlob.Of(c.Blob), fewClaims)
+		if bytes <= 0 || !c.box.Spare() || slices.ContainsFunc(sharers, func(c *claim) bool { return !c.box.Spare() }) {
 			return
 		}
-		bytes -= c.Blob.Size
-		t.sweep(job{"drop", c.Blob}, t.byBlob.at(c.Blob), fewClaims, t.dropIfAside)
+		t.drop(c)
 		if t.byBlob.Of(c.Blob) == nil {
-			freed += c.Blob.Size
+			bytes, freed = bytes-c.Blob.Size, freed+c.Blob.Size
 		}
 	})
 	return freed
-}
-
-func (t *Table) everyClaim() line { return t.all }
-
-func (t *Table) dropIfAside(c *claim) {
-	if c.box.SetAside() {
-		t.drop(c)
-	}
 }
 
 func (t *Table) fetchFromCell(c *claim, cell int) {
@@ -305,16 +316,16 @@ func (t *Table) fetchFromCell(c *claim, cell int) {
 
 // Purged implements mailbox.Pins.
 func (t *Table) Purged(to mailbox.Address) {
-	t.sweep(job{"drop", to}, t.byName.at(to.Name), fewClaims, func(c *claim) {
-		if c.to() == to {
-			t.dropIfAside(c)
+	t.sweep(job{"drop", to}, t.byName.At(to.Name), fewClaims, func(c *claim) {
+		if c.to() == to && c.box.SetAside() {
+			t.drop(c)
 		}
 	})
 }
 
 // Housekeep follows the claims' mailboxes, and drops the claims that have expired.
 func (t *Table) Housekeep() {
-	t.sweep(job{what: "tend"}, t.everyClaim, claimsATurn, t.tend)
+	t.sweep(job{what: "tend"}, t.all.Now, claimsATurn, t.tend)
 	maps.DeleteFunc(t.recipients, func(name string, r *recipient) bool { return r.Closed() && t.Serving(name) == nil })
 	t.offerAgain()
 	t.followShortfall()

@@ -1,6 +1,7 @@
 package claims
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/relay/keyring"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/sweep"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -29,9 +31,13 @@ type courier struct {
 	peer  *mesh.Peer
 
 	debts        map[*claim]*debt
-	blocking     claimSet // the debts from before the last restart
-	onLostStore  claimSet // those that the peer holds, but in a store that replaces a lost one
-	queue        []*claim // what is left of the pass under way
+	blocking     claimSet  // the debts from before the last restart
+	onLostStore  claimSet  // those that the peer holds, but in a store that replaces a lost one
+	queue        list.List // the debts; each goes to the back as a pass comes to it
+	pass         int
+	listing      listing
+	awaited      bool     // the first listing took several turns, so the relay must be told when it ends
+	listed       bool     // all that it was owed at the restart is among its debts
 	offered      []*claim // in the manifest that awaits its answer
 	round        uint64   // of that manifest
 	afterLetters bool     // the peer had by then taken all the letters that it would
@@ -42,7 +48,19 @@ type courier struct {
 
 type claimSet map[*claim]bool
 
+// A listing says whether every claim that the peer should have is about to become a debt.
+type listing uint8
+
+const (
+	notListing listing = iota
+	awaitsListing
+	beingListed
+)
+
 type debt struct {
+	claim       *claim
+	place       *list.Element // in the queue
+	pass        int           // the last that came to it
 	since       time.Duration
 	lacksLetter bool
 }
@@ -50,26 +68,79 @@ type debt struct {
 // Restart implements replicate.Custodian.
 func (t *Table) Restart(p *mesh.Peer) {
 	old := t.couriers[p]
-	x := &courier{table: t, peer: p, debts: make(map[*claim]*debt), blocking: make(claimSet), onLostStore: make(claimSet), listedAt: t.Node.Host.Now()}
+	x := &courier{table: t, peer: p, debts: make(map[*claim]*debt), blocking: make(claimSet), onLostStore: make(claimSet)}
 	if old != nil {
 		old.next.Stop()
 		x.round = old.round + 1
 	}
 	t.couriers[p] = x
-	for _, c := range t.claims {
-		if c.promised() && t.cellOwed(c) == p.Cell() {
-			x.debts[c] = &debt{since: -timers.Round}
-			if c.held {
-				x.blocking[c] = true
-			}
+	t.list(x)
+	x.awaited = !x.listed
+}
+
+// list makes a debt of each claim that a peer should have. Couriers share one sweep, since a roster restarts them all.
+func (t *Table) list(x *courier) {
+	x.listing, x.listedAt, t.relisting = awaitsListing, t.Node.Host.Now(), true
+	t.listDebts()
+}
+
+func (t *Table) listDebts() {
+	j := job{what: "list debts"}
+	if !t.relisting || t.sweeps.Busy(j) {
+		return
+	}
+	t.relisting = false
+	var couriers []*courier
+	for _, p := range t.Mesh.Peers() {
+		if x := t.couriers[p]; x != nil && x.listing == awaitsListing {
+			x.listing, couriers = beingListed, append(couriers, x)
 		}
 	}
+	t.sweeps.Start(sweep.Sweep[*claim]{Job: j, Line: t.all.Now, Visit: t.listDebt, Done: func() {
+		for _, x := range couriers {
+			x.endListing()
+		}
+		t.listDebts()
+	}}, claimsATurn)
+}
+
+func (t *Table) listDebt(c *claim) {
+	cell := t.cellOwed(c)
+	if !c.promised() || cell < 0 {
+		return
+	}
+	for _, p := range t.Mesh.Cell(cell) {
+		x := t.couriers[p]
+		if x == nil || x.listing != beingListed {
+			continue
+		}
+		x.owe(c)
+		if !x.listed {
+			x.debts[c].since = -timers.Round
+		}
+		if !x.listed && c.held {
+			x.blocking[c] = true
+		}
+	}
+}
+
+func (x *courier) endListing() {
+	t := x.table
+	x.listing = notListing
+	if x.listed || t.couriers[x.peer] != x {
+		return
+	}
+	x.listed = true
 	x.startPass()
+	if len(x.blocking) == 0 && x.awaited {
+		t.Node.Host.After(0, func() { t.Confirmed(x.peer) })
+	}
 }
 
 // Owes implements replicate.Custodian.
 func (t *Table) Owes(p *mesh.Peer) bool {
-	return t.couriers[p] == nil || len(t.couriers[p].blocking) > 0
+	x := t.couriers[p]
+	return x == nil || !x.listed || len(x.blocking) > 0
 }
 
 // OnLostStore implements replicate.Custodian.
@@ -98,15 +169,8 @@ func (t *Table) owe(c *claim, cell int) {
 func (t *Table) offerAgain() {
 	maps.DeleteFunc(t.couriers, func(p *mesh.Peer, _ *courier) bool { return !slices.Contains(t.Mesh.Peers(), p) })
 	for _, p := range t.Mesh.Peers() {
-		x, now := t.couriers[p], t.Node.Host.Now()
-		if x == nil || p.Cell() != t.Node.Cell() || now < x.listedAt+timers.FullComparison {
-			continue
-		}
-		x.listedAt = now
-		for _, c := range t.claims {
-			if c.owedTo == p.Cell() {
-				x.owe(c)
-			}
+		if x := t.couriers[p]; x != nil && p.Cell() == t.Node.Cell() && x.listing == notListing && t.Node.Host.Now() >= x.listedAt+timers.FullComparison {
+			t.list(x)
 		}
 	}
 }
@@ -114,7 +178,8 @@ func (t *Table) offerAgain() {
 func (x *courier) owe(c *claim) {
 	h := x.table.Node.Host
 	if x.debts[c] == nil {
-		x.debts[c] = &debt{since: h.Now()}
+		d := &debt{claim: c, pass: x.pass, since: h.Now()}
+		x.debts[c], d.place = d, x.queue.PushBack(d)
 	}
 	if x.offered == nil {
 		x.next.NoLater(h, h.Now()+timers.Round, x.startPass)
@@ -123,6 +188,7 @@ func (x *courier) owe(c *claim) {
 
 func (x *courier) settle(c *claim) {
 	if x.debts[c] != nil {
+		x.queue.Remove(x.debts[c].place)
 		delete(x.debts, c)
 		x.passes = 0
 		x.strike(x.blocking, c)
@@ -138,34 +204,41 @@ func (x *courier) strike(set claimSet, c *claim) {
 	delete(set, c)
 }
 
-// startPass leaves out young claims, most of which are delivered, or held by all, before long.
 func (x *courier) startPass() {
-	x.queue, x.offered = nil, nil
+	x.offered = nil
 	if len(x.debts) == 0 || x.peer.Version() == 0 {
 		return // a new link restarts the courier
 	}
-	for c, d := range x.debts {
-		if x.table.Node.Host.Now()-d.since >= timers.Round/2 {
-			x.queue = append(x.queue, c)
-		}
-	}
-	slices.SortFunc(x.queue, byOrder)
+	x.pass++
 	x.sendManifest()
 }
 
+// nextDebt is the first that the pass has not come to, or nil.
+func (x *courier) nextDebt() *debt {
+	if first := x.queue.Front(); first != nil && first.Value.(*debt).pass != x.pass {
+		return first.Value.(*debt)
+	}
+	return nil
+}
+
+// sendManifest leaves out young claims, most of which are delivered, or held by all, before long.
 func (x *courier) sendManifest() {
 	t := x.table
 	x.round, x.afterLetters = x.round+1, t.HasTakenLetters(x.peer)
 	manifest, signers := &wire.ClaimManifest{Round: x.round}, keyring.New(t.Cards, nil)
-	for x.offered = nil; len(x.queue) > 0 && len(x.offered) < manifestItems; x.queue = x.queue[1:] {
-		c := x.queue[0]
-		if x.debts[c] == nil {
+	x.offered = nil
+	for looked := 0; x.nextDebt() != nil && len(x.offered) < manifestItems && looked < claimsATurn; looked++ {
+		d := x.nextDebt()
+		d.pass = x.pass
+		x.queue.MoveToBack(d.place)
+		if t.Node.Host.Now()-d.since < timers.Round/2 {
 			continue
 		}
+		c := d.claim
 		item := wire.HandedClaim{Claim: c.Claim, Body: c.body}
 		signers.Add(t.Mail.SenderCard(c.Route.From, c.Route.FromKey))
 		// A letter that still waits comes with the rounds of mail. An ack may not have come yet.
-		if x.debts[c].lacksLetter {
+		if d.lacksLetter {
 			item.Ack = t.messageAck(c).Handed()
 		}
 		if item.Ack != nil {
@@ -177,6 +250,8 @@ func (x *courier) sendManifest() {
 		manifest.Cards = signers.Bytes()
 		x.peer.Send(manifest)
 		t.Node.After(&x.next, timers.Round, x.startPass)
+	} else if x.nextDebt() != nil {
+		t.Node.After(&x.next, timers.Breather, x.sendManifest)
 	} else if len(x.debts) > 0 {
 		t.Node.After(&x.next, pace.Backoff(timers.FirstRoundRetry/4, x.passes, timers.Round), x.startPass)
 		x.passes++
@@ -218,8 +293,8 @@ func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHold
 	t := x.table
 	x.debts[c].lacksLetter = state == wire.LacksLetter
 	switch {
-	case c.box.Lost() && f.Version == t.Node.Version() && (state == wire.ClaimRefused || (state == wire.LacksLetter && x.afterLetters)):
-		x.settle(c) // a lost phone's mail is the first to go from a full disk, and so must not hold up a verdict
+	case c.box.Lost() && f.Version == t.Node.Version() && state == wire.LacksLetter && c.hasLetter() && x.afterLetters:
+		x.settle(c) // the peer has purged that phone's mail
 	case state == wire.LacksLetter && c.hasLetter():
 		for _, q := range c.box.Pair(c.Route.From) {
 			t.OfferLetter(x.peer, q)

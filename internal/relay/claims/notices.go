@@ -70,7 +70,7 @@ func (t *Table) RecipientAsked(name string, device *mesh.Contact) {
 		return
 	}
 	t.recipients[name] = &recipient{Contact: device}
-	t.sweep(job{"give notice", name}, t.byName.at(name), fewClaims, t.noticeLater)
+	t.sweep(job{"give notice", name}, t.byName.At(name), fewClaims, t.noticeLater)
 }
 
 func (t *Table) noticeLater(c *claim) { t.awaitAck(c, 0) }

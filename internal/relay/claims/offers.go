@@ -1,6 +1,7 @@
 package claims
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
@@ -172,7 +173,7 @@ func (t *Table) giveReceipt(c *claim) {
 	version, to := t.Node.Version(), *c.origin
 	vouch := wire.Vouch{Seat: t.Node.Seat(), Version: version, Proof: pair.Receipt(c.ref, version, t.Mesh.Stamps())}
 	t.Mesh.ReceiptOnDisk(func() {
-		if version == t.Node.Version() && c.held {
+		if version == t.Node.Version() && c.held && c.copy.Synced() {
 			t.Reply(to, &wire.ClaimStatus{Claim: c.ref.ID, State: wire.ClaimHeld, Vouch: vouch})
 		} else {
 			t.giveReceipt(c)
@@ -180,13 +181,18 @@ func (t *Table) giveReceipt(c *claim) {
 	})
 }
 
-// TellSenders shows a lost phone's new card to those whose blobs wait for it.
+// TellSenders shows a lost phone's new card to those whose blobs wait for it. Each is told by the way of its latest claims.
 func (t *Table) TellSenders(name string) {
-	told := make(map[node.Origin]bool)
-	for _, c := range t.byName.Of(name) {
-		if c.origin != nil && !told[*c.origin] && t.Cards.View(name).Excludes(c.Route.ToKey) {
-			told[*c.origin] = true
-			t.Reply(*c.origin, t.Cards.Answer(name))
+	view := t.Cards.View(name)
+	for _, key := range slices.DeleteFunc(view.Keys(), func(key wire.KeyID) bool { return !view.Excludes(key) }) {
+		for _, claims := range t.latestFromEach(mailbox.Address{Name: name, Key: key}) {
+			told := make(map[node.Origin]bool)
+			for _, c := range claims {
+				if c.origin != nil && !told[*c.origin] {
+					told[*c.origin] = true
+					t.Reply(*c.origin, t.Cards.Answer(name))
+				}
+			}
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (t *Table) weed(c *claim) {
 		return
 	}
 	a.weedAt = now + timers.Clearing
-	t.sweep(job{"weed", c.sender}, t.bySender.at(c.sender), claimsATurn, func(old *claim) {
+	t.sweep(job{"weed", c.sender}, t.bySender.At(c.sender), claimsATurn, func(old *claim) {
 		if old.charged && !old.promised() && !old.copy.Growing() && old.message == absent {
 			t.drop(old)
 		}

@@ -22,12 +22,12 @@ type shortfall struct {
 
 // BlobFailed implements blobstore.Observer.
 func (t *Table) BlobFailed(b wire.Blob) {
-	for _, c := range t.byBlob.Of(b) {
-		if c.held {
+	t.sweep(job{"fall short", b}, t.byBlob.At(b), fewClaims, func(c *claim) {
+		if c.held && !c.copy.Synced() {
 			t.fallShort(c)
 		}
 		t.fetchFromCell(c, t.Node.Roster().Home(c.Route.To))
-	}
+	})
 }
 
 // ListingChanged implements blobstore.Observer.

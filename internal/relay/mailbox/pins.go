@@ -9,6 +9,8 @@ type Pins interface {
 	PinsAck(to Address, from string, id wire.ID) bool
 	// Purged says that a mailbox has been set aside for long enough. Its claims must end, and release it.
 	Purged(Address)
+	// StrandedFiles lists the senders of files that a lost phone awaited, and that nobody has sent again.
+	StrandedFiles(Address) []wire.Sender
 }
 
 // Pin must be called before any mail comes.
@@ -17,6 +19,7 @@ func (s *Store) Pin(pins Pins) { s.pins = pins }
 type noPins struct{}
 
 func (noPins) PinsAck(Address, string, wire.ID) bool { return false }
+func (noPins) StrandedFiles(Address) []wire.Sender   { return nil }
 func (noPins) Purged(Address)                        {}
 
 // Retain keeps a mailbox, and has it handed off or set aside, even while it has no letters. Each call needs its Release.

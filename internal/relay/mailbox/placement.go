@@ -64,6 +64,10 @@ func (m *Mailbox) ForNobody() bool { return m.Lost() && !m.gone }
 // SetAside reports whether the mailbox is kept only in case a thief took it away. It may be nil.
 func (m *Mailbox) SetAside() bool { return m != nil && m.aside != nil }
 
+// Spare reports whether the mailbox may go for room: its new owners have confirmed it, or no device ever had its key.
+// A lost phone's owners have the only copies of its mail.
+func (m *Mailbox) Spare() bool { return m.SetAside() && m.OwedTo() < 0 }
+
 // OwedTo is the cell whose relays must be given the mailbox's claims, or -1. The mailbox may be nil.
 func (m *Mailbox) OwedTo() (cell int) {
 	if m != nil && !m.ForNobody() && (m.shared || m.mustHandOff()) {
@@ -203,13 +207,13 @@ func (s *Store) resolveDoubts() {
 
 const purgedATurn = 1024
 
-// purge deletes what has been set aside for a roster's longest life, or sooner for room. It may stop after any turn, and
-// the mailbox may then come back. So what is left must be whole: a queue goes from its end, and claims after their letters.
+// purge deletes what has been set aside for a roster's longest life, and what is spare sooner for room. It may stop after
+// any turn, and the mailbox may then come back. So what is left must be whole: a queue goes from its end, and claims after their letters.
 func (s *Store) purge() {
 	cramped := s.node.Store.Room() < s.limits.DiskReserve
 	var doomed []*Mailbox
 	for m := range s.tree.All {
-		if m.aside != nil && (cramped || s.node.Outlived(m.aside.since)) {
+		if m.aside != nil && ((cramped && m.Spare()) || s.node.Outlived(m.aside.since)) {
 			doomed = append(doomed, m)
 		}
 	}

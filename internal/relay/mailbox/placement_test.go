@@ -1,6 +1,7 @@
 package mailbox_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,25 @@ import (
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/relaytest"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
 )
+
+// handOffFirstMailbox makes that of device 0 spare, and leaves that of device 1 where it is.
+func handOffFirstMailbox(l *relaytest.Lone) {
+	l.Publish(func(r *roster.Roster) {
+		var added roster.Cell
+		for seat := range added.Relays {
+			added.Relays[seat], _ = rostertest.NewRelay(l.World, fmt.Sprint("added-", seat))
+		}
+		r.Cells = append(r.Cells, added)
+		last := len(r.Cells) - 1
+		for i := 0; i == 0 || r.Home(relaytest.Card(0, 1).Name) != last || r.Home(relaytest.Card(1, 1).Name) == last; i++ {
+			r.Cells[last].Name = fmt.Sprint("added", i)
+		}
+	})
+	l.Machine.Do(func() { l.Mail.HandedOff(len(l.Node.Roster().Cells) - 1) })
+}
 
 // A purge goes in many steps. They must not use up the ten minutes for which another mailbox's
 // card is doubted, or a relay that is short of room would delete a new phone's mail with the rest.
@@ -20,10 +39,8 @@ func TestALongPurgeShortensNoDoubt(t *testing.T) {
 	}
 	forNewPhone := l.NewLetter(relaytest.Card(2, 1), relaytest.Card(1, 2), nil, 0)
 	l.Add(forNewPhone)
-	l.Machine.Do(func() {
-		l.Cards.Learn(relaytest.Card(0, 2))
-		l.Cards.Learn(relaytest.Card(1, 1))
-	})
+	handOffFirstMailbox(l)
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(1, 1)) })
 	l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity)
 	l.World.Run(time.Minute)
 	if left := l.Mail.Memory().Mailboxes; left != 1 || !l.Mail.Holds(forNewPhone.Place()) {
@@ -81,7 +98,7 @@ func TestAPurgeThatStopsHalfwayLeavesNoGap(t *testing.T) {
 	write(l, 1, 0, letters)
 	old := relaytest.Card(0, 1)
 	q := l.Mail.Queue(mailbox.Address{Name: old.Name, Key: old.KeyID()}, relaytest.Card(1, 1).Name)
-	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(0, 2)) })
+	handOffFirstMailbox(l)
 	for left := letters; left > 0; left = q.Len() {
 		l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity)
 		for waited := time.Duration(0); q.Len() == left; waited += time.Millisecond {
@@ -106,7 +123,8 @@ func TestALostPhonesMailIsNotWantedAgainOnceItIsPurged(t *testing.T) {
 	l := enrolled(t, 1, mailbox.Limits{})
 	left := l.Write(1, 0, nil)
 	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(0, 2)) })
-	l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity)
+	l.World.Run(rostertest.MaxLife + time.Hour)
+	l.Publish(nil)
 	l.World.Run(time.Minute)
 	if holding := l.Mail.Holding(left.Place()); holding != (wire.LetterHolding{Purged: true}) {
 		t.Errorf("it replies %+v", holding)

@@ -11,7 +11,41 @@ import (
 // Stranded lists the senders whose mail a device's predecessors left untaken, and who have not sent it again.
 // Only the lost phone's keys open what the owners hold. The list is in the order
 // of the names, starts after one, and ends with the name that takes it to the given length.
-func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sender) {
+func (s *Store) Stranded(to Address, after string, most int) []wire.Sender {
+	senders := slices.Concat(s.strandedLetters(to, after, most), s.strandedFiles(to.Name, after))
+	slices.SortStableFunc(senders, func(a, b wire.Sender) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), slices.Compare(a.Key[:], b.Key[:]))
+	})
+	senders = slices.Compact(senders)
+	for end := most; end < len(senders); end++ {
+		if senders[end].From != senders[end-1].From {
+			return senders[:end]
+		}
+	}
+	return senders
+}
+
+// strandedFiles is for messages whose letters a lost phone took, and whose files it did not.
+func (s *Store) strandedFiles(name, after string) (senders []wire.Sender) {
+	for _, m := range s.mailboxes[name] {
+		if !m.Lost() {
+			continue
+		}
+		for _, item := range s.pins.StrandedFiles(m.address) {
+			if from := s.sender(item.From, item.Key); item.From > after && from != nil && m.mayStrand(from) {
+				senders = append(senders, item)
+			}
+		}
+	}
+	return senders
+}
+
+// mayStrand reports whether a key's mail for a lost phone is worth telling its replacement of by now.
+func (m *Mailbox) mayStrand(from *sender) bool {
+	return !from.void && (!m.awaitsSenders() || m.store.cards.View(from.card.Name).Gone(from.id))
+}
+
+func (s *Store) strandedLetters(to Address, after string, most int) (senders []wire.Sender) {
 	var queues []*Queue
 	for _, m := range s.mailboxes[to.Name] {
 		for q := range m.allQueues {
@@ -50,7 +84,7 @@ func (s *Store) MayStrandMore(name string) bool {
 }
 
 func (q *Queue) stranded(from *sender, budget *int) (item wire.Sender, stranded bool) {
-	if from.void || (q.to.awaitsSenders() && !q.to.store.cards.View(q.from).Gone(from.id)) {
+	if !q.to.mayStrand(from) {
 		return item, false
 	}
 	for _, last := range q.chainEnds(from, budget) {

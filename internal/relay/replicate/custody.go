@@ -141,8 +141,12 @@ func (r *Replicator) checkSettled() {
 // passes on what it has heard to the next cell, which may have been added since.
 func (r *Replicator) tellIfSettled(p *mesh.Peer) {
 	c, version := r.couriers[p], r.node.Version()
-	told := r.phase == settled && (!r.node.Seated() || c.suppliesCards() && !c.toMate() && p.Version() == version) && p.Send(r.finished(version, false))
-	if told && p.Cell() == r.ownHeir() {
+	toNextCell := c.suppliesCards() && !c.toMate() && p.Version() == version
+	if r.phase != settled || (r.node.Seated() && !toNextCell) {
+		return
+	}
+	r.showSignedHandOvers(p)
+	if p.Send(r.finished(version, false)) && p.Cell() == r.ownHeir() {
 		c.askBehind(func(theirs uint64) { c.notedHandOver = min(theirs, version) })
 	}
 }

@@ -155,11 +155,8 @@ func (c *courier) sendParcel(rd *round) {
 		c.node.Counters.HandedOn += uint64(len(sent))
 		c.ask(rd, parcel, func(answer wire.Frame) {
 			for _, o := range c.stillOwed(rd, sent, answer) {
-				// A letter is refused for want of those before it, so a retry offers the whole queue. A lost phone's
-				// mail is the first to go from a full disk, and so must not hold up a verdict.
-				if !o.queue.Mailbox().Lost() {
-					rd.lacking.add(wholeOf(o.queue))
-				}
+				// A letter is refused for want of those before it, so a retry offers the whole queue.
+				rd.lacking.add(wholeOf(o.queue))
 			}
 		})
 		// Without a pause, reading and its garbage would take both cores of a small relay from live mail.

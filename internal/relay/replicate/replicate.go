@@ -7,6 +7,7 @@
 package replicate
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ type Replicator struct {
 	mail    *mailbox.Store
 	answers *answersync.Syncer
 	stamps  *stamps.Watch
+	key     ed25519.PrivateKey
 	onReady func()
 	blobs   Custodian
 	oldAcks OldAcks
@@ -64,8 +66,8 @@ type Replicator struct {
 
 // New returns a replicator that starts no round until FollowRoster. It calls onReady when the
 // relay has caught up.
-func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailbox.Store, watch *stamps.Watch, onReady func()) *Replicator {
-	r := &Replicator{node: n, mesh: links, cards: directory, mail: mail, stamps: watch, onReady: onReady,
+func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailbox.Store, watch *stamps.Watch, key ed25519.PrivateKey, onReady func()) *Replicator {
+	r := &Replicator{node: n, mesh: links, cards: directory, mail: mail, stamps: watch, key: key, onReady: onReady,
 		answers:    answersync.New(n, links, directory, mail),
 		saidMended: make(map[roster.Key][]wire.Removal), saidHandOvers: make(map[roster.Key][]wire.HandOver)}
 	r.loadTakeover()
@@ -100,6 +102,9 @@ func (r *Replicator) PeerOpened(p *mesh.Peer) { r.stamps.ShowTo(p) }
 
 // PeerSaidVersion implements mesh.Observer.
 func (r *Replicator) PeerSaidVersion(p *mesh.Peer) {
+	if r.couriers[p].suppliesCards() {
+		r.showSignedHandOvers(p)
+	}
 	r.tellIfSettled(p)
 	r.cards.RepeatWants(p)
 	r.couriers[p].restart()
