@@ -34,6 +34,9 @@ means that a backup was never used. That load printed it three times on seeds 52
 
 Seed 52107 also had the only `BROKEN` line of the five: [a row was `safe` on an overtaken answer](bugs/copy-vouches-for-an-overtaken-safe.md).
 
+Two shorter runs followed at 0a726649, and lost no saved mail. In seed 52108 a restored phone sent three cancelled texts, which were cancelled as their phones were cut off or awaited adoption.
+In seed 52109 a new phone reported an `unsure` gap for a sender whose mail had all been delivered. That is not traced.
+
 ## The upgrade from 3.0.0
 
 `UPGRADE=1` upgrades a loaded network one relay at a time, then the desk, and then the devices, managers first. Mail, files, three teams and roll calls go on meanwhile.
