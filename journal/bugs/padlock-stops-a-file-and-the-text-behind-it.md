@@ -1,0 +1,11 @@
+# The padlock stops a message whose photos are not ready
+
+Open.
+
+**Who found it.** An independent test of the clients.
+
+**How it shows.** She chooses eight photos, and touches Send and then the padlock. Neither the photos nor their text leave, and the locked page does not say so.
+
+**Cause.** `sender.js` starts a message only after its photos are reduced and uploaded. The lock refuses those calls.
+
+**Script.** `cases/bug-client-padlock-stops-a-file-and-the-text-behind-it`.
