@@ -2,11 +2,13 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -17,6 +19,9 @@ import (
 
 // mostBodies is for one sender. An honest one has a body under way for each time that it was restored.
 const mostBodies = 8
+
+// displacedFor is how long a body that has made way takes no other's place.
+const displacedFor = time.Minute
 
 // Progress is what has become of a body.
 type Progress uint8
@@ -40,7 +45,9 @@ func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byt
 		f.BodyUsed(b) // damage has cost a page
 	}
 	if w := f.wants[b]; w == nil || !w.isBody() {
-		f.makeRoomForBody(from)
+		if !f.makeRoomForBody(from, b) {
+			return nil
+		}
 		f.shelf.Hold(b)
 		f.wantFor(b, "").since = f.begin()
 	}
@@ -116,11 +123,26 @@ func (f *Fetcher) AwaitedBodies() (blobs []wire.Blob) {
 	return blobs
 }
 
-// makeRoomForBody has a sender's newest make way, since relays deliver a thief's letters after saved mail.
-func (f *Fetcher) makeRoomForBody(from roster.Key) {
-	if bodies := f.bodies.Of(from); len(bodies) >= mostBodies {
-		f.BodyUsed(bodies[len(bodies)-1].blob)
+// makeRoomForBody reports whether a sender has a place for another. One that the owners lack makes way first, as when its sender
+// gave it up, and otherwise the newest, since relays deliver a thief's letters after saved mail. A body that has made way takes no
+// other's place for a while, or they would do that in turns and none would come.
+func (f *Fetcher) makeRoomForBody(from roster.Key, b wire.Blob) bool {
+	bodies := f.bodies.Of(from)
+	if len(bodies) < mostBodies {
+		return true
 	}
+	if f.displaced[b] {
+		return false
+	}
+	lacking := lists.Find(bodies, func(w *want) bool { return f.downloads.Gone(w.blob) })
+	other := cmp.Or(lacking, bodies[len(bodies)-1]).blob
+	f.BodyUsed(other)
+	f.displaced[other] = true
+	f.env.Host.After(displacedFor, func() {
+		delete(f.displaced, other)
+		f.hooks.BodyMoved(other, Stalled)
+	})
+	return true
 }
 
 // Wants reports whether a blob is wanted, and is not in its message yet.

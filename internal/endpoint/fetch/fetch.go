@@ -50,6 +50,7 @@ type Fetcher struct {
 	owed                map[wire.ID]*want            // by claim
 	unsynced            map[wire.Blob]bool           // whole, but not yet on disk
 	unfetched           map[wire.Blob]wire.ID        // see mayRead
+	displaced           map[wire.Blob]bool           // see makeRoomForBody
 	limit               int64
 	roomLook, reviewing host.Alarm
 }
@@ -132,6 +133,7 @@ func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Sched
 	f.wants, f.owed, f.unsynced = make(map[wire.Blob]*want), make(map[wire.ID]*want), make(map[wire.Blob]bool)
 	f.downloads = bulk.NewDownloader(env, links, shelf, bulk.DownloadHooks{Moved: f.moved, Lacking: f.lacking})
 	f.senders, f.unfetched = make(map[string]*sender), make(map[wire.Blob]wire.ID)
+	f.displaced = make(map[wire.Blob]bool)
 	var stored []*want
 	for _, w := range record.Values[want](env.Store, []byte{rows.FetchTable}, nil) {
 		stored = append(stored, w)
