@@ -132,18 +132,27 @@ func (f patchyFile) ReadAt(p []byte, at int64) (n int, err error) {
 			return n, io.EOF
 		}
 		part := p[n:][:min(int64(len(p)-n), sector-from%sector, f.size-from)]
-		if _, err = durable.ReadAt(f.file, part, from); errors.Is(err, syscall.EIO) && (f.reads(0) || f.reads(f.size-1)) {
-			clear(part)
-			err = nil
-		}
-		if err == nil {
+		if err = f.readSector(part, from); err == nil {
 			n += len(part)
 		}
 	}
 	return n, err
 }
 
-func (f patchyFile) reads(at int64) bool {
-	n, _ := f.file.ReadAt(make([]byte, 1), at)
-	return n == 1
+// readSector takes a sector for bad only if it fails between two moments at which the disk works.
+func (f patchyFile) readSector(p []byte, at int64) error {
+	for range 2 {
+		if _, err := durable.ReadAt(f.file, p, at); !errors.Is(err, syscall.EIO) || !f.diskWorks() {
+			return err
+		}
+	}
+	clear(p)
+	return nil
+}
+
+func (f patchyFile) diskWorks() bool {
+	durable.DropCache(f.file)
+	first, _ := f.file.ReadAt(make([]byte, 1), 0)
+	last, _ := f.file.ReadAt(make([]byte, 1), f.size-1)
+	return first+last > 0
 }

@@ -74,3 +74,30 @@ func TestABackupThatIsCutShortOrWhollyUnreadableIsRefused(t *testing.T) {
 		t.Errorf("one that cannot be read gives %v", err)
 	}
 }
+
+// A looseStick fails a run of reads, and is sound.
+type looseStick struct {
+	*bytes.Reader
+	reads, first, count int
+}
+
+func (s *looseStick) ReadAt(p []byte, at int64) (int, error) {
+	if s.reads++; s.first <= s.reads && s.reads < s.first+s.count {
+		return 0, syscall.EIO
+	}
+	return s.Reader.ReadAt(p, at)
+}
+
+func TestAStickThatFailsForAMomentIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	dir, _ := withMail(t)
+	good := dt.Must(os.ReadFile(backUp(t, dir)))
+	for count := range 12 {
+		stick := &looseStick{Reader: bytes.NewReader(good)}
+		backup := dt.Must(devicedir.ReadBackup(stick, stick.Size()))
+		stick.first, stick.count = stick.reads+1, count
+		if err := backup.Check(); err != nil && !errors.Is(err, syscall.EIO) {
+			t.Errorf("after %d failed reads it says %v", count, err)
+		}
+	}
+}

@@ -239,7 +239,7 @@ func (f Folder) shredLeftovers() error {
 	return errors.Join(err, f.emptyDir(sentDir, shred))
 }
 
-// emptyDir takes the files out of a directory of the folder, and then removes it.
+// emptyDir takes the files out of a directory of the folder, and then removes it. A mount point stays, with its lost+found.
 func (f Folder) emptyDir(name string, remove func(path string) error) error {
 	if !f.has(name) {
 		return nil
@@ -247,10 +247,15 @@ func (f Folder) emptyDir(name string, remove func(path string) error) error {
 	entries, err := os.ReadDir(f.path(name))
 	err = unlessAbsent(err) // another program may be wiping too
 	for _, entry := range entries {
-		err = errors.Join(err, unlessAbsent(remove(filepath.Join(f.path(name), entry.Name()))))
+		if entry.Name() != "lost+found" {
+			err = errors.Join(err, unlessAbsent(remove(filepath.Join(f.path(name), entry.Name()))))
+		}
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(unlessAbsent(f.disk().Remove(f.path(name))), f.disk().SyncDir(f.Dir))
+	if err = f.disk().Remove(f.path(name)); errors.Is(err, syscall.EBUSY) {
+		return f.disk().SyncDir(f.path(name))
+	}
+	return errors.Join(unlessAbsent(err), f.disk().SyncDir(f.Dir))
 }

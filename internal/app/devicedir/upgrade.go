@@ -106,8 +106,8 @@ func (f Folder) Outline() (Outline, error) {
 	switch {
 	case h.record != nil && h.record.Converting:
 		return h.outlineFirstRelease()
-	case !f.has(cardFile):
-		return Outline{}, fmt.Errorf("%s: %w", f.Dir, ErrNotJoined)
+	case !f.has(cardFile) && !f.has(cardFile+spareSuffix):
+		return Outline{}, f.notJoined()
 	case h.record == nil:
 		return h.outlineFirstRelease()
 	}

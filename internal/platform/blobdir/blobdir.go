@@ -89,7 +89,7 @@ func syncAndClose(file vfs.File, err error) error {
 		return err
 	}
 	defer file.Close()
-	defer dropCache(file)
+	defer durable.DropCache(file)
 	return file.Sync()
 }
 

@@ -9,11 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"tideline.example/driftwood/internal/platform/kv"
 )
 
-// A bulk file that is missing or cut short may only be away, or on its way back, and its row has the only key
+// A bulk file that is missing, unreadable or cut short may only be away, or on its way back, and its row has the only key
 // to it. So a row that the caller can do without reads as absent and is reported as lost, but stays until it is deleted.
 // Reading any other fails, until the file is back or the user gives it up.
 
@@ -39,7 +40,7 @@ func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors
 // isAway reports whether an error of readBulk concerns a row that reads as absent.
 func (db *DB) isAway(err error) bool {
 	lost, isLost := errors.AsType[*lostValue](err)
-	if !isLost || !isMissing(err) {
+	if !isLost || !isMissing(err) && !(errors.Is(err, syscall.EIO) && db.badSectors[string(lost.key)]) {
 		return false
 	}
 	return db.expendable(lost.key) || (db.MayBeAway != nil && db.MayBeAway(lost.key))

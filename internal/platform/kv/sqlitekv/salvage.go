@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -54,6 +55,10 @@ func (db *DB) skippingLost(f func() error) error {
 		err = db.use(func() error {
 			if err := db.confirmUnread(); err != nil {
 				return err
+			}
+			if errors.Is(lost, syscall.EIO) { // only wrong bytes show that it will never be read
+				db.badSectors[string(lost.key)] = true
+				return nil
 			}
 			db.backlog.Set(kv.Write{Key: lost.key})
 			db.damage.noteLost([][]byte{lost.key}, false)

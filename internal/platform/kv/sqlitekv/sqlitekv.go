@@ -112,7 +112,8 @@ type DB struct {
 	backlog kv.Table // writes that reads must see, and that are not in their pages yet
 	intents [][]byte // the rows that hold them meanwhile
 
-	unread []unread
+	unread     []unread
+	badSectors map[string]bool // the keys of rows whose files have failed to be read while the disk worked
 
 	readers atomic.Int32 // that wait for mu
 	lent    bool         // a commit has lent the connection to them, in the middle of its transaction
@@ -124,7 +125,7 @@ type DB struct {
 var _ kv.Backend = (*DB)(nil)
 
 func newDB(path string, options Options) *DB {
-	db := &DB{path: path, Options: options, format: formatPlain, whyClosed: errClosed}
+	db := &DB{path: path, Options: options, format: formatPlain, whyClosed: errClosed, badSectors: make(map[string]bool)}
 	db.unfrozen = sync.NewCond(&db.writing)
 	if db.Disk == nil {
 		db.Disk = durable.System{}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"tideline.example/driftwood/internal/platform/durable"
 )
 
 // A bad sector and a card that is being reset fail a read in the same way. So before the store gives
@@ -35,6 +37,7 @@ func (db *DB) reads(place unread) bool {
 		return false
 	}
 	defer file.Close()
+	durable.DropCache(file) // which would answer for a disk that is away
 	_, err = file.ReadAt(make([]byte, place.size), place.at)
 	return err == nil
 }

@@ -3,12 +3,14 @@ package sqlitekv
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
+	"tideline.example/driftwood/internal/platform/kv"
 )
 
 // A falteringDisk fails the reads that a test picks, and has lost nothing.
@@ -108,4 +110,23 @@ type renamingDisk struct {
 func (d renamingDisk) Rename(from, to string) error {
 	d.renamed.Store(true)
 	return d.Disk.Rename(from, to)
+}
+
+func TestAFileThatCannotBeReadForALongWhileKeepsItsRow(t *testing.T) {
+	t.Parallel()
+	dir, text := create(t), noise("itext", 100<<10)
+	db := open(t, dir, falteringDisk{durabletest.Hasty{}, func(path string, _ int64) error {
+		if filepath.Dir(path) == filepath.Join(dir, "bulk") {
+			return syscall.EIO
+		}
+		return nil
+	}})
+	must(t, db.Commit([]kv.Write{text}))
+	if got := contents(t, db); len(got) > 0 || len(db.Damage().Lost) != 1 {
+		t.Errorf("it lists %d rows, and reports %+v", len(got), db.Damage())
+	}
+	must(t, db.Close())
+	if got := contents(t, open(t, dir, durabletest.Hasty{})); got["itext"] != string(text.Value) {
+		t.Error("the row is gone")
+	}
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package durable
+
+// DropCache does nothing on this system.
+func DropCache(any) {}
