@@ -1,6 +1,6 @@
 # The package's service ignores the card's copy
 
-Open. Release 3.0.0 has no such copy.
+Release 3.0.0 has no such copy.
 
 **Who found it.** An independent test of upgrades.
 
@@ -9,3 +9,7 @@ Open. Release 3.0.0 has no such copy.
 **Cause.** `Folder.Outline` in `app/devicedir/upgrade.go` looks only for `card`.
 
 **Script.** `cases/bug-ops-packaged-service-ignores-the-cards-copy`.
+
+**Fix.** It looks for the copy too.
+
+**Test.** `TestAnOutlineGoesByTheCardsCopy`.

@@ -1,6 +1,6 @@
 # A wipe never ends if `mail.bulk/` is a volume
 
-Open. Release 3.0.0 does the same.
+Release 3.0.0 does the same.
 
 **Who found it.** An independent test of a device's folder.
 
@@ -9,3 +9,7 @@ Open. Release 3.0.0 does the same.
 **Cause.** `emptyDir` in `app/devicedir` fails if it cannot remove the emptied directory, so the mark `wiping` stays.
 
 **Script.** `cases/bug-ops-wipe-never-ends-beside-a-volume`.
+
+**Fix.** A mount point is emptied, and stays.
+
+**Test.** `TestAFolderWithAVolumeForItsFilesCanBeWipedAndUsedAgain`.

@@ -20,6 +20,9 @@ type unread struct {
 	size int
 }
 
+// outageLooks gives a disk that is wholly away ten seconds to come back.
+const outageLooks = 6
+
 var errRecovered = errors.New("the disk reads again")
 
 // noteUnread returns a sealedFile's hook. Its caller holds db.mu, or is alone.
@@ -51,17 +54,19 @@ func (db *DB) confirmUnread() error {
 		return nil
 	}
 	first, last := unread{db.path, 0, pageSize}, unread{db.path, (db.main.count - 1) * pageSize, pageSize}
-	for _, pause := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+	pause, worked := 100*time.Millisecond, false
+	for range outageLooks {
 		time.Sleep(pause)
 		works := (db.reads(first) || db.reads(last)) && db.logReads()
 		if slices.ContainsFunc(places, db.reads) {
 			return errRecovered
 		}
-		if !works {
-			return &os.PathError{Op: "read", Path: db.path, Err: syscall.EIO}
+		if works && worked {
+			return nil
 		}
+		pause, worked = 2*time.Second, works
 	}
-	return nil
+	return &os.PathError{Op: "read", Path: db.path, Err: syscall.EIO}
 }
 
 // logReads reports whether either end of the log can be read. One of a single block may well be lost whole.
