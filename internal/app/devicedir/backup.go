@@ -80,14 +80,21 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 	for name, contents := range map[string][]byte{trustFile: state, cardFile: f.card, identityFile: f.identity} {
 		small[name] = f.held.seal(name, contents)
 	}
-	for name, contents := range small {
-		err = cmp.Or(err, add(name, bytes.NewReader(contents)))
+	addSmall := func(suffix string) (err error) {
+		for name, contents := range small {
+			if err = add(name+suffix, bytes.NewReader(contents)); err != nil {
+				break
+			}
+		}
+		return err
 	}
-	err = cmp.Or(err, add(gapEntry, bytes.NewReader(make([]byte, gapSize))))
-	for name, contents := range small {
-		err = cmp.Or(err, add(name+spareSuffix, bytes.NewReader(contents)))
+	if err := addSmall(""); err != nil {
+		return err
 	}
-	if err != nil {
+	if err := add(gapEntry, bytes.NewReader(make([]byte, gapSize))); err != nil {
+		return err
+	}
+	if err := addSmall(spareSuffix); err != nil {
 		return err
 	}
 	return errors.Join(archive.SetComment(backupComment), archive.Close())
