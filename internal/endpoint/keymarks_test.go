@@ -35,7 +35,13 @@ func TestARecipientThatHasLostItsStoreKnowsAStandbysRepeat(t *testing.T) {
 					send("reused", reused)
 				}
 				standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+				if idle > 0 { // these use up the marks that leave at once
+					for i := range 8 {
+						send(fmt.Sprint(i), "Earlier")
+					}
+				}
 				script("Go north")
+				n.Run(min(idle, minute))
 				if how == "replaced" {
 					her.Destroy()
 					her = her.Replace()

@@ -3,8 +3,10 @@ package inbox
 import (
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -59,13 +61,28 @@ func (in *Inbox) lostStoreShowed(h *held) bool {
 	if in.formerAcks(h, h.keyMark.id) != nil && in.formerAcks(h, h.ref.ID) == nil { // or it has come again only for its files
 		h.message.MayRepeat = true
 	}
-	mark := subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: h.keyMark.id}, sum: sum}
-	if links := slices.DeleteFunc(slices.Clone(h.carriers()), func(way Way) bool { return !isLink(way) }); len(links) > 0 {
+	in.unreported.leaveKeyMark(subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: h.keyMark.id}, sum: sum}, h.carriers())
+	return false
+}
+
+// A device sends a few marks at once. The rest wait for a lull in its mail, so that they take nothing from a backlog or a busy cell.
+const (
+	keyMarksAtOnce = 4
+	keyMarkGap     = 5 * time.Second
+	keyMarkLull    = 30 * time.Second
+)
+
+func (u *unreported) leaveKeyMark(mark subject, carriers []Way) {
+	in, links := u.in, slices.DeleteFunc(slices.Clone(carriers), func(way Way) bool { return !isLink(way) })
+	if len(links) > 0 && u.keyMarks.Take(in.env.Now(), keyMarkGap, keyMarksAtOnce) {
 		// The message's own ack leaves first, and has the later serial, so that it is the one which owners show to a store that went back.
 		in.answers.sign(mark)
 		in.answers.afterCommit(func() { in.answers.give(mark, 0, links) })
-	} else {
-		in.unreported.add(mark, 0)
+		return
 	}
-	return false
+	record.Put(in.env.Store, mark.unreportedKey(), &unreportedRow{subject: mark})
+	in.env.After(&u.lull, keyMarkLull, func() {
+		u.none = false
+		u.resume()
+	})
 }

@@ -31,6 +31,9 @@ type unreported struct {
 	replied  []roster.Key
 	tries    int
 	alarm    host.Alarm
+
+	keyMarks pace.Ration // see leaveKeyMark
+	lull     host.Alarm
 }
 
 // An unreportedRow is all that is needed to answer again.
