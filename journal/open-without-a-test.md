@@ -4,17 +4,14 @@
 
 | Id | What goes wrong |
 | --- | --- |
-| K22 | A folder of 2.x that was put back by hand gives positions a second time, if only one owner is in reach. |
 | K35 | On a copy-on-write file system, a device on a full disk may be unable to delete. |
 | K36 | After a cell has lost mail, a sender whose quota is full moves one letter every 4 s. |
 | K37 | A test that killed a device during a repair on a full disk once timed out. |
 | K38, K39 | Deleted messages can come back after two faults of the disk. One run under all faults reported the like, perhaps wrongly. |
 | K71, K72 | A device can warn of damage that it does not have, and cannot always name what damage has cost. |
-| K74 | A message with a file, from a backup of 2.x, can be shown again on a third phone. |
 | K75 | A roster that is dated far ahead keeps keys on a device until then. |
 | K76 | A device reaches no relay on some networks with only IPv6, or behind an `https://` proxy with a very wrong clock. |
 | K77 | A camp's member whose folder is put back by hand takes an old reply again. |
-| K78 | Relays forget that a device runs twice when they restart. |
 | K79, K80 | Quiet senders can wait behind busy ones in an overload, and a relay's memory may grow with acks of files. |
 | D10 | A repair in place has no bound on its memory. |
 | OP12 | After the upgrade from 2.1.0, a sender's waiting files count twice against its quota. |

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -101,4 +102,27 @@ func TestATextInAFolderThatIsPutBackByHandIsMarked(t *testing.T) {
 		d.Destroy()
 		d.Copy(b).Unwatched = true
 	}, true)
+}
+
+func TestAStandbysOfflineTextIsLateBehindTheFirstLaptopsNext(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	acquainted(n, from, to)
+	from.Unwatched, to.Unwatched = true, true
+	backup := sim.BackUpAndRestart(from)
+	from.CutPower()
+	first := from.Copy(backup)
+	cut := n.Confine(from)
+	from.Restore(backup)
+	from.Send(to, 100)
+	n.Run(10 * second)
+	n.On(first, func() {
+		first.Endpoint.SendWith(to.Identity.Name, []byte("Do not go"), report.Terms{}, func(_ report.Outgoing, err error) { n.Must(err) })
+	})
+	n.Run(20 * second)
+	cut.Heal()
+	n.Run(minute)
+	if inbox := to.Endpoint.Inbox(1, 9); len(inbox) != 2 || !inbox[1].Late {
+		t.Errorf("the inbox is %+v", inbox)
+	}
 }

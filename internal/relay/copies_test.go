@@ -106,3 +106,17 @@ func TestADeadLinkOfAnotherStartDelaysNoMailAndIsNoCopy(t *testing.T) {
 		t.Error("a dead link is still open")
 	}
 }
+
+func TestOwnersStillReportTwoCopiesAfterARestart(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Unwatched = true
+	twin := to.Copy(sim.BackUpAndRestart(to))
+	n.Await("all owners to say so", minute, func() bool { return copiesAtHome(to) == 3 })
+	n.Run(minute)
+	twin.Kill()
+	for _, r := range to.Home() {
+		r.Kill()
+		r.Start()
+	}
+	n.Await("them to say so again", minute, func() bool { return copiesAtHome(to) == 3 })
+}

@@ -7,6 +7,7 @@ replaced. The new phone showed it again. Plain texts did not come again.
 
 **Fix.** The salt is a MAC of the message's fingerprint and position, under the device's key. A relay still cannot test a guess against the id.
 
-**What remains.** The id also covers where the old program had sealed the message. If it sealed that again for a new key after the backup, the ids differ, and a third phone may show it again.
+**A second cause (K74).** The id also covers where the old program had sealed the message. If it sealed that again for a new key after the backup, the ids differed, and a third phone showed it again.
+A phone that shows old mail now answers for its files under the message's fingerprint too, which every conversion shares. That costs one more ack for each such file.
 
-**Test.** `TestEveryCopyOfAStoreGivesAMessageTheSameID`.
+**Tests.** `TestEveryCopyOfAStoreGivesAMessageTheSameID`, `TestAnOldMessagesFileIsAlsoAcknowledgedUnderItsFingerprint` and `TestAReplacementIsShownWhatItsPredecessorLacked`.

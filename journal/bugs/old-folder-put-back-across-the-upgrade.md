@@ -7,6 +7,7 @@ which a script without ids then skipped, and the gap was reported behind it. If 
 
 **Weighed.** Every converted folder could leap, as those of 1.0.0 do. That needs no relay, but would change the positions of all devices for the sake of a few, and would still report the gap late.
 
-**What is left.** An old ack needs two owners' word. With only one in reach, mail can come first, as after any rollback that is unseen. Cursors are safe throughout.
+**With one owner in reach (K22).** An old ack needs two owners' word, so mail still came first. Now one owner's word is enough for what does no harm: the positions leap, and that sender's next message comes behind an `unsure` gap.
+A liar can cause both, once, while another owner has yet to speak.
 
 **Tests.** `legacy_test.go` in `internal/endpoint/inbox`, and `TestReleaseFindsThatAnOldFolderWasPutBackByHand` in `e2e`.

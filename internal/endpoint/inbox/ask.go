@@ -27,6 +27,8 @@ type inquiry struct {
 	predecessorHad bool
 	replies        map[roster.Key]reply
 	formers        map[ownerAndID][]wire.Answer // the true acks by earlier phones of this name that each owner counts
+	// formerAcked says that some owner has an earlier phone's ack of the message, whether or not that counts.
+	formerAcked bool
 	// lastLists has each owner's latest listing, even while it is being asked again.
 	lastLists map[roster.Key]*listing
 	// overruled says that its wait for earlier mail has run out.
@@ -322,6 +324,9 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 			r.listing, h.lastLists[owner] = list, list
 		}
 		h.replies[owner] = r
+		h.formerAcked = h.formerAcked || (h.letter.Again && in.history.breaks > 0 && slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool {
+			return k.Answer.Ref.ID == h.ref.ID && k.Answer.ToKey != in.keyID
+		}))
 		in.noteKeyMarks(h, f)
 		for _, id := range h.ids {
 			if acks := counted[id]; acks != nil {

@@ -162,6 +162,13 @@ func (f *Files) took(h *held, shown bool) {
 	f.dropBody(h)
 }
 
+// oweUnder has a shown message's files answered under a second id of that message too.
+func (f *Files) oweUnder(h *held, id wire.ID) {
+	for _, b := range h.message.Fields.Blobs() {
+		f.Owe(fetch.Claim{From: h.letter.From, Message: id, ID: letter.ClaimID(h.from.Key, id, b)}, b)
+	}
+}
+
 // takeClaimNotice answers an owner that keeps a file for a message which the device has acknowledged.
 func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
 	f := in.files

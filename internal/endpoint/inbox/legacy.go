@@ -31,7 +31,7 @@ type Legacy interface {
 	// relays may no longer have.
 	IsRepeat(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) bool
 	// Take decides on such a letter in its turn, in the transaction that stores its id. It may change m. Unless the
-	// letter must wait, the inbox also notes and acknowledges the ids that it returns.
+	// letter must wait, the inbox also notes and acknowledges the ids that it returns. A shown message's fingerprint is the last.
 	Take(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) (verdict Verdict, alsoAck []wire.ID)
 	// ClaimedAs is the id that the claims of a converted letter's message bear in place of the letter's own.
 	ClaimedAs(l *wire.Letter, from *card.Card) wire.ID
@@ -41,6 +41,8 @@ type Legacy interface {
 	Knows(from string, id wire.ID) bool
 	// Surveys reports whether an owner has yet to say what this key had acknowledged before the upgrade.
 	Surveys(owner roster.Key) bool
+	// Suspects reports whether one owner says that another copy of the store took mail, while no two have said otherwise.
+	Suspects(from string) (ofAnyName, ofThatName bool)
 }
 
 // A Verdict is what becomes of a letter that Legacy has looked at.
@@ -79,6 +81,21 @@ func (in *Inbox) awaitsOldAcks(h *held) (awaits bool) {
 	return awaits
 }
 
+// heedOldAck comes before a message is shown. One owner's word proves no rollback, but it is enough to leave the lost copy's
+// positions alone, and to say that there may be a gap.
+func (in *Inbox) heedOldAck(from string) {
+	if in.legacy == nil {
+		return
+	}
+	ofAnyName, ofThatName := in.legacy.Suspects(from)
+	if ofThatName && in.ledger.correspondent(from).last == (wire.ID{}) {
+		in.addGap(from, true)
+	}
+	if ofAnyName && in.counts.LastMessage() == in.history.inherited {
+		in.leapPositions(max(in.now(), wire.DateOf(in.env.Keeper.Told())), false)
+	}
+}
+
 // awaitsOrder holds old mail while its owners may yet be handed earlier letters or their turns, and asks them again.
 func (in *Inbox) awaitsOrder(q *queue, h *held) bool {
 	if !h.isLegacy || h.contents != opened || !in.legacy.AwaitsOrder(h.letter, h.from, in.evidenceFor(q, h)) {
@@ -115,8 +132,11 @@ func (in *Inbox) hasGivenTurn(h *held) bool {
 	return h.turn != nil
 }
 
-// goesByDate reports whether a letter's date says if it was written before one with another date. A turn orders only converted letters.
-func (h *held) goesByDate(other wire.Date) bool { return h.turn == nil || other > old.LastDate }
+// goesByDate reports whether a letter's time says if it was written before one with another date. A turn orders only converted
+// letters. The date of such a letter is no time, so it says nothing of old mail that has been sealed anew.
+func (h *held) goesByDate(other wire.Date) bool {
+	return other > old.LastDate || (h.turn == nil && (h.letter.Form == wire.Converted || !h.isLegacy))
+}
 
 // awaitsGivenTurn is hasEarlier for such a letter. Its wait always has an end of its own, since two owners that
 // differ and a liar could give turns that form a ring.

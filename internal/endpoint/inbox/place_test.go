@@ -262,3 +262,16 @@ func TestPiecesOfALostStoresMailComeMarkedAndBehindGaps(t *testing.T) {
 	r.has("4", "2*")
 	r.Expect(len(r.in.Gaps()) == 2, "the gaps are %v", r.in.Gaps())
 }
+
+func TestAFormerPhonesAckThatDoesNotCountMarksItsMessage(t *testing.T) {
+	r := start(t)
+	r.do(func() { r.in.history.breakOff(false) })
+	former, _ := r.Enrol(r.Identity.Name, 0)
+	repeat := r.writer("bilal").writes("pay 100", again)
+	r.a.says(repeat)
+	for _, o := range r.owners() {
+		o.replies(wire.Reply{Answers: []wire.KeptAnswer{{Answer: answerBy(former, wire.Acked, "bilal", repeat.Letter.ID, 1)}}})
+	}
+	r.has("pay 100")
+	r.Expect(r.in.List(0, 1)[0].MayRepeat, "it has no mark")
+}

@@ -82,7 +82,7 @@ func (in *Inbox) lostStoreMayHave(h *held) bool {
 // that knows of no other has that word once they have answered its greeting. Until then it may be a copy that was put back by hand.
 func (in *Inbox) mayBeRepeat(h *held) bool {
 	switch history := in.history; {
-	case in.isCalledRepeat(h):
+	case h.formerAcked:
 		return true
 	case in.countTakeovers(h).sure >= 2:
 		return false
@@ -92,13 +92,6 @@ func (in *Inbox) mayBeRepeat(h *held) bool {
 		return h.letter.Again && history.wary() && (!h.wasOnlyCarried() || h.hasUnsureReply()) && !history.wasWrittenSince(h)
 	}
 	return in.lostStoreMayHave(h) && !in.history.canTellIsNew(h)
-}
-
-// isCalledRepeat reports whether any one owner counts a former phone's acks of a message and its files.
-func (in *Inbox) isCalledRepeat(h *held) bool {
-	return len(h.formers) > 0 && slices.ContainsFunc(in.env.Home().Relays[:], func(owner roster.Relay) bool {
-		return !slices.ContainsFunc(h.ownIDs(), func(id wire.ID) bool { return h.formers[ownerAndID{owner.Key, id}] == nil })
-	})
 }
 
 // isOfThisRun reports whether the relays' time shows that a message was first sealed after the device started.

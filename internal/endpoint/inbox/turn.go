@@ -207,6 +207,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	q.remembered = true
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
+		in.heedOldAck(q.name)
 		from := in.ledger.correspondent(q.name)
 		was := from
 		in.mark(h, &from)
@@ -236,16 +237,11 @@ func (in *Inbox) formerPhoneTook(h *held) []wire.Answer {
 	if !h.letter.Again || h.contents != opened {
 		return nil
 	}
-	return in.formerAcks(h, h.ownIDs()...)
-}
-
-// ownIDs are those of a letter's message, and then of its claims.
-func (h *held) ownIDs() []wire.ID {
 	ids := []wire.ID{h.ref.ID}
 	for _, b := range h.message.Fields.Blobs() {
 		ids = append(ids, letter.ClaimID(h.from.Key, h.ref.ID, b))
 	}
-	return ids
+	return in.formerAcks(h, ids...)
 }
 
 func (in *Inbox) answerAsFormerPhone(q *queue, h *held, ofClaims []wire.Answer) {
@@ -296,6 +292,9 @@ func (in *Inbox) decideLegacy(q *queue, h *held) state {
 	}
 	h.predecessorHad = verdict == PredecessorHad
 	in.take(q, h, verdict == Show)
+	if verdict == Show && len(alsoAck) > 0 {
+		in.files.oweUnder(h, alsoAck[len(alsoAck)-1])
+	}
 	for _, id := range alsoAck {
 		in.answers.ack(q.name, wire.Ref{ID: id}, h.carriers()...)
 	}

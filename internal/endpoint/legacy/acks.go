@@ -140,10 +140,11 @@ func (r *Reader) TakeAcks(way inbox.Way, f *wire.LegacyAcks) {
 // A converted store may have been a backup, and nothing else shows what its successor took before the upgrade. So
 // it has the owners list its key's last old ack of each sender's mail, until all three have done so in one run.
 type survey struct {
-	said   map[surveyed]*words // of acks that the store lacks; nil if there is no survey
-	listed map[roster.Key]int
-	done   []roster.Key
-	pauses map[roster.Key]time.Duration // of the owners whose list was partial, before they are asked again
+	said    map[surveyed]*words // of acks that the store lacks; nil if there is no survey
+	listed  map[roster.Key]int
+	senders map[string]bool // of the mail that those are of
+	done    []roster.Key
+	pauses  map[roster.Key]time.Duration // of the owners whose list was partial, before they are asked again
 }
 
 type surveyed struct {
@@ -163,6 +164,7 @@ var surveyKey = []byte{surveyTable}
 func (s *survey) start(store host.Store) {
 	if store.Get(surveyKey) != nil {
 		s.said, s.listed, s.pauses = make(map[surveyed]*words), make(map[roster.Key]int), make(map[roster.Key]time.Duration)
+		s.senders = make(map[string]bool)
 	}
 }
 
@@ -173,6 +175,11 @@ func (s *survey) lacks(owner roster.Key) bool {
 // Surveys reports whether an owner has yet to list the old acks that it has.
 func (r *Reader) Surveys(owner roster.Key) bool {
 	return r.survey.lacks(owner) && r.survey.pauses[owner] == 0
+}
+
+// Suspects implements inbox.Legacy. The survey ends only when all three owners have spoken.
+func (r *Reader) Suspects(from string) (ofAnyName, ofThatName bool) {
+	return len(r.survey.senders) > 0 && !r.wentBack, r.survey.senders[from] && !r.wentBack
 }
 
 // Survey follows the welcome of a relay that is ready.
@@ -196,7 +203,7 @@ func (r *Reader) takeSurveyPage(way inbox.Way, relay roster.Key, f *wire.LegacyA
 			continue
 		}
 		if s.said[key] == nil {
-			s.said[key] = new(words)
+			s.said[key], s.senders[ack.From] = new(words), true
 		}
 		s.said[key].add(relay, ack)
 		if agreed := s.said[key].agreed(r.env.Home(), r.by(ownKey)); agreed > had {

@@ -161,9 +161,10 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 	return ids
 }
 
-// claimIDs lists those that the claims on one of a resent message's blobs have had.
+// claimIDs lists those that the claims on one of a resent message's blobs have had. Each conversion may give the message another
+// id, so a phone that shows it also answers for its files under its fingerprint.
 func (f *former) claimIDs(l *wire.Letter, sender roster.Key, index int, blob wire.Blob) []wire.ID {
-	ids := []wire.ID{letter.ClaimID(sender, l.ID, blob)}
+	ids := []wire.ID{letter.ClaimID(sender, l.ID, blob), letter.ClaimID(sender, f.fingerprint, blob)}
 	for _, s := range f.sealings {
 		ids = append(ids, letter.ClaimID(sender, s.place.ID(), blob))
 		if index < len(s.claims) {

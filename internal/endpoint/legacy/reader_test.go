@@ -174,6 +174,11 @@ func TestAReplacementIsShownWhatItsPredecessorLacked(t *testing.T) {
 	p.formers[fingerprintOf(s.from.Key, s.message("taken since"))] = true
 	p.getsAgain(s.resent(4, "taken since"))
 	p.getsAgain(s.resent(5, "never taken"))
+	written := s.message("taken since under another id")
+	written.Fields = label.Fields{label.Attach([]label.Attachment{file})}
+	withFile := fingerprintOf(s.from.Key, written)
+	p.formers[withFile], p.formers[letter.ClaimID(s.from.Key, withFile, file.Blob)] = true, true
+	p.getsAgain(s.resent(6, "taken since under another id", label.Attach([]label.Attachment{file})))
 	p.expectShown(0, "its file never came", "never taken")
 }
 
@@ -192,6 +197,9 @@ func TestAConvertedStoreLearnsWhatItsSuccessorTook(t *testing.T) {
 			{From: "bilal", Subject: had.id.ID(), ToKey: p.Card.KeyID(), Count: 2},
 			{From: "bilal", Subject: lost.id.ID(), ToKey: p.Card.KeyID(), Count: 1},
 		}})
+		if _, suspects := p.Suspects("bilal"); suspects != (i == 0) {
+			t.Errorf("on the word of %d owners, it only suspects the gap: %v", i+1, suspects)
+		}
 	}
 	if p.gaps != 1 || p.rollbacks != 1 || p.Store.Get(surveyKey) != nil {
 		t.Errorf("it has %d gaps and %d rollbacks, or will ask again", p.gaps, p.rollbacks)

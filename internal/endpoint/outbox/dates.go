@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -216,11 +217,30 @@ func (o *Outbox) reviewDates() {
 // A letter also says when its message was written. That orders nothing, so it may rest on the device's own clock. But only
 // it shows that a message which is first sealed after a restore, or after it was set aside, is older than mail that has gone.
 
+// A moment is a point in one boot of the machine. Once relays have told the time, it gives theirs, whatever the wall clock has done.
+type moment struct {
+	boot   uint64 // a hash; zero for no moment
+	uptime time.Duration
+}
+
+func momentOf(now host.Reading) moment {
+	return moment{1 + uint64(crc32.ChecksumIEEE([]byte(now.Boot))), now.Uptime}
+}
+
+// since is zero for a moment of another boot.
+func (m moment) since(earlier moment) time.Duration {
+	if m.boot != earlier.boot {
+		return 0
+	}
+	return max(m.uptime-earlier.uptime, 0)
+}
+
 // noteWriting gives a new message its time of writing.
 func (o *Outbox) noteWriting(m *message) {
 	now, agreed := o.dater.agreed()
 	if !agreed && o.parts.BreakUndated() {
-		return // it is newer than all of the lost store's mail, which a clock that is about to be set might deny
+		m.writtenIn = momentOf(o.env.Host.Clock()) // a clock that is about to be set might put it before the lost store's mail
+		return
 	}
 	if !agreed {
 		now = o.env.Host.Clock().Wall
@@ -277,7 +297,8 @@ func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guesse
 	latest, sinceBreak := min(now, l.Date), l.Break && m.pos > o.loaded
 	switch {
 	case m.writtenAt == 0, m.byOwnClock && sinceBreak, m.byGuess && !m.untimed && l.Break && l.Date >= now:
-		m.writtenAt, m.byOwnClock, m.byGuess = latest, false, guessed
+		waited := momentOf(o.env.Host.Clock()).since(m.writtenIn)
+		m.writtenAt, m.byOwnClock, m.byGuess = min(latest, now.Add(-waited)), false, guessed
 	case m.byOwnClock:
 		// The offset is rounded so that two copies of a store come to the same time.
 		m.writtenAt, m.byOwnClock, m.byGuess = max(m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), 1), false, guessed

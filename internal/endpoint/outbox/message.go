@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -56,6 +57,7 @@ type waitingRow struct {
 	key   letter.MessageKey // of its letters to that phone; see secrecy.go
 
 	writtenAt  wire.Date // or zero if it can't be told; see dates.go
+	writtenIn  moment    // if it was written after a break, and before the time was known
 	byOwnClock bool      // that is not by the relays' time yet
 	byGuess    bool      // it rests on a guess at the relays' time
 	untimed    bool      // no relay's time shows whether it was in the copy that the store went back to
@@ -101,6 +103,10 @@ func (m *message) Code(c *wire.Coder) {
 	wire.Int(c, &m.where.Place, report.AtRelays)
 	if m.where.Place != report.NotCarried {
 		c.Time(&m.where.Since)
+	}
+	if c.More() {
+		c.Uint(&m.writtenIn.boot)
+		wire.Int(c, &m.writtenIn.uptime, math.MaxInt64)
 	}
 }
 

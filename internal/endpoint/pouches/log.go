@@ -84,6 +84,7 @@ type log struct {
 	trouble            trouble
 	carried            []blobMark // the blobs of the pouches that had replies, the latest last
 	parted             []parted   // see parts.go
+	partedAt           [mostCopies]roster.Key
 }
 
 func (l *log) Code(c *wire.Coder) {
@@ -94,6 +95,9 @@ func (l *log) Code(c *wire.Coder) {
 	codeMarks(c, &l.carried)
 	if c.More() {
 		wire.List(c, &l.parted, mostParted, (*parted).Code)
+	}
+	for seat := 0; seat < len(l.partedAt) && len(l.parted) > 0 && c.More(); seat++ {
+		c.Fixed(l.partedAt[seat][:])
 	}
 }
 

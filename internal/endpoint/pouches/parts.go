@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // A text that no pouch holds crosses in parts, one each trip. On the way out the home relays keep the parts, and say how far they
@@ -27,10 +28,18 @@ const partedHandles = 1 << 32
 
 func (m blobMark) handle() uint64 { return partedHandles + uint64(binary.BigEndian.Uint32(m[:])) }
 
+// homeKeys names the relays that keep the parts. A new one has none, so all are asked afresh how far they have come.
+func (l *log) homeKeys() (keys [mostCopies]roster.Key) {
+	for seat, relay := range l.env.Home().Relays {
+		keys[seat] = relay.Key
+	}
+	return keys
+}
+
 // firstOwed is the first chunk of a blob that a pouch must carry. The last always goes with the letter.
 func (l *log) firstOwed(b wire.Blob) int {
 	at := slices.IndexFunc(l.parted, func(p parted) bool { return p.mark == markOf(b) })
-	if at < 0 || b.Size <= pouch.MaxBlob {
+	if at < 0 || b.Size <= pouch.MaxBlob || l.partedAt != l.homeKeys() {
 		return 0
 	}
 	return min(l.parted[at].have, b.Chunks()-1)
@@ -73,6 +82,9 @@ func (x *Service) takeParts(s *stub, replies []reply) {
 		})
 	}
 	l := x.log
+	if home := l.homeKeys(); l.partedAt != home {
+		l.parted, l.partedAt = nil, home
+	}
 	for _, mark := range marks {
 		slices.Sort(said[mark])
 		if second := said[mark][mostCopies-2]; second > 0 {

@@ -163,7 +163,12 @@ func (r *Run) decideNext() bool {
 	var first *given
 	for i := range r.listers {
 		l := &r.listers[i]
-		l.letters = slices.DeleteFunc(l.letters, func(g *given) bool { return g.at.Compare(r.decided) <= 0 })
+		for ; len(l.letters) > 0 && l.letters[0].at.Compare(r.decided) <= 0; l.letters = l.letters[1:] {
+			// The other two may have passed it before this page came.
+			if at := l.letters[0].at; at != r.decided && !r.inbox.Knows(at.From, at.Ref.ID) {
+				r.missOne(message{at.From, at.Ref.ID}, unconfirmed)
+			}
+		}
 		if len(l.letters) > 0 && (first == nil || l.letters[0].at.Compare(first.at) < 0) {
 			first = l.letters[0]
 		}
@@ -188,9 +193,11 @@ func (r *Run) decideNext() bool {
 	return true
 }
 
-func (r *Run) miss(why miss) {
+func (r *Run) miss(why miss) { r.missOne(r.subject, why) }
+
+func (r *Run) missOne(m message, why miss) {
 	if len(r.missed) < mostMissed {
-		r.missed[r.subject] = max(r.missed[r.subject], why)
+		r.missed[m] = max(r.missed[m], why)
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -105,7 +107,7 @@ func (s *session) takeKnock(f *wire.Knock) {
 	if !in.Copied(name) {
 		in.node.Log.Warn("a device runs on two machines", "device", name)
 	}
-	in.copied[name] = copied{s.card.Key, now + timers.CopiedDevice}
+	in.noteCopied(name, s.card.Key)
 	for i, c := range alive {
 		if !c.isTwin || now >= c.toldAt+timers.TwinNotice {
 			c.isTwin, c.toldAt = true, now
@@ -148,8 +150,7 @@ func chooseCopy(copies []*session) (chosen *session) {
 
 // reviewCopies is a round of housekeeping for the names that have several sessions.
 func (in *Ingress) reviewCopies() {
-	now := in.node.Host.Now()
-	maps.DeleteFunc(in.copied, func(_ string, c copied) bool { return now >= c.until })
+	in.forgetOldCopies()
 	for _, name := range slices.Sorted(maps.Keys(in.crowded)) {
 		for _, s := range in.sessions[name] {
 			s.knockAgain()
@@ -221,6 +222,34 @@ func (s *session) passOn(copies []*session) {
 type copied struct {
 	key   roster.Key
 	until time.Duration
+}
+
+// noteCopied stores the note, since the copies may not both be awake after a restart of the relay.
+func (in *Ingress) noteCopied(name string, key roster.Key) {
+	if in.copied[name].key != key {
+		in.node.Store.Put(record.Key(node.CopiedTable, name), key[:])
+	}
+	in.copied[name] = copied{key, in.node.Host.Now() + timers.CopiedDevice}
+}
+
+// loadCopied gives each note its whole time again, as nobody could read it while the relay was down.
+func loadCopied(n *node.Node) map[string]copied {
+	notes := make(map[string]copied)
+	record.Each(n.Store, node.CopiedTable, func(row, value []byte) {
+		note := copied{until: n.Host.Now() + timers.CopiedDevice}
+		copy(note.key[:], value)
+		notes[string(row)] = note
+	})
+	return notes
+}
+
+func (in *Ingress) forgetOldCopies() {
+	for _, name := range slices.Sorted(maps.Keys(in.copied)) {
+		if in.node.Host.Now() >= in.copied[name].until {
+			delete(in.copied, name)
+			in.node.Store.Delete(record.Key(node.CopiedTable, name))
+		}
+	}
 }
 
 // Copied reports whether the device that holds a name runs on two machines, or lately did.

@@ -71,7 +71,7 @@ func New(c Config) *Ingress {
 		mail: c.Mail, roll: c.Roll, oldAcks: c.OldAcks,
 		sessions:  make(map[string][]*session),
 		crowded:   make(map[string]bool),
-		copied:    make(map[string]copied),
+		copied:    loadCopied(c.Node),
 		passed:    recent.New[uint64, time.Duration](rememberedAnswers),
 		gathering: recent.New[gatherKey, *gather](rememberedRequests),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),

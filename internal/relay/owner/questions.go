@@ -64,7 +64,7 @@ func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
 		return
 	}
 	o.takeShownAcks(f)
-	reply := o.answersTo(f)
+	reply := o.answersTo(f, false)
 	if f.FormerCards {
 		o.addFormerCards(reply, f.To)
 	}
@@ -97,7 +97,7 @@ func (o *Owner) addFormerCards(reply *wire.Reply, name string) {
 
 // ReplyToRecipient answers the device that holds a name, which the relay must be Serving.
 func (o *Owner) ReplyToRecipient(to mailbox.Address, f *wire.Ask) *wire.Reply {
-	reply, looked := o.answersTo(f), 0
+	reply, looked := o.answersTo(f, true), 0
 	reply.Unsure, reply.Takeover = o.replicator.AwaitsAnswers(timers.UnsureWithoutAnswers), o.LetterTakeover(to.Name)
 	if f.Before == 0 {
 		return reply
@@ -125,8 +125,9 @@ func (o *Owner) mayBeTaken(e mailbox.Entry) bool {
 	return holder == nil || !o.cards.CameAfter(e.Sender(), [8]byte(holder.Key[:]))
 }
 
-// answersTo lists the present key's acks of some ids, and the former keys' acks that count.
-func (o *Owner) answersTo(f *wire.Ask) *wire.Reply {
+// answersTo lists the present key's acks of some ids, and the former keys' acks that count. A recipient is shown the others
+// too. They may be a thief's, so they hide no message, but they do mark it as a possible repeat.
+func (o *Owner) answersTo(f *wire.Ask, toRecipient bool) *wire.Reply {
 	reply := &wire.Reply{Question: f.Question}
 	add := func(k *mailbox.Kept) {
 		if len(reply.Answers) < len(f.IDs)*wire.AnswersToAnID {
@@ -138,7 +139,7 @@ func (o *Owner) answersTo(f *wire.Ask) *wire.Reply {
 		signer, before := mailbox.Address{Name: f.To, Key: c.KeyID()}, len(reply.Answers)
 		isFormer := holder == nil || c.Key != holder.Key
 		for _, id := range f.IDs {
-			if k := o.mail.Ack(signer, f.From, id); k != nil && (k.Counts || !isFormer) {
+			if k := o.mail.Ack(signer, f.From, id); k != nil && (k.Counts || !isFormer || toRecipient) {
 				add(k)
 			}
 		}

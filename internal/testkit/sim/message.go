@@ -171,8 +171,8 @@ func (d *Device) read(in report.Incoming) {
 		n.Failf("P2: %s received %s twice", d, m)
 	}
 	for _, earlier := range d.Inbox {
-		// Once the acks are lost, nobody knows what the phone before this one had.
-		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && n.mayBeLost(m); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		// Unless the owners have its acks of a message and all its files, nobody knows that the phone before this one had it.
+		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (m.finalIn == nil || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
