@@ -25,7 +25,7 @@ There is one new frame, which a relay of 3.0.0 skips, so a recovery needs two up
 | Let the restored old phone fetch its own mail | So could its thief. |
 | Push the letters through the inbox's queues | Their rules for order and repeats rest on answers under the device's own key. |
 
-**What is left.** Letters that release 2 sealed are counted as unopened. A file whose text the old phone had acknowledged is not recovered, since its letter is gone. A recovery needs links, and does not go by pouch.
+**What is left.** Letters that release 2 sealed are counted as unopened. A file whose text the old phone had acknowledged is recovered only if [the backup has that text](lost-phones-awaited-file-vanishes-untold.md). A recovery needs links, and does not go by pouch.
 
 **Tests.** Those in `internal/relay/leftovers_test.go`, and `TestANewPhoneRecoversTheMailOfTheLostOne` on the real commands.
 

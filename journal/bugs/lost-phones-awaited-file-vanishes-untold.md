@@ -9,6 +9,9 @@ All three relays have the file, and the backup has its key. [The fix that brough
 
 **Fix.** Owners also list the sender of a file that a lost phone awaited, unless one of the name's phones has answered for it or is being sent it (`relay/claims/stranded.go`). The new phone then reports a gap.
 
-**Cost.** Two more indexes of claims in a relay's memory.
+`recover` also reads from the backup the messages whose files had yet to come (`inbox/awaited.go`). It takes one as soon as an owner gives some of such a file, so it brings back none that the lost phone
+went on to fetch and delete. Owners may keep the same file for another recipient, so the message is marked as a possible repeat.
 
-**Tests.** `TestAFileThatALostPhoneAwaitedIsReportedUnlessItComesAgain`, and `cases/bug-mail-lost-phones-awaited-file-vanishes-untold`.
+**Cost.** A recovery waits some seconds for each file that is gone. Two more indexes of claims in a relay's memory.
+
+**Tests.** `TestANewPhoneRecoversOnlyTheFilesThatTheLostOneStillAwaited`, `TestAFileThatALostPhoneAwaitedIsReportedUnlessItComesAgain`, and `cases/bug-mail-lost-phones-awaited-file-vanishes-untold`.

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -102,4 +103,20 @@ func (f *Fetcher) ReleaseLost(positions []uint64) {
 			}
 		}
 	}
+}
+
+// Waiting lists, by position, the blobs that the messages of a closed store wait for.
+func Waiting(store host.Store) map[uint64][]wire.Blob {
+	waiting := make(map[uint64][]wire.Blob)
+	for _, w := range record.Values[want](store, []byte{rows.FetchTable}, nil) {
+		for _, pos := range w.positions {
+			waiting[pos] = append(waiting[pos], w.blob)
+		}
+	}
+	record.Each(store, rows.FileWaiterTable, func(row, _ []byte) {
+		var b wire.Blob
+		record.Read(row[:len(row)-8], &b)
+		waiting[record.Number(row)] = append(waiting[record.Number(row)], b)
+	})
+	return waiting
 }

@@ -13,14 +13,27 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
+
+// A Backup is what a recovery needs of a former phone's store.
+type Backup struct {
+	Keys    *grants.FormerKeys
+	awaited []*inbox.Awaited
+}
+
+// ReadBackup reads that. It serves for one recovery.
+func ReadBackup(store host.Store, id *card.Identity) *Backup {
+	return &Backup{grants.ReadFormerKeys(store, id), inbox.ReadAwaited(store, fetch.Waiting(store))}
+}
 
 // A Run is one recovery.
 type Run struct {
@@ -30,7 +43,8 @@ type Run struct {
 	keys  *grants.FormerKeys // nil once it has ended
 	done  func(report.Recovered, error)
 
-	listers [3]lister // by seat
+	awaited []*inbox.Awaited // which were sent before any of the letters
+	listers [3]lister        // by seat
 	decided wire.Bookmark
 	taking  *inbox.Leftover // the letter there, while its body comes
 	subject message         // of that letter
@@ -60,8 +74,8 @@ const (
 const mostMissed = 1 << 16
 
 // Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
-func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, keys *grants.FormerKeys, done func(report.Recovered, error)) *Run {
-	r := &Run{env: env, links: paths, inbox: in, keys: keys, done: done, missed: make(map[message]miss), movedAt: env.Now()}
+func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, backup *Backup, done func(report.Recovered, error)) *Run {
+	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, awaited: backup.awaited, done: done, missed: make(map[message]miss), movedAt: env.Now()}
 	r.advance()
 	return r
 }
@@ -120,7 +134,7 @@ func (r *Run) secondFurthest() wire.Bookmark {
 
 func (r *Run) advance() {
 	r.followOwners()
-	for r.finishTaking() && r.decideNext() {
+	for r.takeAwaited() && r.finishTaking() && r.decideNext() {
 	}
 	if !r.Running() {
 		return
@@ -128,7 +142,7 @@ func (r *Run) advance() {
 	still := r.env.Now() - r.movedAt
 	ended := r.count(func(l *lister) bool { return l.last && len(l.letters) == 0 })
 	switch {
-	case r.taking == nil && (ended == len(r.listers) || (ended >= 2 && still >= timers.ThirdLister)):
+	case r.taking == nil && len(r.awaited) == 0 && (ended == len(r.listers) || (ended >= 2 && still >= timers.ThirdLister)):
 		r.Stop(nil)
 	case still >= timers.RecoveryStall:
 		r.Stop(report.ErrUnfinished)
@@ -199,6 +213,23 @@ func (r *Run) missOne(m message, why miss) {
 	if len(r.missed) < mostMissed {
 		r.missed[m] = max(r.missed[m], why)
 	}
+}
+
+// takeAwaited reports whether the letters may have their turn.
+func (r *Run) takeAwaited() bool {
+	for ; len(r.awaited) > 0; r.awaited = r.awaited[1:] {
+		switch r.inbox.TakeAwaited(r.awaited[0]) {
+		case inbox.AwaitsBody:
+			return false
+		case inbox.DoesNotFit:
+			r.Stop(report.ErrNoRoom)
+			return false
+		case inbox.Taken:
+			r.taken++
+		}
+		r.movedAt = r.env.Now()
+	}
+	return true
 }
 
 // finishTaking reports whether the next letter may have its turn.

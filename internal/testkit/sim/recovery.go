@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint/grants"
+	"tideline.example/driftwood/internal/endpoint/recovery"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -18,8 +18,8 @@ func (d *Device) Recover(former *Device, b Backup) (result report.Recovered, err
 
 func (d *Device) startRecovery(former *Device, b Backup, done func(report.Recovered, error)) {
 	d.Net.Logf("%s recovers the mail of %s", d, former)
-	var keys *grants.FormerKeys
-	b.Disk.Clone().Edit(func(store *world.Store) { keys = grants.ReadFormerKeys(store, former.Identity) })
+	var keys *recovery.Backup
+	b.Disk.Clone().Edit(func(store *world.Store) { keys = recovery.ReadBackup(store, former.Identity) })
 	d.Do(func() { d.Endpoint.Recover(keys, done) })
 }
 

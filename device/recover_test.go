@@ -1,0 +1,48 @@
+package device_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/protocol/card"
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+func TestANewPhoneRecoversOnlyTheFilesThatTheLostOneStillAwaited(t *testing.T) {
+	t.Parallel()
+	n, ctx, contents, text := dt.Start(t, 1), dt.Context(t), noise(300_000), noise(60_000)
+	amina, lost := n.Device("amina"), dt.Open(t, n.Folder("bilal"), device.Options{FetchLimit: 1000})
+	fetched := sendFile(t, amina, "bilal", noise(5000))
+	file := dt.Must(amina.Attachments().Store(ctx, device.About{Name: "map"}, bytes.NewReader(contents)))
+	awaited := dt.Must(amina.SendWith(ctx, "bilal", text, device.Terms{Attachments: []device.File{file.File}}))
+	dt.Must(amina.Wait(ctx, awaited.Pos, device.Saved))
+	dt.Next(t, lost, dt.Next(t, lost, 0).Pos)
+	var backup bytes.Buffer
+	dt.Check(lost.Folder().Backup(&backup, device.Secret{}, device.Secret{}))
+	dt.Check(lost.Attachments().Fetch(1, 0))
+	dt.Must(amina.Wait(ctx, fetched.Pos, device.Delivered))
+	dt.Check(errors.Join(amina.Close(), lost.Close()))
+
+	dir := t.TempDir()
+	enroller := dt.Must(desk.Open(t.TempDir(), n.Enroller, ops.Client{Key: n.Enroller, Patience: dt.Patience}))
+	request := dt.Must(card.ParseRequest(dt.Must(device.Init(dir, "bilal"))))
+	enrolled := dt.Must(enroller.Enrol(ctx, n.Bundle, []*card.Request{request}, desk.Leave{Replace: true}))
+	dt.Check(device.Join(dir, card.Pass{Card: enrolled[0].Card, Bundle: n.Bundle}.Bytes(), n.Bundle.Fingerprint()))
+	next := dt.Open(t, dir, device.Options{})
+	for _, want := range []int{1, 0} {
+		former := dt.Must(devicedir.ReadBackup(bytes.NewReader(backup.Bytes()), int64(backup.Len())))
+		if got := dt.Must(next.Recover(ctx, former, device.Secret{})); got != (device.Recovered{Taken: want}) {
+			t.Fatalf("it gives %+v, and not %d taken", got, want)
+		}
+	}
+	m := dt.Next(t, next, 0)
+	dt.Must(next.Attachments().Wait(ctx, m.Pos))
+	if got, err := fileAt(next, m.Pos); m.ID != awaited.ID || !bytes.Equal(m.Body, text) || !bytes.Equal(got, contents) {
+		t.Errorf("it has message %s, with a file of %d bytes, %v", m.ID, len(got), err)
+	}
+}

@@ -1,0 +1,88 @@
+package inbox
+
+import (
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// An Awaited is a message in a former phone's backup whose files had yet to come. Its letter is gone, so only the backup has their keys.
+// That phone may have fetched them since, so the message is taken only if the owners still give one of them.
+type Awaited struct {
+	message rows.Message
+	sender  roster.Key
+	files   []blob.Secret // that the owners may have; the first is being asked for
+	asked   bool
+}
+
+// ReadAwaited reads such messages from a store. Waiting has the blobs that each position lacks.
+func ReadAwaited(store host.Store, waiting map[uint64][]wire.Blob) (all []*Awaited) {
+	for _, pos := range slices.Sorted(maps.Keys(waiting)) {
+		a := new(Awaited)
+		if !record.Get(store, rows.PositionKey(rows.InboxTable, pos), &a.message) {
+			continue
+		}
+		for _, file := range a.message.Fields.Attachments() {
+			if slices.Contains(waiting[pos], file.Blob) {
+				a.files = append(a.files, file.Secret)
+			}
+		}
+		a.sender = ledger{store: store}.correspondent(a.message.Peer).phone
+		all = append(all, a)
+	}
+	return all
+}
+
+// id is padded for a message from before release 3.
+func (a *Awaited) id() (id wire.ID) {
+	id = a.message.LongID
+	copy(id[:], a.message.ID[:])
+	return id
+}
+
+// TakeAwaited is Leftover.Take for such a message. Its file stands for a body.
+func (in *Inbox) TakeAwaited(a *Awaited) Taking {
+	for len(a.files) > 0 && !in.Knows(a.message.Peer, a.id()) {
+		file, downloads := a.files[0], in.files.Downloads()
+		if !a.asked {
+			in.files.Body(roster.KeyOf(in.env.Identity.Key), a.id(), file)
+			a.asked = true
+		}
+		switch {
+		case !in.env.Store.Take(4*int64(len(a.message.Body)) + forSending):
+			return DoesNotFit
+		case downloads.Fetched(file.Blob) > 0:
+			in.addAwaited(a)
+			in.files.BodyUsed(file.Blob)
+			return Taken
+		case !downloads.Started(file.Blob):
+			return DoesNotFit
+		case !downloads.Unexpected(file.Blob) && !downloads.Gone(file.Blob):
+			return AwaitsBody
+		}
+		in.files.BodyUsed(file.Blob)
+		a.files, a.asked = a.files[1:], false
+	}
+	if a.asked {
+		in.files.BodyUsed(a.files[0].Blob)
+	}
+	return HadAlready
+}
+
+// addAwaited marks the message as a possible repeat, since the owners may keep its file for another recipient.
+func (in *Inbox) addAwaited(a *Awaited) {
+	m := &a.message
+	m.MayRepeat, m.OrderUnknown, m.Order, m.ExpiresMs = true, !m.Late, 0, 0
+	in.noteKnown(m.Peer, a.id())
+	for _, b := range m.Fields.Blobs() {
+		in.files.Named(a.sender, b)
+	}
+	in.Add(m)
+	in.Review(m.Peer)
+}
