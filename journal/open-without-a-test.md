@@ -18,7 +18,6 @@
 
 ## With a file of their own
 
-- [Mail from before 3.0.0 waits 55 s for relays that are gone](bugs/old-mail-waits-for-relays-that-are-gone.md).
 - [The upgrade of a 2.0.0 folder needs more room than stated](bugs/upgrade-needs-more-than-the-stated-room.md).
 
 Many other files in `bugs/` end with what their fix leaves.
