@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
@@ -16,8 +17,9 @@ const maxPassphrase = 64 << 10
 
 // A lock shuts every tab out until the folder's passphrase is given. The device runs on meanwhile.
 type lock struct {
-	device   *device.Device
-	guessing sync.Mutex // a check takes 32 MiB, so they go one at a time
+	handovers handovers
+	device    *device.Device
+	guessing  sync.Mutex // a check takes 32 MiB, so they go one at a time
 
 	mu       sync.Mutex
 	unlocked context.Context
@@ -25,7 +27,7 @@ type lock struct {
 }
 
 func newLock(d *device.Device) *lock {
-	l := &lock{device: d}
+	l := &lock{device: d, handovers: handovers{keptAt: make(map[string]time.Time)}}
 	l.unlocked, l.end = context.WithCancel(context.Background())
 	return l
 }
@@ -33,6 +35,10 @@ func newLock(d *device.Device) *lock {
 // guard refuses calls while the page is locked. Locking also ends those under way, such as the event stream.
 func (l *lock) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if l.handovers.admit(r) {
+			next.ServeHTTP(w, r)
+			return
+		}
 		l.mu.Lock()
 		unlocked := l.unlocked
 		l.mu.Unlock()
@@ -40,6 +46,7 @@ func (l *lock) guard(next http.Handler) http.Handler {
 			refuse(w, http.StatusLocked, "locked", "the chat page is locked")
 			return
 		}
+		l.handovers.note(r)
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		defer context.AfterFunc(unlocked, cancel)()

@@ -5,6 +5,7 @@
 import { Refusal, address, call, conversationPath, erase, post, unsentPath } from "./api.js";
 import { inTurn } from "./draft.js";
 import { fill } from "./format.js";
+import { isLocked } from "./lock.js";
 import { sleep } from "./pace.js";
 import { status } from "./status.js";
 import { explain, words } from "./words.js";
@@ -209,9 +210,9 @@ function keep({ id, to, body, location, reply_to, expires_in, unkept, drafts = [
 
 /** @param {Handover} message */
 async function upload({ id, to, files }) {
-  /** @type {Unsent[]} */
-  const kept = await call(`${conversationPath(to)}/unsent`);
-  if (!kept.find((each) => each.id === id)?.unkept) return; // an earlier try got through
+  /** @type {Unsent[] | undefined} */
+  const kept = await call(`${conversationPath(to)}/unsent`).catch((error) => (isLocked(error) ? undefined : Promise.reject(error)));
+  if (kept && !kept.find((each) => each.id === id)?.unkept) return; // an earlier try got through
   /** @type {string[]} */
   const tokens = [];
   try {
