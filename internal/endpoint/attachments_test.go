@@ -265,7 +265,6 @@ func TestARestoredRecipientSaysWhichPhotoItMissed(t *testing.T) {
 	if shown := photo.Outgoing().Attachments[0]; shown.State != report.Lost || len(to.Gaps()) == 0 {
 		t.Errorf("the sender shows %+v, and the recipient's gaps are %v", shown, to.Gaps())
 	}
-	awaitNoBlobs(n, second)
 }
 
 func TestARestoredSenderFinishesItsPhoto(t *testing.T) {

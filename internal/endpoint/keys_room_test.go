@@ -14,7 +14,7 @@ func TestAPhoneThatDeletesItsMailHasRoomForMore(t *testing.T) {
 	n.Acquaint(senders, []*sim.Device{to})
 	to.Disk.Capacity = 4 << 20
 	deleted := 0
-	for range 4 {
+	for range 8 {
 		for _, from := range senders {
 			due := len(to.Places) + len(sim.SendSome(from, to, 200, 16))
 			if !n.Within(2*minute, func() bool { return len(to.Places) == due }) {

@@ -2,17 +2,19 @@
 
 **Who found it.** A checked record of clients' requests. `bug-record-second-laptop-destroys-a-saved-photo` shows it.
 
-**How it showed.** A saved photo was put off. A standby from an older backup ran beside the first laptop for 40 s, and the photo was deleted from all three relays.
+**How it showed.** A saved photo was put off. A standby from an older backup ran for 40 s, and the photo was deleted from all three relays.
 
 **Cause.** A store that lacks a message answered "missed" for its files, on the guess that the store which has the message is lost.
 
-**Fix.** It gives that answer only when two owners have had 10 s to find a second copy, and none has been seen for a day. One that was seen lately may only be asleep.
+**Fix.**
 
-**Cost.** After a restore, the sender of such a file sees `delivered` some seconds later. Beside a copy that is then destroyed, she sees it a day later.
+- It gives that answer only when two owners have had 10 s to find a second copy, and none has been seen for a day. One that was seen lately may only be asleep.
+- If the first laptop is off for the whole trial, nobody can tell that from a loss. So an owner that shows a device another store's answers marks that device's open claims. If one of those is then
+  missed, the claim ends, and its file is set aside (`relay/claims/missed.go`). The first laptop fetches it when it returns. A file that it had put off shows as `lost` until it is asked for.
 
-**Left.** If the first laptop is off for the whole of the trial, nobody can tell the trial from a restore after a loss, and the file is given up. Keeping it would need relays to
-set answered files aside, or would hold `delivered` back after every restore.
+**Cost.** After a restore, the sender of such a file sees `delivered` some seconds later, and beside a copy that is then destroyed, a day later. Relays keep the file for a roster's longest life, unless they need its room.
+They do not hand it on, so it lasts only while one of those three relays is still an owner.
 
-**Test.** `TestACopyGivesUpNoFileThatTheOtherStillAwaits`.
+**Tried and dropped.** Holding the answer back after every restore. That keeps the claim through any burn, but its sender sees no `delivered` and her quota stays used. The simulation's check of that failed.
 
-**Open.** `TestKnownAStandbyLeavesTheFileOfALaptopThatIsOff` shows what is left.
+**Tests.** `TestACopyGivesUpNoFileThatTheOtherStillAwaits`, and those in `relay/standby_files_test.go`. One of those has taken over the check that the room is given back from `TestARestoredRecipientSaysWhichPhotoItMissed`.

@@ -63,6 +63,7 @@ func TestTheFilesOfALostMessageGoAndNoOthers(t *testing.T) {
 	dt.Check(folder.LoseRow(rows.PositionKey(rows.InboxTable, 1)))
 	for name, end := range map[string]func(*device.Device){
 		"a deletion":             func(d *device.Device) { d.Delete(t.Context(), 1) },
+		"a deletion up to it":    func(d *device.Device) { dt.Check(d.DeleteThrough(t.Context(), 1)) },
 		"the end of the warning": func(d *device.Device) { dt.Must(d.Status()) },
 	} {
 		dir := t.TempDir()

@@ -128,7 +128,7 @@ func (t *Table) AnswerChanged(k mailbox.Kept) {
 func (t *Table) followAcks(c *claim) {
 	t.followMessage(c)
 	if acks := t.acksEnding(c); acks != nil {
-		t.drop(c)
+		t.end(c, acks)
 		t.followEnd(c, acks)
 	}
 }

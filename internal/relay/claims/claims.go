@@ -77,6 +77,8 @@ type Table struct {
 	recipients map[string]*recipient
 	refused    *recent.Map[wire.ID, *claim] // whose acks may still come
 
+	missed []missedFile // the oldest first
+
 	everHeld uint64
 	shortfall
 }
@@ -88,6 +90,7 @@ type row struct {
 	short      bool // it was held, and its file has failed
 	body       bool // its blob is said to be a text, and no attachment
 	carried    bool // it was last offered in a pouch, so its sender may have no link for weeks
+	forked     bool // its message may be in another copy of the recipient's store than the one that answers it
 	sender     roster.Key
 	offeredAt  time.Time // or when it fell short
 	orphanedAt time.Time // when it was found to have neither its message's letter nor that ack, or zero
@@ -95,7 +98,7 @@ type row struct {
 
 func (r *row) Code(c *wire.Coder) {
 	r.Claim.Code(c)
-	c.Flags(&r.held, &r.short, &r.body, &r.carried)
+	c.Flags(&r.held, &r.short, &r.body, &r.carried, &r.forked)
 	c.Fixed(r.sender[:])
 	c.Time(&r.offeredAt)
 	c.Time(&r.orphanedAt)
@@ -162,11 +165,12 @@ func Load(config Config) *Table {
 			t.fallShort(c)
 		}
 	}
+	t.loadMissed()
 	t.blobs.Start()
 	for _, c := range slices.Clone(t.all) {
 		// A store that was merged may have had the acks in one part, and the claim in the other.
-		if t.acksEnding(c) != nil {
-			t.drop(c)
+		if acks := t.acksEnding(c); acks != nil {
+			t.end(c, acks)
 		} else {
 			t.tryToHold(c)
 		}
@@ -295,6 +299,8 @@ func (t *Table) BlobSynced(b wire.Blob) {
 // GiveUpRoom implements blobstore.Observer. Spare claims go sooner for room, as letters do. It returns what it
 // has freed at once, and may free more afterwards.
 func (t *Table) GiveUpRoom(bytes int64) (freed int64) {
+	freed = t.giveUpMissed(bytes)
+	bytes -= freed
 	t.sweep(job{what: "make room"}, t.all.Now, claimsATurn, func(c *claim) {
 		sharers := firstOf(t.byBlob.Of(c.Blob), fewClaims)
 		if bytes <= 0 || !c.box.Spare() || slices.ContainsFunc(sharers, func(c *claim) bool { return !c.box.Spare() }) {
@@ -327,6 +333,7 @@ func (t *Table) Purged(to mailbox.Address) {
 func (t *Table) Housekeep() {
 	t.sweep(job{what: "tend"}, t.all.Now, claimsATurn, t.tend)
 	maps.DeleteFunc(t.recipients, func(name string, r *recipient) bool { return r.Closed() && t.Serving(name) == nil })
+	t.expireMissed()
 	t.offerAgain()
 	t.followShortfall()
 	t.blobs.Housekeep()

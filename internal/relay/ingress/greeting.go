@@ -52,6 +52,9 @@ func (s *session) answerGreeting() {
 			shown.Answers, recall = append(shown.Answers, *inside), max(recall, leap.Last)
 		}
 	}
+	if len(shown.Answers) > 0 {
+		mail.NoteForked(to)
+	}
 	if s.in.owner.HasAllAnswers() {
 		shown.Cleared = g.empty
 	}

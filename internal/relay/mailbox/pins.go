@@ -11,15 +11,21 @@ type Pins interface {
 	Purged(Address)
 	// StrandedFiles lists the senders of files that a lost phone awaited, and that nobody has sent again.
 	StrandedFiles(Address) []wire.Sender
+	// Forked says that a device has been shown answers which another copy of its store has given.
+	Forked(Address)
 }
 
 // Pin must be called before any mail comes.
 func (s *Store) Pin(pins Pins) { s.pins = pins }
 
+// NoteForked passes that news on to the pins.
+func (s *Store) NoteForked(to Address) { s.pins.Forked(to) }
+
 type noPins struct{}
 
 func (noPins) PinsAck(Address, string, wire.ID) bool { return false }
 func (noPins) StrandedFiles(Address) []wire.Sender   { return nil }
+func (noPins) Forked(Address)                        {}
 func (noPins) Purged(Address)                        {}
 
 // Retain keeps a mailbox, and has it handed off or set aside, even while it has no letters. Each call needs its Release.

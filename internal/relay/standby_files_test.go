@@ -1,0 +1,59 @@
+package relay_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/roster/rostertest"
+)
+
+// tryStandby has a standby run while the first laptop, which has put a file off, is switched off.
+func tryStandby(t *testing.T, size int) (n *sim.Network, from, to *sim.Device) {
+	n, from, to = sim.Script(t, sim.Config{Cells: 1, Limits: relay.Limits{DiskReserve: smallReserve}})
+	backup := sim.BackUpAndRestart(to)
+	to.SetFetchLimit(1000)
+	m := from.SendFile(to, size)
+	n.AwaitSaved(2*minute, m)
+	n.AwaitReceived(minute, m)
+	n.Run(sim.Soon)
+	from.Kill()
+	to.Kill()
+	standby := to.Copy(backup)
+	n.Run(2 * minute)
+	standby.Destroy()
+	return n, from, to
+}
+
+func TestAStandbyLeavesTheFileOfALaptopThatIsOff(t *testing.T) {
+	n, from, to := tryStandby(t, sim.PhotoSize)
+	from.Destroy()
+	for _, r := range to.Home() {
+		r.Kill()
+		r.Start()
+	}
+	to.Start()
+	n.Run(5 * minute)
+	to.SetFetchLimit(0)
+	n.Run(minute)
+	if file := to.Endpoint.Inbox(0, 1)[0].Attachments[0]; file.State != report.Complete {
+		t.Errorf("the file is lost, and shows as %s", file.State)
+	}
+}
+
+func TestAFileThatAStandbyMissedGivesUpItsRoom(t *testing.T) {
+	const size = 1_500_000
+	n, from, to := tryStandby(t, size)
+	leaveRoomForBlobs(n.Relays, size/2)
+	from.Start()
+	n.AwaitSaved(5*minute, from.SendFile(to, size))
+}
+
+func TestAFileThatAStandbyMissedGoesAfterARostersLife(t *testing.T) {
+	n, _, _ := tryStandby(t, sim.PhotoSize)
+	grow(n, rostertest.MaxLife+2*day)
+	for _, r := range n.Relays {
+		n.Await("the file to go", 5*minute, func() bool { return r.BlobBytes() == 0 })
+	}
+}
