@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-// CheckPosition returns ErrVoidPosition if going on from an inbox position could skip mail, as it
-// can after a restore. The id is that of the message that was handled there, deleted or not. Call it
-// before you use a position that you have stored. The other calls make this check without an id.
+// CheckPosition returns ErrVoidPosition if the inbox shows that going on from a position could skip mail, as it can after
+// a restore. The other calls make this check too. The id is empty, or that of the message which was handled there. An id
+// proves nothing of the mail before it, so the check then fails while any of that is left. Use Resume to go on from a stored place.
 func (d *Device) CheckPosition(pos uint64, id string) error {
 	void, err := read(d, func() error { return d.core.CheckPosition(pos, id) })
 	return cmp.Or(err, void)
@@ -18,7 +18,7 @@ func (d *Device) CheckPosition(pos uint64, id string) error {
 
 // Resume returns the position of a message's Cursor, after which to go on reading or through which to delete. An empty
 // cursor is the start. It fails with ErrVoidPosition unless this inbox has had exactly the same messages up to there.
-// Unlike CheckPosition, that holds even if the device has gone back to a snapshot and does not know it.
+// That holds even if the device has gone back to a snapshot and does not know it.
 func (d *Device) Resume(cursor string) (pos uint64, err error) {
 	if cursor == "" {
 		return 0, nil

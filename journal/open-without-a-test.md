@@ -11,7 +11,6 @@
 | K71, K72 | A device can warn of damage that it does not have, and cannot always name what damage has cost. |
 | K75 | A roster that is dated far ahead keeps keys on a device until then. |
 | K76 | A device reaches no relay on some networks with only IPv6, or behind an `https://` proxy with a very wrong clock. |
-| K77 | A camp's member whose folder is put back by hand takes an old reply again. |
 | K79, K80 | Quiet senders can wait behind busy ones in an overload, and a relay's memory may grow with acks of files. |
 | D10 | A repair in place has no bound on its memory. |
 | OP12 | After the upgrade from 2.1.0, a sender's waiting files count twice against its quota. |

@@ -109,8 +109,8 @@ func (d *Device) GiveUp(pos int64) (*Outgoing, error) {
 	return outgoing(d.device.GiveUp(context.Background(), uint64(pos)))
 }
 
-// CanResume reports whether an app may go on from the last message that it handled. It is false
-// if that could skip mail, as after a restore: read from 0 then, and skip the ids that you have handled.
+// CanResume reports whether an app may go on from the last message that it handled. It is false if that could skip
+// mail, and so whenever an earlier message is left: read from 0 then, and skip the ids that you have handled. Resume does better.
 func (d *Device) CanResume(pos int64, messageID string) (bool, error) {
 	err := d.device.CheckPosition(uint64(max(pos, 0)), messageID)
 	if errors.Is(err, device.ErrVoidPosition) {

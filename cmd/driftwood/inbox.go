@@ -26,7 +26,7 @@ type inboxCommand struct {
 	folder
 	format
 	After   uint64  `placeholder:"POS" help:"Start after this position."`
-	AfterID string  `placeholder:"ID" help:"Fail unless the message at --after had this id, which a restore can change."`
+	AfterID string  `placeholder:"ID" help:"Fail unless the message at --after had this id, and no earlier one is left. Use --cursor instead."`
 	Cursor  string  `placeholder:"CURSOR" help:"Start after the message with this cursor, which --json shows. It fails if that could skip mail."`
 	Follow  bool    `xor:"mode" help:"Connect, and go on printing messages as they arrive."`
 	Body    *uint64 `xor:"mode" placeholder:"POS" help:"Write just this message's body, byte for byte."`

@@ -309,7 +309,7 @@ func TestAPositionWhoseMessageTheFirstReleaseDeletedStaysGood(t *testing.T) {
 	to.Unwatched = true
 	to.Start()
 	sim.AwaitDelivered(n, from.Send(to, 100))
-	if err := to.Endpoint.CheckPosition(last.Pos, last.ID); err != nil {
+	if err := to.Endpoint.CheckPosition(last.Pos, ""); err != nil {
 		t.Error(err)
 	}
 	if to.Endpoint.CheckPosition(last.Pos+1, last.ID) == nil {

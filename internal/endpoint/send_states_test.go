@@ -136,7 +136,7 @@ func TestAPositionStaysGoodHoweverManyLaterMessagesGo(t *testing.T) {
 			to.Endpoint.Delete(pos+2, func(bool) {})
 		}
 	})
-	if err := to.Endpoint.CheckPosition(handled.Pos, handled.ID); err != nil {
+	if _, err := to.Endpoint.CheckCursor(handled.Cursor); err != nil {
 		t.Error(err)
 	}
 }

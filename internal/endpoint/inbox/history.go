@@ -49,7 +49,6 @@ type past struct {
 
 	restoredWhen, copiedWhen time.Time
 	unconfirmed              bool   // it is marked as having gone back, and two owners have yet to answer its greeting
-	untraced                 uint64 // the last position from the first release, which kept no id of a deleted message
 	inherited                uint64 // the position of the last message that an earlier release took
 
 	twinSplit wire.Serial // where its latest leap had ended when a twin was first seen; zero with no twin
@@ -72,7 +71,7 @@ func (p *past) Code(c *wire.Coder) {
 	p.waryBefore.Code(c)
 	c.Time(&p.restoredWhen)
 	c.Time(&p.copiedWhen)
-	c.Uint(&p.untraced)
+	c.Uint(new(uint64)) // a field of release 3.0.0
 	if c.More() {
 		c.Uint(&p.inherited)
 		p.brokeAt.Code(c)
@@ -102,9 +101,6 @@ func (p *formerPast) Code(c *wire.Coder) {
 		c.Flags(&fromFirstRelease, &leapt, &p.unconfirmed)
 		p.leapDue = fromFirstRelease && !leapt
 	}
-	if c.More() {
-		c.Uint(&p.untraced)
-	}
 }
 
 func loadHistory(in *Inbox) *History {
@@ -114,7 +110,7 @@ func loadHistory(in *Inbox) *History {
 	}
 	if !record.Get(store, []byte{rows.HistoryTable}, (*formerPast)(&h.past)) && store.Get(rows.Converted.Key()) != nil {
 		// Nothing tells a folder of the first release from its backups, so a later one may have used the next positions.
-		h.untraced, h.leapDue = in.counts.Inbox(), true
+		h.leapDue = true
 	}
 	// A store that has had mail has dealt with its predecessor. One that has not may write before it hears from any relay.
 	h.inherited = in.counts.LastMessage()

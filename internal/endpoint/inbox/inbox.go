@@ -24,6 +24,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -81,6 +82,7 @@ type Inbox struct {
 	lost, stranded *survey
 
 	trail  trail
+	runs   runs
 	synced uint64 // the last position that is on disk
 	taken  uint64 // letters, in this run
 }
@@ -100,6 +102,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 	in.history, in.answers, in.files = loadHistory(in), newAnswers(in), newFiles(in, parts.Shelf)
 	in.unreported, in.carriedReplies = unreported{in: in}, recent.New[carriedReplyKey, carriedReplies](1<<15)
 	in.lost, in.stranded = loadLostSurvey(in), &survey{in: in, stranded: true}
+	record.Get(env.Store, runsKey, &in.runs)
 	return in
 }
 

@@ -192,7 +192,7 @@ func (in *Inbox) Remove(pos uint64) {
 // ReportGap reports that some of a name's mail was delivered, and is not in this inbox.
 func (in *Inbox) ReportGap(from string) { in.reportLost(from) }
 
-// WentBack takes proof that another copy of the store went on before the upgrade.
+// WentBack takes proof that another copy of the store has gone on, before the upgrade or in a camp.
 func (in *Inbox) WentBack() {
 	if h := in.history; !h.learnedNow {
 		h.reusedLate = h.reusedLate || in.counts.LastMessage() > h.inherited

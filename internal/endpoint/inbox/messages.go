@@ -102,7 +102,7 @@ func (in *Inbox) Find(pos uint64) (report.Incoming, bool) {
 
 func (in *Inbox) describe(pos uint64, m *rows.Message) report.Incoming {
 	described := m.Incoming(pos)
-	described.Cursor, described.Attachments, described.Expires = cursorOf(pos, m), in.files.describe(m), in.expiry.OnWall(described.Expires)
+	described.Cursor, described.Attachments, described.Expires = in.cursorOf(pos, m), in.files.describe(m), in.expiry.OnWall(described.Expires)
 	if life := m.Fields.Life(); life > 0 && m.ExpiresMs == 0 { // the soonest that it could go
 		described.Expires = in.env.Host.Clock().Wall.Add(life).Truncate(time.Millisecond)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -61,7 +62,7 @@ func (in *Inbox) skipWith(pos uint64) (s skipped, found bool) {
 }
 
 // CheckPosition returns ErrVoidPosition unless a program may go on from a position. The id is that
-// of the message which the program saw there, or empty.
+// of the message which the program saw there, or empty. It may have had that position in a lost store too, behind other mail.
 func (in *Inbox) CheckPosition(pos uint64, id string) error {
 	if pos > in.counts.Inbox() {
 		return fmt.Errorf("the inbox ends at %d, before %d: %w", in.counts.Inbox(), pos, report.ErrVoidPosition)
@@ -76,16 +77,12 @@ func (in *Inbox) CheckPosition(pos uint64, id string) error {
 	if own != nil && !strings.EqualFold(id, hex.EncodeToString(own)) {
 		return fmt.Errorf("the message at %d has another id: %w", pos, report.ErrVoidPosition)
 	}
-	// The program's message may have been in a store that is lost. Whether it saw the ones here is unknown.
-	if own == nil && in.counts.MayHaveSkipped(pos) && pos > in.history.untraced {
-		return in.checkNothingBefore(pos)
-	}
-	return nil
+	return in.checkNothingBefore(pos)
 }
 
 func (in *Inbox) checkNothingBefore(pos uint64) error {
 	if first := in.List(0, 1); len(first) > 0 && first[0].Pos < pos {
-		return fmt.Errorf("the inbox has no trace of the message at %d, and has earlier ones: %w", pos, report.ErrVoidPosition)
+		return fmt.Errorf("the inbox has messages before %d, and only a recent cursor can show that they were handled: %w", pos, report.ErrVoidPosition)
 	}
 	return nil
 }
@@ -94,7 +91,8 @@ func (in *Inbox) checkNothingBefore(pos uint64) error {
 // there, exactly the messages that the cursor's had.
 func (in *Inbox) CheckCursor(cursor string) (pos uint64, err error) {
 	data, err := hex.DecodeString(cursor)
-	if err != nil || len(data) != 8+len(trail{}) {
+	const trailEnd = 8 + len(trail{})
+	if err != nil || (len(data) != trailEnd && len(data) != trailEnd+len(run{}.id)) {
 		return 0, report.ErrBadCursor
 	}
 	pos = binary.BigEndian.Uint64(data)
@@ -104,10 +102,12 @@ func (in *Inbox) CheckCursor(cursor string) (pos uint64, err error) {
 	}
 	id, own := in.traceAt(pos)
 	_, leapt := in.skipWith(pos)
+	giver := in.runs.giverOf(pos)
 	switch {
+	case id == nil && giver != nil && bytes.Equal(giver, data[trailEnd:]) && !in.counts.MayHaveSkipped(pos):
 	case id == nil && !leapt:
 		return pos, in.checkNothingBefore(pos)
-	case id == nil || !bytes.Equal(own[:], data[8:]):
+	case id == nil || !bytes.Equal(own[:], data[8:trailEnd]):
 		return 0, fmt.Errorf("the inbox has had other messages up to %d: %w", pos, report.ErrVoidPosition)
 	}
 	return pos, nil
@@ -134,15 +134,16 @@ func (t trail) orOwn(pos uint64, id []byte) trail {
 	return t
 }
 
-func cursorOf(pos uint64, m *rows.Message) string {
+func (in *Inbox) cursorOf(pos uint64, m *rows.Message) string {
 	t := trail(m.Trail).orOwn(pos, m.ShownID())
-	return hex.EncodeToString(append(binary.BigEndian.AppendUint64(make([]byte, 0, 16), pos), t[:]...))
+	return hex.EncodeToString(slices.Concat(binary.BigEndian.AppendUint64(nil, pos), t[:], in.runs.giverOf(pos)))
 }
 
 // nextPosition gives a message its position and its trail.
 func (in *Inbox) nextPosition(m *rows.Message) uint64 {
 	in.history.beforePosition()
 	pos := in.counts.NextInbox()
+	in.noteRun(pos)
 	in.trail = in.trail.extend(pos, m.ShownID())
 	m.Trail = in.trail
 	in.env.Store.Put([]byte{rows.TrailTable}, bytes.Clone(m.Trail[:]))

@@ -242,3 +242,18 @@ func TestAnOwnerThatCannotReadABodyIsWaitedForOnlySoLong(t *testing.T) {
 	r.hasUnplaced("new")
 	r.Expect(len(r.in.Gaps()) == 1, "the gaps are %v", r.in.Gaps())
 }
+
+func TestASavedBodyThatALiarDeniesBesideADeadOwnerStillComes(t *testing.T) {
+	r := start(t)
+	list, holders := bodyBeforeABreak(r)
+	source, liar := holders[0], holders[1]
+	source.chunkTime = 5 * second
+	for ; len(r.in.List(0, 2)) < 2 && r.Now() < time.Hour; r.wait(100 * milli) {
+		source.replies(list)
+		source.serve(blob.PageChunks)
+		liar.replies(list)
+		liar.serve(0)
+	}
+	got := r.in.List(0, 2)
+	r.Expect(len(got) == 2 && (r.placeOfNew() == 1 || (got[0].OrderUnknown && got[1].Late)), "the text is missing, or out of order with no marks")
+}

@@ -149,6 +149,7 @@ func (x *Service) fromCourier(p *peer, packet *pouch.Packet) {
 
 // takeReplies warns if the courier has no good replies to the pouch that it took, and no longer means to post it.
 func (x *Service) takeReplies(p *peer, packet *pouch.Packet) {
+	x.checkIDs(packet.Unposted, packet.ID)
 	owed, held := x.log.lastWith(p.Card.Key), x.log.find(packet.Unposted)
 	p.replies = []*pouch.Packet{packet}
 	x.unpack(packet.Set, func(int) {

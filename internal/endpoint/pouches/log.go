@@ -82,6 +82,7 @@ type log struct {
 	givenAt, repliedAt time.Time
 	awaitedSince       time.Time // when the first pouch left that has had no replies, or zero
 	trouble            trouble
+	made               uint64     // how many pouches; see ids.go
 	carried            []blobMark // the blobs of the pouches that had replies, the latest last
 	parted             []parted   // see parts.go
 	partedAt           [mostCopies]roster.Key
@@ -98,6 +99,9 @@ func (l *log) Code(c *wire.Coder) {
 	}
 	for seat := 0; seat < len(l.partedAt) && len(l.parted) > 0 && c.More(); seat++ {
 		c.Fixed(l.partedAt[seat][:])
+	}
+	if c.More() {
+		c.Uint(&l.made)
 	}
 }
 

@@ -285,7 +285,7 @@ func (p *packing) seal(mayCarry func() bool, done func(error)) {
 	const stubSize = 512
 	held, own := p.env.Keeper.Bundle(), p.Cards.Own()
 	p.stub = &stub{madeAt: p.env.Keeper.Now(), blobs: p.blobs, echoed: sumOf(p.load.Frames[:p.echoed])}
-	p.env.Host.Random(p.stub.id[:])
+	p.stub.id = p.log.nextID()
 	p.set.ID = p.stub.id
 	var contents []*pouch.Pouch
 	for _, relay := range p.env.Home().Relays {

@@ -99,6 +99,7 @@ func (s *Swap) Exchange(update []byte, done func(error)) {
 			s.enter(connecting)
 			return
 		}
+		s.checkIDs(s.own.Pouch.ID)
 		owed := s.log.find(s.own.Pouch.ID)
 		s.unpack(s.own.Replies, func(good int) {
 			if s.log.awaits(owed) && !s.own.PostedAt.IsZero() {

@@ -17,7 +17,7 @@ import (
 type line struct {
 	Problem                                  string `json:"error"`
 	Code, ID, From, To, State, Cell, Body    string
-	Event, Team, Token, Reason               string
+	Event, Team, Token, Reason, Cursor       string
 	Binary                                   []byte `json:"body_base64"`
 	Pos                                      int
 	Version                                  uint64

@@ -108,14 +108,11 @@ func (u *user) noteIncoming(kind string, l line) {
 
 // read follows the inbox as the manual tells a program to. A broken stream is a killed daemon.
 func (u *user) read(ctx context.Context, last record) {
+	place := fmt.Sprint("after=", last.Pos)
 	for sleep(ctx, 100*time.Millisecond) {
-		call := "inbox?follow"
-		if last.Pos > 0 {
-			call += fmt.Sprintf("&after=%d&after_id=%s", last.Pos, last.ID)
-		}
-		err := u.api.each(ctx, call, func(l line) {
+		err := u.api.each(ctx, "inbox?follow&"+place, func(l line) {
 			u.noteIncoming(received, l)
-			last.Pos, last.ID = l.Pos, l.ID
+			place = "cursor=" + l.Cursor
 			u.tidy(ctx, l)
 		})
 		if refused := new(line); errors.As(err, &refused) && refused.Code == "void_position" {

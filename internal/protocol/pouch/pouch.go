@@ -31,7 +31,7 @@ const (
 	mostFrames = 1 << 14
 )
 
-// An ID is drawn at random for each pouch. It is the same for all three relays, and the courier sees it.
+// An ID names a pouch, and looks random to all but its maker. It is the same for all three relays, and the courier sees it.
 type ID [16]byte
 
 // A Pouch is what a device says to each of its home relays.

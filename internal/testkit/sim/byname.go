@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -81,7 +80,8 @@ func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 		if later.AfterBreak && !waitedOut && couldOpen && !n.mayBeLost(m) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
-		if !in.Late && !(in.OrderUnknown && !m.timedBefore(later)) {
+		mayLackTime := m.writtenUngreeted || later.writtenUngreeted || n.robbedTo != 0
+		if !in.Late && !(in.OrderUnknown && mayLackTime && !m.timedBefore(later)) {
 			n.Failf("P2: %s received %s after %s, and does not show it as late", d, m, later)
 		}
 	}
@@ -110,7 +110,9 @@ func (d *Device) checkLate(m *Message, in report.Incoming) {
 	if in.OrderUnknown && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !d.Restored && n.namesakes(d) == 1 && len(d.Gaps()) == 0 {
 		n.Failf("%s does not know the place of %s", d, m)
 	}
-	if in.MayRepeat && !d.Restored && !n.replaced(d) && !m.cameUngreeted {
+	isOld := m.Begun() || d.firstGreetedAt == 0 || m.sentAt < d.firstGreetedAt+longestQuestion
+	mayBeFormers := n.replaced(d) && (isOld || m.writtenUngreeted || m.AfterBreak)
+	if in.MayRepeat && !d.Restored && !mayBeFormers && m.cameUngreetedTo != d {
 		n.Failf("%s shows %s as a possible repeat", d, m)
 	}
 }
@@ -159,7 +161,7 @@ type cursor struct {
 	new  []*Message // received under the name since its last run
 }
 
-// runScript checks that a script gets every new message that is in the inbox, or an error, and no
+// runScript checks that a script gets every new message that is in the inbox, or an error. A cursor gets no
 // error unless the folder has gone back or been replaced.
 func (d *Device) runScript() {
 	n, c := d.Net, d.Net.cursorOf(d.Identity.Name)
@@ -168,16 +170,15 @@ func (d *Device) runScript() {
 	if c.text != "" {
 		_, byCursor = d.Endpoint.CheckCursor(c.text)
 	}
-	// A store that has yet to find out that it went back may give a message the very position that it had before. Only a cursor shows that.
-	goesOn := byCursor == nil || (byID == nil && !d.takenUnaware[c.pos])
+	goesOn := byCursor == nil || byID == nil
 	for _, m := range c.new {
 		if at := slices.Index(d.Inbox, m); goesOn && at >= 0 && d.Places[at] <= c.pos && !m.handled {
 			n.Failf("positions: the script of %s is at %d, and skips %s at %d (by id: %v; by cursor: %v)", d, c.pos, m, d.Places[at], byID, byCursor)
 		}
 	}
-	if err := errors.Join(byID, byCursor); err != nil {
+	if byCursor != nil {
 		if !d.Restored && n.namesakes(d) == 1 && !d.hasThiefsMail() {
-			n.Failf("positions: the script of %s is refused position %d: %v", d, c.pos, err)
+			n.Failf("positions: the script of %s is refused position %d: %v", d, c.pos, byCursor)
 		}
 		c.pos, c.id, c.text = 0, "", ""
 	}

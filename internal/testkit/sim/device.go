@@ -56,8 +56,9 @@ type Device struct {
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
 
-	heardSlowClock bool         // from a member of its camp
-	greetedBy      []roster.Key // the relays that have answered its greeting in this run
+	heardSlowClock bool          // from a member of its camp
+	greetedBy      []roster.Key  // the relays that have answered its greeting in this run
+	firstGreetedAt time.Duration // when two first had, in any run
 
 	lives      lifeWatch
 	copyDiedAt time.Duration // its last copy, whose links then look alive
@@ -199,7 +200,7 @@ func (d *Device) send(to *Device, size int, files []*File) *Message {
 func (d *Device) handOver(m *Message) {
 	d.Do(func() {
 		late := !m.handed && d.pastExpiry()
-		m.handed = true
+		m.handed, m.writtenUngreeted = true, m.writtenUngreeted || len(d.greetedBy) < 2
 		files, drafts := d.storeFiles(m)
 		for _, draft := range drafts {
 			defer draft.Close()

@@ -17,7 +17,9 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 		d.noteWelcome(d.Net.ByKey[link.Peer()])
 	}
 	if _, greets := f.(*wire.Shown); greets && link != nil && !slices.Contains(d.greetedBy, link.Peer()) {
-		d.greetedBy = append(d.greetedBy, link.Peer())
+		if d.greetedBy = append(d.greetedBy, link.Peer()); len(d.greetedBy) == 2 && d.firstGreetedAt == 0 {
+			d.firstGreetedAt = d.Net.Elapsed()
+		}
 	}
 	deliver, ok := f.(*wire.Deliver)
 	if !ok || deliver.Letter.Form == wire.KeyAsk || deliver.Letter.Form == wire.KeyGrant {
@@ -27,7 +29,7 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 	d.noteKeyless(l)
 	for _, known := range d.Net.byID[l.ID] {
 		if link != nil && len(d.greetedBy) < 2 {
-			known.Message.cameUngreeted = true
+			known.Message.cameUngreetedTo = d
 		}
 		if _, came := known.Message.garbledAt[d]; !came && known.garbled() && known.Sent.Sig == l.Sig {
 			d.gotGarbled[l.From], known.Message.garbledAt[d] = true, d.Net.Elapsed()

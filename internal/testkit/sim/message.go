@@ -38,7 +38,8 @@ type Message struct {
 
 	sentAt, receivedAt time.Duration
 	orderUnknown       bool     // as its recipient has marked it
-	cameUngreeted      bool     // it has reached a phone whose greeting fewer than two relays had answered
+	cameUngreetedTo    *Device  // a phone that it reached before two relays had answered that one's greeting
+	writtenUngreeted   bool     // likewise for its sender
 	sentUnder          uint64   // the version that its sender held
 	AfterBreak         bool     // its sender marked it
 	savedIn, finalIn   *keeping // when it was seen saved, and when its recipient was replaced after having it

@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
-func TestKnownAPositionAndItsIDAreVoidInAnInboxThatHadOtherMail(t *testing.T) {
-	known.Bug(t, "Reading on with `after_id` can skip a message", "the other copy's position gives <nil>")
+func TestAPositionAndItsIDAreVoidInAnInboxThatHadOtherMail(t *testing.T) {
 	lost, r := start(t), start(t)
 	for each, first := range map[*rig]string{lost: "one", r: "other"} {
 		bilal := each.writer("bilal")
