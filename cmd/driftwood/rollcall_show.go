@@ -143,7 +143,10 @@ func (f format) display(ctx context.Context, at *folder, calls []localapi.RollCa
 	}
 	return at.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
 		for _, r := range unseen {
-			err = errors.Join(err, client.Stream(ctx, http.MethodPost, namedRollCall{r.ID}.path()+"/seen", nil, nil))
+			failure := client.Stream(ctx, http.MethodPost, namedRollCall{r.ID}.path()+"/seen", nil, nil)
+			if localapi.CodeOf(failure) != localapi.CodeNoRollCall { // or it has gone since it was listed
+				err = errors.Join(err, failure)
+			}
 		}
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -56,4 +57,19 @@ func TestASecondManagerWhoHasLostHerStoreFoundsNoSecondTeamOfOneName(t *testing.
 			w.Must(w.setAsAUser(deputy, "south", w.b))
 		})
 	}
+}
+
+func TestAManagersNewPhoneThatIsGivenAnOldListIsShownTheTrueOne(t *testing.T) {
+	w := startCrew(t)
+	old := w.list(w.manager)
+	w.save(w.manager, team.Update{Appoint: just(w.c)})
+	w.awaitList(w.manager, w.b, w.c)
+	w.save(w.c, team.Update{Remove: just(w.manager)})
+	w.expectOut(w.manager, w.a, w.b)
+	w.c.Destroy()
+	w.c = w.replace(w.c)
+	w.offer(w.manager, w.c, old.Changes...)
+	w.post(w.b, "Hello")
+	w.settleDoubt(w.c, w.awaitDoubt(w.c), true)
+	w.awaitList(w.b, w.c)
 }

@@ -136,3 +136,24 @@ func TestARestoredManagerWhoHasSteppedDownTakesNoLateRemoval(t *testing.T) {
 	w.offer(w.b, w.a, late)
 	w.Never("the member to be out", minute, func() bool { return !w.includes(w.a, w.c) })
 }
+
+func TestOnlyAManagersListEndsAMembersDeclineOfANewcomer(t *testing.T) {
+	w := startCrew(t)
+	w.save(w.manager, team.Update{Add: membersOf(w.outsider)})
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	w.revokeFounder()
+	w.a.Kill()
+	w.c.Kill()
+	w.postAsAUser(w.b, "Gate code")
+	w.settleDoubt(w.b, w.awaitDoubt(w.b), false)
+	w.a.Start()
+	w.Run(spread)
+	w.Must(w.postAsAUser(w.b, "Gate code"))
+	w.neverPosted("Gate code", w.outsider)
+
+	w.manager = w.replace(w.manager)
+	w.post(w.b, "Hello")
+	w.awaitList(w.a, w.manager)
+	w.save(w.manager, team.Update{Add: membersOf(w.outsider, w.b)})
+	w.awaitList(w.manager, w.b)
+}

@@ -41,6 +41,8 @@ func (u *unwitnessed) Code(c *wire.Coder) {
 	c.Flags(&u.asked)
 }
 
+func (u *unwitnessed) size() int { return len(u.changes) + len(u.newcomers) }
+
 // noteNewcomers comes before the device goes to a list that some news has brought.
 func (s *Set) noteNewcomers(h *held, n *news, list *team.List) {
 	isHers := n.ref.Version == list.Version && !s.sourceOf(n).Ended
@@ -76,6 +78,10 @@ func (h *held) witness(list *team.List, name string, key wire.KeyID) {
 	if !slices.Contains(u.managers, name) && (len(u.managers) > 1 || !list.Has(name) || slices.Contains(u.newcomers, name)) {
 		return
 	}
+	if len(u.shunned) > 0 && !list.Manages(name) { // only a manager overrules the user
+		u.newcomers, u.asked = slices.Clone(u.shunned), false
+		return
+	}
 	u.changes = slices.DeleteFunc(u.changes, func(hash team.Hash) bool {
 		c := list.Change(hash)
 		return c == nil || c.Signer() != name || (key != wire.KeyID{} && key != c.Card.KeyID())
@@ -87,11 +93,11 @@ func (h *held) witness(list *team.List, name string, key wire.KeyID) {
 
 // hearWitness is witness for a message that changes no list.
 func (s *Set) hearWitness(h *held, theirs team.Ref, name string, key wire.KeyID) {
-	had := len(h.unwitnessed.changes)
+	had := h.unwitnessed.size()
 	if had > 0 && theirs.Version == h.ref.Version {
 		h.witness(h.list, name, key)
 	}
-	if len(h.unwitnessed.changes) < had {
+	if h.unwitnessed.size() < had {
 		s.store(h)
 		s.notify(h.ref.ID)
 	}
@@ -177,7 +183,7 @@ func (s *Set) settleNewcomers(h *held, take bool) error {
 		return s.publish(h.list, h.list, team.Update{Remove: doubt.Added()}, 0)
 	case !take:
 		u.shunned, u.asked = append(u.shunned, doubt.Added()...), false
-	case u.shunned == nil:
+	case len(u.shunned) == 0:
 		*u = unwitnessed{}
 	default:
 		u.newcomers, u.asked = slices.Clone(u.shunned), false
