@@ -211,13 +211,25 @@ func (x *transmitter) takeWant(p *links.Path, f *wire.Want) {
 	switch byOne, byTwo := last.lackedBy(1), last.lackedBy(2); {
 	case byTwo != 0 && !last.rewound(byTwo):
 		x.rewardPoll(last)
-		x.rewind(s, last.afterHeld(byTwo))
+		x.replaceLost(s, last.afterHeld(byTwo))
 	case byOne != 0 && !last.rewound(byOne) && x.mayFillGap(s):
-		x.rewind(s, last.afterHeld(byOne))
+		x.replaceLost(s, last.afterHeld(byOne))
 	case unsaved != 0 && !last.rewound(unsaved):
 		x.rewind(s, max(last.afterHeld(unsaved), s.confirmed+1))
 	}
 	x.proceed(s)
+}
+
+// replaceLost uploads saved letters again. Owners that have lost those may have lost their bodies too, and no mail behind
+// such a body is saved until they have vouched for it again.
+func (x *transmitter) replaceLost(s *stream, from uint64) {
+	for _, m := range s.enclosed {
+		if body := m.body(); body != nil && body.open() && m.pos >= from {
+			body.receipts, body.current = receipts{}, false
+			body.doubt()
+		}
+	}
+	x.rewind(s, from)
 }
 
 // mayFillGap allows saved letters to go again for one owner, when new mail can't be saved without that owner. It does so

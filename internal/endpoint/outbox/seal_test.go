@@ -351,3 +351,27 @@ func TestNoClockPutsAMessageBeforeOneThatWasCancelled(t *testing.T) {
 	r.Resume()
 	r.Expect(r.uploads()[0].Letter.Written() > ordered, "a backup's copy of the order would pass for newer than its correction")
 }
+
+func TestNothingIsSavedBehindABodyWhoseOwnersHaveLostItsLetter(t *testing.T) {
+	r := start(t)
+	r.Send(noPost, "bilal", make([]byte, 10_000), report.Terms{}, func(report.Outgoing, error) {})
+	r.settle()
+	frames := r.sent()
+	body, claim := only[*wire.Upload](frames)[0], only[*wire.OfferClaim](frames)[0].Claim
+	vouchForBody := func() {
+		ref := letter.ClaimRef(r.key(), &claim)
+		for seat := range 2 {
+			r.hear(&wire.ClaimStatus{Claim: ref.ID, State: wire.ClaimHeld, Vouch: r.receipt(ref, seat)})
+		}
+	}
+	r.vouchFor(body, 0, 1)
+	vouchForBody()
+	offer := await[*wire.Offer](r, 30*second)
+	r.want(offer, 0, offer.Refs...)
+	r.want(offer, 1, offer.Refs...)
+	r.vouchFor(r.uploads()[0], 0, 1)
+	r.vouchFor(r.write("next")[0], 0, 1)
+	r.wantStates(saved, queued)
+	vouchForBody()
+	r.wantStates(saved, saved)
+}
