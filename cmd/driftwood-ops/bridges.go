@@ -35,9 +35,19 @@ func (*bridgesCommand) Help() string {
 	return cli.Example("driftwood-ops bridges --dir desk --roster v48.roster")
 }
 
-func (f relayFlags) prober(b *roster.Bundle) bridges.Prober {
+func (f relayFlags) prober(b *roster.Bundle) bridges.Prober { return proberFor(f.client(), b) }
+
+func proberFor(client ops.Client, b *roster.Bundle) bridges.Prober {
 	// A request through a bridge takes two TLS handshakes.
-	return bridges.Prober{Dial: egress.Default().DialContext, Patience: 2 * cmp.Or(f.client().Patience, ops.DefaultPatience), Roster: b}
+	return bridges.Prober{Dial: egress.Default().DialContext, Patience: 2 * cmp.Or(client.Patience, ops.DefaultPatience), Roster: b}
+}
+
+func witnessesOf(file bridges.File, prober bridges.Prober) bridges.Witnesses {
+	return bridges.Witnesses{File: file, Prober: prober, Warn: func(err error) { cli.Remarkf("Warning: %v.", err) }}
+}
+
+func (e *enroller) witnesses() bridges.Witnesses {
+	return witnessesOf(e.bridges, proberFor(e.client, e.bundle))
 }
 
 // bridgesFile unlocks the ledger of bridges without asking any relay.
@@ -94,19 +104,9 @@ func (c *bridgesAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var added *bridges.Bridge
-	_, err = file.Update(func(l *bridges.Ledger) (err error) {
-		if old := l.Bridges[host]; old != nil && old.Use == bridges.Retired && !c.Again {
-			return fmt.Errorf("%s is retired: if that was a mistake, pass --again", host)
-		}
-		added, err = l.Add(host, g, c.Reserve)
-		return err
-	})
+	added, err := witnessesOf(file, c.prober(b)).Add(ctx, host, g, c.Reserve, c.Again)
 	if err != nil {
 		return err
-	}
-	if err := c.prober(b).Reopen(ctx, added); err != nil {
-		return fmt.Errorf("run this again: %w", err)
 	}
 	if (&url.URL{Host: host}).Hostname() == (&url.URL{Host: g.Address}).Hostname() {
 		cli.Remarkf("Warning: the bridge has its gate's address, which every relay sees.")
@@ -228,14 +228,31 @@ func (c *bridgesImportCommand) Run() error {
 	return err
 }
 
-// bridgesIfReadable is for commands whose own work must not fail with the ledger of bridges.
-func (e *enroller) bridgesIfReadable() *bridges.Ledger {
-	ledger, err := e.bridges.Read()
+// orEmpty is for commands whose own work must not fail with the ledger of bridges.
+func orEmpty(ledger *bridges.Ledger, err error) *bridges.Ledger {
 	if err != nil {
 		cli.Remarkf("Warning: it is not known who has which bridges: %v.", err)
 		return new(bridges.Ledger)
 	}
 	return ledger
+}
+
+// bridgesKnown is for a command that says which bridges a phone knew. It warns if there may be more.
+func (e *enroller) bridgesKnown(ctx context.Context) *bridges.Ledger {
+	ledger := orEmpty(e.witnesses().Read(ctx))
+	remarkGap(ledger)
+	return ledger
+}
+
+const closeGapAdvice = "Run driftwood-ops bridges import with the newest ledger or, if that is lost, driftwood-ops bridges deal --everyone with the whole staff list"
+
+func remarkGap(l *bridges.Ledger) {
+	if !l.Gap.Noticed.IsZero() {
+		cli.Remarkf("Warning: this desk's ledger lacks deals from before %s. A phone of that time may know any bridge, also one from the reserve.", moment(l.Gap.Noticed))
+	}
+	if l.Gap.Open {
+		cli.Remarkf("%s.", closeGapAdvice)
+	}
 }
 
 // remarkKnownBridges follows a revocation. A gate checks no cards, so the phones keep their bridges.

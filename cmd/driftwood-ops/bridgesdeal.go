@@ -63,7 +63,7 @@ func (f *handOutFlags) handOut(ctx context.Context, d *dealer, names []string, w
 	if err != nil {
 		return fmt.Errorf("nothing was dealt: %w", err)
 	}
-	failures := []error{f.remarkOn(d, r)}
+	failures := []error{f.remarkOn(d, r, asksForOnly(wish))}
 	if f.Out != "" {
 		failures = append(failures, forEach("Drawing QR codes", len(r.links), func(i int) error { return linkHandout(f.Out, r.recipients[i].Name).write(r.links[i]) }))
 	}
@@ -100,14 +100,16 @@ func (f *handOutFlags) deliver(ctx context.Context, d *dealer, r *round) error {
 	}
 }
 
-// remarkOn tells who got nothing, or less than she should. It is an error only if the relays could not say who she is.
-func (f *handOutFlags) remarkOn(d *dealer, r *round) error {
+// remarkOn tells who got nothing, or less than she should. It is an error if the relays could not say who she is, or if an --only has had no effect.
+func (f *handOutFlags) remarkOn(d *dealer, r *round, only bool) error {
 	var revoked, absent, invited, narrow []string
 	var failed []desk.Outcome
 	for _, o := range r.left {
 		switch {
 		case errors.Is(o.Err, desk.ErrRevoked):
 			revoked = append(revoked, o.Name)
+		case errors.Is(o.Err, desk.ErrNoDevice) && only:
+			failed = append(failed, desk.Outcome{Name: o.Name, Err: fmt.Errorf("%w, so --only does NOT hold for it: invite it, and deal again", o.Err)})
 		case errors.Is(o.Err, desk.ErrNoDevice):
 			absent = append(absent, o.Name)
 		default:
@@ -152,6 +154,7 @@ type bridgesDealCommand struct {
 	modeFlags
 	Column     string `placeholder:"HEADING" help:"The column with the devices' names, as for invite."`
 	TeamColumn string `placeholder:"HEADING" help:"The column with each person's team, if it is not headed team."`
+	Everyone   bool   `xor:"mode" help:"Say that the list has everyone who may have had a deal. A desk whose ledger was restored or lost needs this once."`
 	List       string `arg:"" optional:"" help:"The staff list, as CSV. Without one, it is everyone who has had a deal."`
 }
 
@@ -165,6 +168,9 @@ func (c *bridgesDealCommand) Run(ctx context.Context) error {
 	var names []string
 	var teams map[string]string
 	var err error
+	if c.Everyone && c.List == "" {
+		return cli.Usagef("--everyone needs the whole staff list")
+	}
 	if c.List != "" {
 		teams, err = cli.ReadAs(c.List, staff.MaxSize, func(data []byte) (map[string]string, error) {
 			list, err := staff.Read(data, c.Column)
@@ -184,20 +190,27 @@ func (c *bridgesDealCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.List == "" {
-		names = d.ledger.Names(func(*bridges.Dealt) bool { return true })
-	} else if teams == nil && len(names) > 1 {
+	if teams == nil && len(names) > 1 {
 		cli.Remarkf(`Warning: no column is headed "team", so newcomers are dealt to one by one. A raid on one team then shows many more bridges. See --team-column.`)
+	}
+	if c.List == "" || c.Everyone {
+		names = append(names, d.ledger.Names(func(*bridges.Dealt) bool { return true })...)
 	}
 	if len(names) == 0 {
 		return cli.Usagef("nobody has had a deal yet: give a staff list")
 	}
-	return c.handOut(ctx, d, names, func(w *bridges.Wish) {
+	err = c.handOut(ctx, d, names, func(w *bridges.Wish) {
 		w.Only = c.only()
 		if team, listed := teams[w.Name]; listed {
 			w.Team = &team
 		}
 	})
+	if c.Everyone && d.dealtToAll {
+		err = errors.Join(err, d.update(func(l *bridges.Ledger) error { l.CloseGap(d.ledger.Gap); return nil }))
+	} else if d.ledger.Gap.Open {
+		remarkGap(d.ledger)
+	}
+	return err
 }
 
 type bridgesLinkCommand struct {
@@ -274,6 +287,10 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was retired: %w", err)
 	}
+	d.ledger, err = d.witnesses().Update(ctx, func(*bridges.Ledger) error { return nil })
+	if err != nil {
+		return fmt.Errorf("only this folder knows of the retirement, and nothing was dealt, so run this again: %w", err)
+	}
 	cli.Remarkf("Retired. The reserve has %s left.", count(len(d.ledger.Pool(bridges.Reserve)), "bridge"))
 	for _, host := range down {
 		if use := d.ledger.Bridges[host].Use; use == bridges.Reserve {
@@ -290,8 +307,11 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) error {
 			holders = append(holders, name)
 		}
 	}
-	if len(holders) == 0 {
-		return nil
+	if len(holders) > 0 {
+		err = c.handOut(ctx, d, holders, func(*bridges.Wish) {})
 	}
-	return c.handOut(ctx, d, holders, func(*bridges.Wish) {})
+	if d.ledger.Gap.Open {
+		err = errors.Join(fmt.Errorf("other phones may STILL USE what was retired, since this desk's ledger lacks some deals. %s", closeGapAdvice), err)
+	}
+	return err
 }

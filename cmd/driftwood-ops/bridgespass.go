@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -51,7 +52,7 @@ func (d *passDealer) deal(b *roster.Bundle, cards []*card.Card) map[string]desk.
 	for _, c := range cards {
 		names = append(names, c.Name)
 	}
-	postscripts, known := make(map[string]desk.Postscript), d.bridgesIfReadable()
+	postscripts, known := make(map[string]desk.Postscript), orEmpty(d.bridges.Read())
 	only, unknown := d.BridgesOnly(b, names)
 	var wishes []bridges.Wish
 	for _, c := range cards {
@@ -65,7 +66,7 @@ func (d *passDealer) deal(b *roster.Bundle, cards []*card.Card) map[string]desk.
 	if wishes == nil {
 		return postscripts
 	}
-	ledger, failure := d.bridges.Update(func(l *bridges.Ledger) error {
+	ledger, failure := d.witnesses().Update(context.Background(), func(l *bridges.Ledger) error {
 		if err := d.checkMayDeal(b); err != nil {
 			return err
 		}

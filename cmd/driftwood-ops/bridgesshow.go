@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/lists"
 )
 
 type bridgesShowCommand struct {
@@ -55,6 +56,13 @@ func (c *bridgesShowCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.ledger, err = d.witnesses().Read(ctx)
+	if err != nil {
+		return err
+	}
+	if d.ledger.Gap.Open || c.Bridge != "" {
+		defer remarkGap(d.ledger)
+	}
 	if d.device != nil {
 		if err := d.refresh(ctx); err != nil {
 			cli.Remarkf("Warning: more deals may have been delivered than is shown: %v", err)
@@ -86,7 +94,24 @@ func (c *bridgesShowCommand) Run(ctx context.Context) error {
 	if waiting := d.ledger.Names(func(last *bridges.Dealt) bool { return last.State != bridges.Delivered && !ended[last.Key] }); len(waiting) > 0 {
 		cli.Remarkf("Not known to have their latest deal: %s.", desk.Some(waiting))
 	}
+	d.remarkNewPhones(ctx, d.ledger.Names(func(last *bridges.Dealt) bool { return ended[last.Key] }))
 	return err
+}
+
+// remarkNewPhones takes names whose latest deal is for an ended phone. Another desk may have given them new ones.
+func (d *dealer) remarkNewPhones(ctx context.Context, names []string) {
+	if len(names) == 0 {
+		return
+	}
+	_, left, _ := d.Recipients(ctx, d.bundle, names) // only the relays' word that a name has no phone takes it off the list
+	for _, o := range left {
+		if hasNoPhone(o) {
+			names = lists.Without(names, o.Name)
+		}
+	}
+	if len(names) > 0 {
+		cli.Remarkf("Warning: these may have a new phone with no bridges: %s. Run driftwood-ops bridges deal.", desk.Some(names))
+	}
 }
 
 func (c *bridgesShowCommand) showOne(ctx context.Context, d *dealer, ended map[string]bool) error {

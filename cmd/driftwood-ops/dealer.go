@@ -29,6 +29,8 @@ type dealer struct {
 	*enroller
 	ledger *bridges.Ledger  // as it was last read or written
 	device *localapi.Client // nil if none was given
+
+	dealtToAll bool // the last round has logged a deal for each of its names that has a phone or an invitation
 }
 
 // openDealer moves into the device's folder, as package share needs. Other paths must be read or made absolute before.
@@ -92,18 +94,24 @@ func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wi
 		wishes[i].Recipient = recipient
 		wish(&wishes[i])
 	}
-	if err := d.shareModes(ctx, wishes); err != nil {
+	if err := errors.Join(d.shareModes(ctx, wishes), d.keepRevokedToBridges(ctx, r.left, wish)); err != nil {
 		return nil, err
 	}
-	err = d.update(func(l *bridges.Ledger) (err error) {
+	ledger, err := d.witnesses().Update(ctx, func(l *bridges.Ledger) (err error) {
 		r.changed, err = l.Deal(wishes, roster.KeyOf(d.client.Key), time.Now())
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	d.ledger = ledger
+	d.dealtToAll = !slices.ContainsFunc(r.left, func(o desk.Outcome) bool { return !hasNoPhone(o) })
 	d.seal(r)
 	return r, nil
+}
+
+func hasNoPhone(o desk.Outcome) bool {
+	return errors.Is(o.Err, desk.ErrRevoked) || errors.Is(o.Err, desk.ErrNoDevice)
 }
 
 // shareModes makes the relays' records and the wishes agree on who may use only bridges. Unless the operator states a mode,
@@ -130,6 +138,23 @@ func (d *dealer) shareModes(ctx context.Context, wishes []bridges.Wish) error {
 		}
 	}
 	return errors.Join(d.SetBridgesOnly(ctx, d.bundle, only, true), d.SetBridgesOnly(ctx, d.bundle, direct, false))
+}
+
+// keepRevokedToBridges notes an --only for names that are between two phones, so that the next one's pass has it.
+func (d *dealer) keepRevokedToBridges(ctx context.Context, left []desk.Outcome, wish func(*bridges.Wish)) error {
+	var names []string
+	for _, o := range left {
+		if errors.Is(o.Err, desk.ErrRevoked) && asksForOnly(wish) {
+			names = append(names, o.Name)
+		}
+	}
+	return d.SetBridgesOnly(ctx, d.bundle, names, true)
+}
+
+func asksForOnly(wish func(*bridges.Wish)) bool {
+	var w bridges.Wish
+	wish(&w)
+	return w.Only != nil && *w.Only
 }
 
 func (d *dealer) update(change func(*bridges.Ledger) error) error {

@@ -56,7 +56,7 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 	}
 	evidence, missed := e.reporting("Listing devices").Evidence(ctx, e.bundle, removed)
 	burn := removed[0]
-	dealt := e.bridgesIfReadable()
+	dealt := e.bridgesKnown(ctx)
 	headings := []any{"DEVICE", "CELL", fmt.Sprintf("HELD ROSTER %d BY", burn.Version), "MAILBOX EXPOSED", "LAST SEEN"}
 	if len(dealt.People) > 0 {
 		headings = append(headings, "BRIDGES KNOWN")

@@ -58,6 +58,10 @@ func (c *gateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	notes, err := folder.Notebook(shut)
+	if err != nil {
+		return err
+	}
 	// A link takes two files, and may have half a connection waiting behind it.
 	if most := int(min(live.OpenFileLimit()/3, int64(c.Links))); most < c.Links {
 		log.Warn("the limit on open files allows fewer links", "links", most)
@@ -72,7 +76,7 @@ func (c *gateCommand) Run(ctx context.Context) error {
 	first, _ := mirror.Current()
 	tally := &bridges.Tally{File: folder.UsageFile(), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links, Shut: shut.Has}
 	out := egress.New(egress.Config{Wired: true})
-	g := gate.New(gate.Config{Secret: secret, Roster: newest, Dial: out.DialContext, Lookup: out.Lookup(), Mirror: mirror, MaxLinks: c.Links, Owner: shut.Serve(tally), Shut: shut.Has})
+	g := gate.New(gate.Config{Secret: secret, Roster: newest, Dial: out.DialContext, Lookup: out.Lookup(), Mirror: mirror, MaxLinks: c.Links, Owner: notes.Serve(shut.Serve(tally)), Shut: shut.Has})
 	tally.Open = g.OpenLinks
 
 	parts, ctx := errgroup.WithContext(cli.UntilStopped(ctx))

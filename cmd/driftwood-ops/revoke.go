@@ -62,7 +62,7 @@ func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wip
 	if err != nil {
 		return fmt.Errorf("nobody was revoked:\n%w", err)
 	}
-	dealt := e.bridgesIfReadable()
+	dealt := e.bridgesKnown(ctx)
 	defer remarkKnownBridges(dealt, names)
 	for _, o := range outcomes {
 		if o.Err != nil || err != nil {

@@ -1,6 +1,6 @@
 # After a lost ledger, a moved bridge is dealt with a wrong path
 
-Open. Release 3.0.0 does the same.
+Release 3.0.0 has this fault.
 
 **Who found it.** An independent test of the runbooks for bridges.
 
@@ -9,3 +9,9 @@ Open. Release 3.0.0 does the same.
 **Cause.** `Ledger.Add` in `operator/bridges/pool.go` keeps the path from the first gate at a move, and derives that of a new row from the present gate. Neither `add` nor `deal` calls the site.
 
 **Script.** `cases/bug-ops-lost-ledger-deals-a-moved-bridges-wrong-path`.
+
+**Fix.** A gate keeps the path of each bridge that was moved to it, and `add` takes that. Moves under 3.0.0 are noted at the next deal.
+
+**Cost.** A seized gate gives away that path, as it does those of its other bridges.
+
+**Test.** `cmd/driftwood-ops/testdata/bridges-restored.txtar`.

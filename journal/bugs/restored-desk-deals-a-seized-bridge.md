@@ -1,6 +1,6 @@
 # A restored desk deals a seized bridge again
 
-Open. Release 3.0.0 does the same.
+Release 3.0.0 has this fault.
 
 **Who found it.** An independent test of the runbooks for bridges.
 
@@ -9,3 +9,14 @@ Open. Release 3.0.0 does the same.
 **Cause.** Only the ledger has a retirement. The gate knows that the bridge is shut, but `dealer.deal` in `cmd/driftwood-ops/dealer.go` does not ask, and its serial follows the clock and so wins.
 
 **Script.** `cases/bug-ops-restored-desk-deals-a-seized-bridge`.
+
+**Fix.** Every gate keeps a note of every retirement, by an id that only the bridge's own gate can link to a site. All gates are told, since a seized one
+never hears of its own bridges' end. A desk asks them before it deals, also for a pass, and tells them before a deal is sealed (`bridges/witnesses.go`).
+What a gate has shut counts too, which covers retirements under 3.0.0.
+
+**Not chosen.** An encrypted copy of the ledger at the gates would lose nothing, but it has megabytes, changes with each pass, and would show a thief of an old backup all later bridges.
+
+**Cost.** Two requests to each gate for a deal, and 10 s if one is silent. Nothing is dealt while over half of the gates are down or run 3.0.0, so gates are upgraded before the desk.
+A retirement can still be missed if every gate that noted it is silent, and the desk then warns of those gates.
+
+**Test.** `cmd/driftwood-ops/testdata/bridges-restored.txtar`. `behind_test.go` has the serials, and a lying gate.

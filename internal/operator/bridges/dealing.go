@@ -30,7 +30,7 @@ type Wish struct {
 }
 
 // Deal logs a deal for each of those whose latest is not what they should have: it is for another phone or
-// from another enroller, has a retired bridge or too few, or her team has changed. A stated mode always makes a new deal,
+// from another enroller, has a retired bridge or too few, is doubted, or her team has changed. A stated mode always makes a new deal,
 // since her phone may be in another mode than the ledger knows of. Everyone keeps the bridges that she can, since each
 // new one is one more that her phone can betray.
 func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (changed int, err error) {
@@ -39,6 +39,7 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 	if len(d.pool) == 0 {
 		return 0, errors.New("there is no bridge to deal: add some with driftwood-ops bridges add")
 	}
+	serial, highest := max(uint64(now.Unix()), l.missedSerial(now)+1), uint64(0)
 	for _, w := range wishes {
 		p := l.People[w.Name]
 		if p == nil {
@@ -48,10 +49,10 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 		if err := d.grant(p, w); err != nil {
 			return 0, err
 		}
-		next := &Dealt{Serial: uint64(now.Unix()), At: now.UTC().Truncate(time.Second), Key: w.Key(), Invited: w.Card == nil,
+		next := &Dealt{Serial: serial, At: now.UTC().Truncate(time.Second), Key: w.Key(), Invited: w.Card == nil,
 			Signer: enroller.Start().String(), Only: p.Only, Direct: w.Only != nil && !p.Only && !w.Joining, Hosts: d.hand(w.Name, p), State: Logged}
 		last := p.Latest()
-		if last != nil && last.sameAs(next) && (w.Only == nil || w.Joining) {
+		if last != nil && last.sameAs(next) && last.State != Doubted && (w.Only == nil || w.Joining) {
 			continue
 		}
 		if last != nil {
@@ -64,7 +65,10 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 		}
 		d.count(next, +1)
 		p.Deals = append(p.Deals, next)
-		changed++
+		changed, highest = changed+1, max(highest, next.Serial)
+	}
+	if changed > 0 {
+		l.newEdition(highest)
 	}
 	return changed, nil
 }

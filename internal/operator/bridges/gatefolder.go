@@ -36,5 +36,10 @@ func (f GateFolder) ShutList() (*ShutList, error) {
 	return OpenShutList(filepath.Join(string(f), "shut"))
 }
 
+// Notebook opens the notes that desks have left.
+func (f GateFolder) Notebook(shut *ShutList) (*Notebook, error) {
+	return OpenNotebook(filepath.Join(string(f), "notes.json"), shut)
+}
+
 // UsageFile is for Tally.File.
 func (f GateFolder) UsageFile() string { return filepath.Join(string(f), "usage.json") }

@@ -1,6 +1,7 @@
 package bridges
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -70,9 +71,13 @@ type Prober struct {
 }
 
 func (p Prober) request(ctx context.Context, method, address string, secure *tls.Config) ([]byte, error) {
+	return p.send(ctx, method, address, secure, nil)
+}
+
+func (p Prober) send(ctx context.Context, method, address string, secure *tls.Config, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, p.Patience, errors.New("it does not answer"))
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, address, nil)
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +90,7 @@ func (p Prober) request(ctx context.Context, method, address string, secure *tls
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("it answers its secret path with HTTP status %d", response.StatusCode)
 	}
-	return io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
+	return io.ReadAll(io.LimitReader(response.Body, max(roster.MaxSize, mostNoteBytes)))
 }
 
 // Ask returns a gate's report.
@@ -161,7 +166,7 @@ func (p Prober) Check(ctx context.Context, pool []*Bridge, tryAll bool) []Health
 	return found
 }
 
-func inParallel(found []Health, probe func(*Health)) {
+func inParallel[T any](found []T, probe func(*T)) {
 	var probes errgroup.Group
 	probes.SetLimit(probesAtOnce)
 	for i := range found {

@@ -23,6 +23,9 @@ type Ledger struct {
 	Bridges map[string]*Bridge  `json:"bridges"` // by host
 	Teams   map[string][]string `json:"teams"`   // the hosts that each team shares
 	People  map[string]*Person  `json:"people"`  // by the device's name
+
+	Editions []Edition `json:"editions,omitempty"` // that it has, the newest last
+	Gap      Gap       `json:"gap,omitzero"`
 }
 
 // A Bridge is a web site with a secret path to a gate.
@@ -32,7 +35,8 @@ type Bridge struct {
 	Gate Gate   `json:"gate"`
 	Use  Use    `json:"use"`
 
-	FormerGates []Gate `json:"former_gates,omitempty"` // each serves it until it is shut there too
+	FormerGates []Gate       `json:"former_gates,omitempty"` // each serves it until it is shut there too
+	Retirements []Retirement `json:"retirements,omitempty"`  // they stay if it is brought back
 }
 
 // Gates lists the bridge's gate, and then those that it was moved from.
@@ -93,6 +97,7 @@ const (
 	Logged    State = "not sent" // by this desk's device, though it may have been given as a link
 	Sent      State = "sent"
 	Delivered State = "delivered"
+	Doubted   State = "unknown" // a deal that the ledger lacks may have replaced it
 )
 
 // Latest is nil for someone who has had no deal.
@@ -142,7 +147,7 @@ func (l *Ledger) Pool(uses ...Use) (pool []*Bridge) {
 func (l *Ledger) NoteStates(deals map[string]*Dealt) {
 	for name, p := range l.People {
 		for _, logged := range p.Deals {
-			if d := deals[name]; d != nil && d.Serial == logged.Serial && d.sameAs(logged) && logged.State != Delivered {
+			if d := deals[name]; d != nil && d.Serial == logged.Serial && d.sameAs(logged) && logged.State != Delivered && logged.State != Doubted {
 				logged.State = d.State
 			}
 		}
@@ -151,6 +156,7 @@ func (l *Ledger) NoteStates(deals map[string]*Dealt) {
 
 // Merge takes in another desk's ledger. A retirement holds, and so does the wish that came with a name's newest deal.
 func (l *Ledger) Merge(other *Ledger) {
+	l.mergeGaps(other)
 	for host, theirs := range other.Bridges {
 		ours := l.Bridges[host]
 		if ours == nil || ours.Use == New || ours.Use == Reserve || theirs.Use == Retired {
@@ -158,6 +164,7 @@ func (l *Ledger) Merge(other *Ledger) {
 		}
 		if ours != nil {
 			l.Bridges[host].noteGates(slices.Concat(ours.Gates(), theirs.Gates()))
+			l.Bridges[host].Retirements = union(ours.Retirements, theirs.Retirements)
 		}
 	}
 	for team, hosts := range other.Teams {

@@ -69,6 +69,15 @@ func (l *Ledger) Find(typed string) (*Bridge, error) {
 // Retire keeps bridges out of all later deals. One from the reserve takes the place of each: if possible one whose host
 // is not among those that are down, and then one at the same gate.
 func (l *Ledger) Retire(retired []*Bridge, down ...string) {
+	for _, b := range retired {
+		if b.Use != Retired {
+			b.noteRetirement()
+		}
+	}
+	l.replace(retired, down)
+}
+
+func (l *Ledger) replace(retired []*Bridge, down []string) {
 	var vacant []Bridge
 	for _, b := range retired {
 		if b.Use == Team || b.Use == Personal {

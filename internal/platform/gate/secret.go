@@ -25,7 +25,9 @@ const (
 	proofLength    = 26 // characters after them
 )
 
-var spelling = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+const alphabet = "abcdefghijklmnopqrstuvwxyz234567"
+
+var spelling = base32.NewEncoding(alphabet).WithPadding(base32.NoPadding)
 
 // NewSecret returns a random secret.
 func NewSecret() (s Secret) {
@@ -58,6 +60,12 @@ func (s Secret) EntranceOf(name string) Entrance {
 // Path returns an entrance's secret path, with its leading slash.
 func (s Secret) Path(e Entrance) string {
 	return "/" + string(e) + spelling.EncodeToString(s.derive("path", string(e)))[:proofLength]
+}
+
+// IsPath reports whether some gate's Path could have returned a text.
+func IsPath(text string) bool {
+	letters, rooted := strings.CutPrefix(text, "/")
+	return rooted && len(letters) == entranceLength+proofLength && strings.Trim(letters, alphabet) == ""
 }
 
 // entranceAt undoes Path.

@@ -1,0 +1,74 @@
+package bridges
+
+import (
+	"encoding/json"
+	"math"
+	"testing"
+
+	"tideline.example/driftwood/internal/platform/gate"
+)
+
+func backupOf(t *testing.T, l *Ledger) (backup *Ledger) {
+	data, err := json.Marshal(l)
+	check(t, err)
+	check(t, json.Unmarshal(data, &backup))
+	return backup
+}
+
+func saying(notes Notes) hearing { return hearing{{testimony: testimony{Notes: notes}}} }
+
+func TestARestoredLedgerOutbidsTheDealsThatItMissed(t *testing.T) {
+	l, amina := pool(t, 3, 6, 0), Wish{Recipient: phone("amina"), Only: new(true)}
+	dealTo(t, l, amina)
+	restored := backupOf(t, l)
+	if restored.learn(saying(l.notesFor(Gate{})), noon) {
+		t.Fatal("a current backup takes itself for an old one")
+	}
+	for range 3 {
+		dealTo(t, l, amina)
+	}
+	restored.learn(saying(l.notesFor(Gate{})), noon)
+	dealTo(t, restored, Wish{Recipient: amina.Recipient})
+	if next, missed := restored.People["amina"].Latest().Serial, l.People["amina"].Latest().Serial; next <= missed || !restored.Gap.Open {
+		t.Errorf("serial %d follows %d, and the gap is %+v", next, missed, restored.Gap)
+	}
+	if restored.Merge(l); restored.Gap.Open || !restored.Gap.Noticed.IsZero() {
+		t.Errorf("with the newest ledger, the gap is %+v", restored.Gap)
+	}
+}
+
+func TestABridgeThatIsBroughtBackIsRetiredOnlyByANewNote(t *testing.T) {
+	l := pool(t, 3, 6, 0)
+	b := l.Pool(New)[0]
+	l.Retire([]*Bridge{b})
+	_, err := l.Add(b.Host, b.Gate, false)
+	check(t, err)
+	restored := backupOf(t, l)
+	for _, want := range []Use{New, Retired} {
+		if restored.learn(saying(l.notesFor(Gate{})), noon); restored.Bridges[b.Host].Use != want {
+			t.Errorf("it is %s, not %s", restored.Bridges[b.Host].Use, want)
+		}
+		l.Retire([]*Bridge{b})
+	}
+}
+
+func TestABridgeThatWasShutWithNoNoteIsRetired(t *testing.T) {
+	l := pool(t, 3, 6, 0)
+	b := l.Pool(New)[0]
+	if l.learn(hearing{{Gate: b.Gate, testimony: testimony{Shut: []string{b.ID()}}}}, noon); b.Use != Retired || !l.Gap.Open {
+		t.Errorf("it is %s, and the gap is %+v", b.Use, l.Gap)
+	}
+}
+
+func TestALyingGateNeitherUsesUpTheSerialsNorNamesAnotherSite(t *testing.T) {
+	l, g := pool(t, 3, 6, 0), Gate{}
+	lie := saying(Notes{Editions: []Edition{{"x", math.MaxUint64}}, Paths: map[gate.Entrance]string{g.Secret.EntranceOf("a.test"): ".censor.test/aaaaaaaaaaaaaaaaaaaaaa"}})
+	l.learn(lie, noon)
+	dealTo(t, l, Wish{Recipient: phone("amina")})
+	if serial := l.People["amina"].Latest().Serial; serial != uint64(noon.Add(mostSerialLead).Unix())+1 {
+		t.Errorf("the serial is %d", serial)
+	}
+	if path := lie[0].pathOf("a.test"); path != g.pathFor("a.test") {
+		t.Errorf("the path is %s", path)
+	}
+}

@@ -1,0 +1,173 @@
+package bridges
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/platform/gate"
+)
+
+// Witnesses holds a ledger against the gates' Notes. A folder cannot tell by itself that it is an old backup.
+type Witnesses struct {
+	File   File
+	Prober Prober
+	Warn   func(error) // of gates that have not answered, if the work goes on without them
+}
+
+// A witness is a gate, and what it last said.
+type witness struct {
+	Gate
+	testimony
+	err error
+}
+
+// A hearing has a witness for each gate in use. One whose bridges are all retired may be seized, and is not asked.
+type hearing []witness
+
+func (w Witnesses) hear(ctx context.Context, l *Ledger, also ...Gate) (h hearing) {
+	gates := also
+	for _, b := range l.Pool(New, Reserve, Team, Personal) {
+		gates = union(gates, []Gate{b.Gate})
+	}
+	for _, g := range gates {
+		h = append(h, witness{Gate: g})
+	}
+	inParallel(h, func(one *witness) { w.exchange(ctx, one, telling{}) })
+	return h
+}
+
+// tell leaves all that a ledger has to say with the gates that have answered, so one that has missed something catches up.
+func (w Witnesses) tell(ctx context.Context, h hearing, l *Ledger) {
+	inParallel(h, func(one *witness) {
+		if one.err == nil {
+			w.exchange(ctx, one, telling{l.notesFor(one.Gate), one.Editions})
+		}
+	})
+}
+
+func (w Witnesses) exchange(ctx context.Context, one *witness, told telling) {
+	body, _ := json.Marshal(told) // its types always encode
+	one.testimony = testimony{}
+	answer, err := w.Prober.send(ctx, http.MethodPost, one.URL(), gate.PinnedTLS(one.Secret.Pin()), body)
+	if err == nil && (json.Unmarshal(answer, &one.testimony) != nil || !one.KeepsNotes) {
+		err = errors.New("it keeps no notes for the desk: upgrade it")
+	}
+	if err != nil {
+		one.testimony, one.err = testimony{}, fmt.Errorf("the gate at %s: %w", one.Address, err)
+	}
+}
+
+// silence is nil if every gate has answered. Enough says that half of them have.
+func (h hearing) silence() (enough bool, err error) {
+	var failures []error
+	for _, one := range h {
+		if one.err != nil {
+			failures = append(failures, one.err)
+		}
+	}
+	if failures != nil {
+		err = fmt.Errorf("%d of %d gates cannot say whether this desk's ledger is current, or note what it does:\n%w", len(failures), len(h), errors.Join(failures...))
+	}
+	return 2*len(failures) <= len(h), err
+}
+
+func (h hearing) checkEnough() error {
+	if enough, err := h.silence(); !enough {
+		return fmt.Errorf("%w\nStart those gates, or retire their bridges, or move those to other gates", err)
+	}
+	return nil
+}
+
+func (w Witnesses) warnOf(h hearing) {
+	if _, err := h.silence(); err != nil {
+		w.Warn(err)
+	}
+}
+
+// catchUp stores what the gates show the ledger to lack. It writes nothing if that is nothing.
+func (w Witnesses) catchUp(ctx context.Context, also ...Gate) (*Ledger, hearing, error) {
+	l, err := w.File.Read()
+	if err != nil {
+		return nil, nil, err
+	}
+	h := w.hear(ctx, l, also...)
+	if l.learn(h, time.Now()) {
+		l, err = w.File.Update(func(l *Ledger) error { l.learn(h, time.Now()); return nil })
+	}
+	return l, h, err
+}
+
+// Read returns the ledger, with what the gates add to it.
+func (w Witnesses) Read(ctx context.Context) (*Ledger, error) {
+	l, h, err := w.catchUp(ctx)
+	w.warnOf(h)
+	return l, err
+}
+
+// Update is File.Update for deals. Half of the gates must have been heard before the change, and must have noted it afterwards.
+// Otherwise it fails, and no deal may leave.
+func (w Witnesses) Update(ctx context.Context, change func(*Ledger) error) (*Ledger, error) {
+	_, h, err := w.catchUp(ctx)
+	if err == nil {
+		err = h.checkEnough()
+	}
+	if err != nil {
+		return nil, err
+	}
+	l, err := w.File.Update(change)
+	if err != nil {
+		return nil, err
+	}
+	w.tell(ctx, h, l)
+	if err := h.checkEnough(); err != nil {
+		return nil, err
+	}
+	w.warnOf(h)
+	return l, nil
+}
+
+// Add is Ledger.Add, with what the gates know of the bridge. It needs only the bridge's own gate, since it is how dead
+// ones are replaced. Again brings back a bridge that was retired.
+func (w Witnesses) Add(ctx context.Context, host string, g Gate, reserve, again bool) (added *Bridge, err error) {
+	_, h, err := w.catchUp(ctx, g)
+	if err != nil {
+		return nil, err
+	}
+	own := &h[slices.IndexFunc(h, func(one witness) bool { return one.Gate == g })]
+	if own.err != nil {
+		return nil, own.err
+	}
+	l, err := w.File.Update(func(l *Ledger) (err error) {
+		if l.Bridges[host] == nil {
+			l.Bridges[host] = &Bridge{Host: host, Path: own.pathOf(host), Gate: g, Use: New}
+			l.learn(h, time.Now())
+		}
+		if l.Bridges[host].Use == Retired && !again {
+			return fmt.Errorf("%s is retired: if that was a mistake, pass --again", host)
+		}
+		added, err = l.Add(host, g, reserve)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.tell(ctx, h, l)
+	if err := errors.Join(own.err, w.Prober.Reopen(ctx, added)); err != nil {
+		return nil, fmt.Errorf("run this again: %w", err)
+	}
+	w.warnOf(h)
+	return added, nil
+}
+
+// pathOf is the path that a site has served ever since it was first added, at this gate or at another.
+func (one *witness) pathOf(host string) string {
+	if kept := one.Paths[one.Secret.EntranceOf(host)]; gate.IsPath(kept) {
+		return kept
+	}
+	return one.pathFor(host)
+}
