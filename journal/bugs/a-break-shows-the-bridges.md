@@ -1,10 +1,17 @@
 # A break or an overload shows a phone's bridges (K42, K26)
 
-**Open.** Found by [a second look at the ways](../ways.md).
+**Open in part.** Found by [a second look at the ways](../ways.md).
 
 **Cause.** A phone cannot tell a block from a break that its system does not report, or from relays that have all stalled. It tries its bridges, and one of those calls can be the first packet to pass when the network is back.
 
-**Why there is no fix yet.** A fresh direct call ahead of each would only narrow the gap: the network can return between the two. Telling the cases apart takes a call to a third party, which a censor could block too.
-This was reasoned, and nothing was built. `--only` does not hide the bridges either, but shows no relay beside them.
+**Fix.** A phone that has not needed its bridges, and to which nothing answers, calls them only in rounds that are 16 s apart (`ways/rounds.go`). Each follows a fresh direct call, and ends by hanging up, since the system repeats
+an unanswered call. When the direct way answers, the phone starts afresh as on a new network. Of 200 simulated breaks of one to three minutes, 16 now end with a call to a bridge, against 132 before. That counts the system's repeats.
 
-**Tests.** `TestKnownBridgesAreNotCalledAfterABreakThatIsNotReported` and `TestKnownBridgesAreNotCalledWhileTheRelaysStall`.
+**Cost.** A block that begins during a break is passed up to 17 s later, or after some minutes if the link has also become many times slower.
+
+**A wrong guess.** We first reasoned that a fresh direct call would change little, and built nothing.
+
+**Why the rest stays.** Until its first call to a bridge, a phone sees the same in a block, in a break, and while all relays stall. Promise 3 requires that call within the minute in a block. So it is also made in the other two,
+and a break can end at that very moment. Only a call to a third party could tell them apart, and a censor could block that too.
+
+**Tests.** `bridges_break_test.go` in `internal/endpoint`. Still expected to fail: `TestKnownBridgesAreNotCalledAfterABreakThatIsNotReported` and `TestKnownBridgesAreNotCalledWhileTheRelaysStall`.

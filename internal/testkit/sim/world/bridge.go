@@ -44,7 +44,12 @@ func (p *Process) connectThrough(dialler *link, to host.Route, hooks host.Route,
 			switch {
 			case dialler.closed:
 			case bridge == nil || w.cut(p.node, bridge):
-				p.After(wait, func() { send(min(2*wait, dialAfresh/2)) })
+				p.After(wait, func() {
+					if !dialler.closed {
+						w.Called(p.node, bridge) // a watcher sees each repeat
+					}
+					send(min(2*wait, dialAfresh/2))
+				})
 			default:
 				p.exchange(2*(p.node.Delay+bridge.Delay), up, down, func() {
 					if !dialler.closed {
