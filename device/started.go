@@ -53,17 +53,19 @@ func (u Unsent) finish(s *startedSend, p *place) {
 }
 
 // hurry runs on the loop, before an answer to a roll call is stored. An answer waits for nothing, and must not overtake what its
-// user has sent to the caller, so those messages cease to wait for word of new keys. A post still needs its team's list.
+// user has sent to the caller. So those messages cease to wait for word of new keys, as do all before them, which they must not
+// overtake in turn. A post still needs its team's list.
 func (u Unsent) hurry(caller string) {
-	core := u.d.core
-	for _, s := range u.d.line.started {
-		if s.id != caller {
-			if !slices.ContainsFunc(core.Conversation(s.id).Team.Members, func(m Member) bool { return m.Name == caller }) {
-				continue
-			}
-			if core.AwaitsWord() || len(core.Status().Connected) < 2 || !core.Teams().CatchUp(s.id, false)() {
-				return
-			}
+	core, ahead := u.d.core, u.d.line.started
+	reachesCaller := func(s *startedSend) bool {
+		return s.id == caller || slices.ContainsFunc(core.Conversation(s.id).Team.Members, func(m Member) bool { return m.Name == caller })
+	}
+	for len(ahead) > 0 && !reachesCaller(ahead[len(ahead)-1]) {
+		ahead = ahead[:len(ahead)-1]
+	}
+	for _, s := range ahead {
+		if isTeam(s.id) && (core.AwaitsWord() || len(core.Status().Connected) < 2 || !core.Teams().CatchUp(s.id, false)()) {
+			return
 		}
 		u.move(s, func(Outgoing, error) {})
 	}

@@ -32,12 +32,18 @@ func TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys(t *testing.T) {
 	amina, bilal := n.Device("amina"), n.Device("bilal")
 	call := dt.Must(bilal.RollCalls().Start(ctx, device.Question{Text: "Safe?", To: []string{"amina"}}))
 	dt.Next(t, amina, 0)
+	n.Absent("chen")
 	silent.Store(true)
+	dt.Check(amina.Unsent().Keep(ctx, "chen", device.UnsentMessage{Text: "First", Terms: device.Terms{Key: "first"}}))
+	dt.Check(amina.Unsent().Start("chen", "first", true))
 	for _, text := range []string{"All is well", "Do not come"} {
 		dt.Check(amina.Unsent().Keep(ctx, "bilal", device.UnsentMessage{Text: text, Terms: device.Terms{Key: text}}))
 		dt.Check(amina.Unsent().Start("bilal", text, true))
 	}
 	dt.Must(amina.RollCalls().Answer(ctx, call.ID, device.Answer{State: device.Help}))
+	if _, err := amina.Unsent().Find("chen", "first"); err == nil {
+		t.Error("an earlier message has been left behind")
+	}
 	var got device.Incoming
 	for _, want := range []string{"All is well", "Do not come", "HELP"} {
 		if got = dt.Next(t, bilal, got.Pos); string(got.Body) != want {
