@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 func TestARecipientThatHasLostItsStoreKnowsAStandbysRepeat(t *testing.T) {
@@ -64,4 +66,25 @@ func TestARecipientThatHasLostItsStoreKnowsAStandbysRepeat(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestABusyRecipientLeavesAMarkForEveryKey(t *testing.T) {
+	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+	marks := make(map[wire.ID]bool)
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if ack, is := f.(*wire.Acknowledge); is && ack.Answer.Ref.ID.IsMark() && ack.Answer.RunSum != (wire.ID{}) {
+			marks[ack.Answer.Ref.ID] = true
+		}
+		return 0
+	})
+	const burst = 1000
+	n.AwaitReceived(minute, sim.SendSome(hq, her, burst, 20)...)
+	for range 90 {
+		hq.Send(her, 20)
+		n.Run(second)
+	}
+	if len(marks) < burst+50 {
+		t.Errorf("while mail kept coming, %d marks left", len(marks))
+	}
+	n.Await("the rest", minute, func() bool { return len(marks) == burst+90 })
 }

@@ -65,11 +65,11 @@ func (in *Inbox) lostStoreShowed(h *held) bool {
 	return false
 }
 
-// A device sends a few marks at once. The rest wait for a lull in its mail, so that they take nothing from a backlog or a busy cell.
+// A device sends a few marks at once. The rest follow later, at the pace of retries, so that they take little from a backlog or a busy cell.
 const (
 	keyMarksAtOnce = 4
 	keyMarkGap     = 5 * time.Second
-	keyMarkLull    = 30 * time.Second
+	keyMarkDelay   = 30 * time.Second
 )
 
 func (u *unreported) leaveKeyMark(mark subject, carriers []Way) {
@@ -81,7 +81,7 @@ func (u *unreported) leaveKeyMark(mark subject, carriers []Way) {
 		return
 	}
 	record.Put(in.env.Store, mark.unreportedKey(), &unreportedRow{subject: mark})
-	in.env.After(&u.lull, keyMarkLull, func() {
+	u.later.NoLater(in.env.Host, in.env.Now()+keyMarkDelay, func() {
 		u.none = false
 		u.resume()
 	})

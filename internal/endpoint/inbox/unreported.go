@@ -33,7 +33,7 @@ type unreported struct {
 	alarm    host.Alarm
 
 	keyMarks pace.Ration // see leaveKeyMark
-	lull     host.Alarm
+	later    host.Alarm
 }
 
 // An unreportedRow is all that is needed to answer again.
@@ -52,13 +52,12 @@ func (r *unreportedRow) Code(c *wire.Coder) {
 	}
 }
 
-// keyMarkRows sorts behind every name. A keyMark waits there for a link, since in a pouch it would take an ack's place. It is
-// filed under two bytes of its id, which bounds those of a device that never has a link.
+// keyMarkRows sorts behind every name. A keyMark waits there for a link, since in a pouch it would take an ack's place.
 const keyMarkRows = 0xff
 
 func (s subject) unreportedKey() []byte {
 	if id := s.ref.ID; id.IsMark() && s.sum != (wire.ID{}) {
-		return append([]byte{rows.UnreportedTable, keyMarkRows}, id[len(id)-2:]...)
+		return append([]byte{rows.UnreportedTable, keyMarkRows}, id[len(id)-len(wire.StartID{}):]...)
 	}
 	return s.ref.Append(rows.NamePrefix(rows.UnreportedTable, s.from))
 }
