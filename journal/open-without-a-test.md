@@ -5,15 +5,13 @@
 | Id | What goes wrong |
 | --- | --- |
 | K35 | On a copy-on-write file system, a device on a full disk may be unable to delete. |
-| K36 | After a cell has lost mail, a sender whose quota is full moves one letter every 4 s. |
 | K37 | A test that killed a device during a repair on a full disk once timed out. |
 | K38, K39 | Deleted messages can come back after two faults of the disk. One run under all faults reported the like, perhaps wrongly. |
 | K71, K72 | A device can warn of damage that it does not have, and cannot always name what damage has cost. |
 | K75 | A roster that is dated far ahead keeps keys on a device until then. |
 | K76 | A device reaches no relay on some networks with only IPv6, or behind an `https://` proxy with a very wrong clock. |
-| K79, K80 | Quiet senders can wait behind busy ones in an overload, and a relay's memory may grow with acks of files. |
+| K79 | Quiet senders can wait behind busy ones in an overload. |
 | D10 | A repair in place has no bound on its memory. |
-| OP12 | After the upgrade from 2.1.0, a sender's waiting files count twice against its quota. |
 
 ## With a file of their own
 

@@ -7,7 +7,9 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -219,4 +221,47 @@ func TestARecoveryIsUnsureWhileTheFormerOwnersAreDown(t *testing.T) {
 	}
 	sim.AwaitSettled(l.Network)
 	l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+}
+
+// The thief's acks do not count, so they must not end the only claims on a file that the backup can open.
+func TestAThiefsAcksEndNoClaimOfALostPhoneWhoseMailboxMoves(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.SetFetchLimit(1000)
+	photo := from.SendFile(to, sim.PhotoSize)
+	n.AwaitReceived(sim.Soon, photo)
+	n.AwaitSaved(sim.Soon, photo)
+	n.Run(sim.Soon)
+	from.Destroy()
+	th, former := sim.Steal(n, to), to.Home()
+	n.PublishCards(to.Revoke())
+	n.Run(sim.Soon)
+	sim.AddHomeFor(n, to)
+	var acks []wire.KeptAnswer
+	liar := &sim.Meddler{
+		Hear: func(_ host.Link, f wire.Frame) {
+			if manifest, ok := f.(*wire.ClaimManifest); ok {
+				ofFile := th.Ack(from.Name, letter.ClaimRef(from.Key, &manifest.Items[0].Claim))
+				ofFile.Answer.Kind = wire.FileCame
+				acks = []wire.KeptAnswer{{Answer: th.Ack(from.Name, photo.Letters[0].Ref).Answer}, {Answer: th.SignAnswer(ofFile).Answer}}
+			}
+		},
+		Speak: func(l host.Link, f wire.Frame) {
+			if holdings, ok := f.(*wire.ClaimHoldings); ok {
+				holdings.Items[0] = wire.ClaimHolding{State: wire.ClaimAcked, Acks: acks}
+			}
+			l.Send(f)
+		},
+	}
+	for _, r := range to.Home() {
+		r.Kill()
+	}
+	to.Home()[0].Modes, to.Home()[0].Layer = []string{}, liar.Layer
+	to.Home()[0].Start()
+	n.Publish(former...)
+	n.Run(sim.Soon)
+	for _, r := range former {
+		if acks == nil || rowsOf(r, node.ClaimTable) != 1 {
+			t.Errorf("%s has %d claims, after a liar showed %d acks", r, rowsOf(r, node.ClaimTable), len(acks))
+		}
+	}
 }

@@ -363,6 +363,7 @@ func (t *Table) takeEnd(c *claim, acks []wire.KeptAnswer, relay roster.Key) {
 		for i := range acks {
 			t.takeAck(c, &acks[i].Answer, mailbox.HandedBy(&acks[i], relay))
 		}
+	case t.Cards.View(c.Route.To).Excludes(c.Route.ToKey): // they may be its thief's
 	case c.short || c.message != waiting:
 		// A relay takes no answers for a mailbox that has moved. A letter that is still here keeps its blob, if it can.
 		t.drop(c)

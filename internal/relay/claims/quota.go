@@ -41,15 +41,24 @@ type account struct {
 	weedAt    time.Duration // the earliest for the next weeding
 }
 
-// A payer is a sender of attachments, or of bodies. A payee is a recipient of either.
+// A kind of claim has its own set of quotas.
+type kind struct{ body, converted bool }
+
+// Converted claims are apart, since their sender sends each of those files again under a new one.
+func (c *claim) kind() kind {
+	converted := c.Form == wire.Converted
+	return kind{c.body && !converted, converted}
+}
+
+// A payer is a sender of one kind, and a payee a recipient.
 type (
 	payer struct {
-		key    roster.Key
-		bodies bool
+		key  roster.Key
+		kind kind
 	}
 	payee struct {
 		address mailbox.Address
-		bodies  bool
+		kind    kind
 	}
 	pair struct {
 		from payer
@@ -57,13 +66,13 @@ type (
 	}
 )
 
-func (c *claim) payer() payer { return payer{c.sender, c.body} }
+func (c *claim) payer() payer { return payer{c.sender, c.kind()} }
 
 func newQuotas(limits mailbox.Limits) quotas {
 	return quotas{limits, make(map[payer]*account), make(map[payee]int64), make(map[pair]int64), make(map[pair]int64)}
 }
 
-func pairOf(c *claim) pair { return pair{c.payer(), payee{c.to(), c.body}} }
+func pairOf(c *claim) pair { return pair{c.payer(), payee{c.to(), c.kind()}} }
 
 func (q *quotas) accountOf(sender payer) *account {
 	a := q.senders[sender]

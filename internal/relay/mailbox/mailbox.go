@@ -35,9 +35,10 @@ type Mailbox struct {
 	reader   Reader   // set while the device is connected and this relay serves it
 	retained int      // see Retain
 
-	tally       // of the letters that wait
-	mail  tally // the same without asks and grants, which only the quotas count
-	ended int64 // of its bytes, those from keys that can send no more
+	tally           // of the letters that wait
+	mail      tally // the same without asks and grants, which only the quotas count
+	ended     int64 // of its bytes, those from keys that can send no more
+	converted int64 // and of the rest, those of converted letters
 	placement
 }
 

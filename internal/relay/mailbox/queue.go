@@ -16,8 +16,9 @@ type Entry struct {
 	After wire.Ref
 	Size  int // as the quotas count it
 
-	from    *sender
-	refused *wire.Ref // see RefusalBefore; usually nil
+	from     *sender
+	refused  *wire.Ref // see RefusalBefore; usually nil
+	standsIn bool      // see standsForConverted
 }
 
 // Sender is the card that proves the letter, even after its device is revoked.
@@ -101,7 +102,7 @@ func (q *Queue) indexKey(ref wire.Ref) []byte { return ref.Append(q.indexRows())
 // indexValue encodes a letter's row in the queue's index. Only a queue of refused letters needs the refusal.
 func (q *Queue) indexValue(e Entry, why refusal) []byte {
 	to := q.to.address
-	row := indexRow{wire.Route{From: q.from, FromKey: e.from.id, To: to.Name, ToKey: to.Key}, e.Size, e.After, e.refused}
+	row := indexRow{wire.Route{From: q.from, FromKey: e.from.id, To: to.Name, ToKey: to.Key}, e.Size, e.After, e.refused, e.standsIn}
 	if q.refused {
 		return wire.Marshal(nil, &refusedRow{row, why})
 	}

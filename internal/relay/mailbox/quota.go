@@ -67,6 +67,9 @@ func (m *Mailbox) roomFor(from *sender, first bool, allowed Allowance) (inReserv
 	for _, q := range m.Pair(from.card.Name) {
 		if share := q.shareOf(from); share != nil {
 			own.add(share.tally, 1)
+			if allowed == ForUploads {
+				own.add(share.converted, -1)
+			}
 		}
 		hasReserve = hasReserve && q.hasReserve()
 	}
@@ -107,15 +110,15 @@ func (s *Store) roomForAnswer() bool {
 // return cannot lock a sender out, and a few senders cannot shut a mailbox. All shares together come to one more quota.
 
 func (m *Mailbox) overSenderQuota(from *sender, own int64, allowed Allowance) bool {
-	quota := m.store.limits.SenderBytes
-	return m.charged(from).bytes/allowed.quotas >= quota && own/allowed.quotas >= m.shareOfSender(quota)
+	quota, used := m.store.limits.SenderBytes, m.charged(from)
+	return allowed.counted(used.bytes, used.converted) >= quota && own/allowed.quotas >= m.shareOfSender(quota)
 }
 
 // overMailboxQuota leaves out the mail of ended keys. A thief can leave letters that nobody will ever take, and no
 // owner can tell those from saved mail. They cannot grow, and their sender's quota bounds them.
 func (m *Mailbox) overMailboxQuota(own int64, allowed Allowance) bool {
 	quota := m.store.limits.MailboxBytes
-	return (m.bytes-m.ended)/allowed.quotas >= quota && own/allowed.quotas >= quota/int64(max(m.store.cards.Count(), 1))
+	return allowed.counted(m.bytes-m.ended, m.converted) >= quota && own/allowed.quotas >= quota/int64(max(m.store.cards.Count(), 1))
 }
 
 // crowded reports whether a letter would be one too many in its queue, or would start a queue too many. A

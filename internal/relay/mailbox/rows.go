@@ -68,16 +68,17 @@ func (p *queuePrefix) key(table byte, ref wire.Ref) []byte { return ref.Append(p
 // An indexRow describes a letter.
 type indexRow struct {
 	wire.Route
-	size    int
-	after   wire.Ref
-	refused *wire.Ref
+	size     int
+	after    wire.Ref
+	refused  *wire.Ref
+	standsIn bool
 }
 
 func (r *indexRow) Code(c *wire.Coder) {
 	r.Route.Code(c)
 	wire.Int(c, &r.size, 1<<20)
 	follows, followsRefusal := !r.after.IsZero(), r.refused != nil
-	c.Flags(&follows, &followsRefusal)
+	c.Flags(&follows, &followsRefusal, &r.standsIn)
 	if follows {
 		r.after.Code(c)
 	}
@@ -88,7 +89,7 @@ func (r *indexRow) Code(c *wire.Coder) {
 }
 
 func (r *indexRow) entry(key []byte, from *sender) Entry {
-	e := Entry{After: r.after, Size: r.size, from: from, refused: r.refused}
+	e := Entry{After: r.after, Size: r.size, from: from, refused: r.refused, standsIn: r.standsIn}
 	record.Read(key[len(key)-wire.RefSize:], &e.Ref)
 	return e
 }

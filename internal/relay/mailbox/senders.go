@@ -150,12 +150,14 @@ func (s *Store) judgeEnd(from *sender) {
 	}
 	from.ended = ended
 	for _, q := range from.queues {
-		switch bytes := q.shareOf(from).bytes; {
+		switch own := q.shareOf(from); {
 		case q.refused:
 		case ended:
-			q.to.ended += bytes
+			q.to.ended += own.bytes
+			q.to.converted -= own.converted.bytes
 		default:
-			q.to.ended -= bytes
+			q.to.ended -= own.bytes
+			q.to.converted += own.converted.bytes
 		}
 	}
 }

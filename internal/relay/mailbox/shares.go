@@ -3,7 +3,6 @@ package mailbox
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 )
@@ -12,9 +11,11 @@ import (
 type share struct {
 	from *sender
 	tally
-	place   int            // of the queue in the sender's list
-	origins [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
-	shelf   *Shelf         // nil until it is asked for
+	converted tally // see converted.go
+	standIns  int64
+	place     int            // of the queue in the sender's list
+	origins   [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
+	shelf     *Shelf         // nil until it is asked for
 }
 
 // A Shelf is a Reader's note of one key's letters that its device has postponed. It outlasts the Reader, and the store never reads it.
@@ -43,11 +44,12 @@ func (q *Queue) Shelves(visit func(wire.KeyID, *Shelf) bool) {
 }
 
 // usage is what a sender's mail takes of its quota.
-type usage struct{ bytes, queues int64 }
+type usage struct{ bytes, queues, converted int64 }
 
 func (u *usage) add(other usage, sign int64) {
 	u.bytes += sign * other.bytes
 	u.queues += sign * other.queues
+	u.converted += sign * other.converted
 }
 
 // shareOf returns nil if the key has no letter in the queue, which may be nil.
@@ -85,6 +87,7 @@ func (q *Queue) charge(e Entry, sign int64) {
 	}
 	own := q.shareOf(from)
 	own.add(letter, sign)
+	q.countConverted(own, e, sign)
 	m.account(from).bytes += sign * letter.bytes
 	q.tally.add(letter, sign)
 	if !q.refused {
@@ -101,12 +104,16 @@ func (m *Mailbox) countWaiting(e Entry, sign int64) {
 	if e.from.ended {
 		m.ended += sign * letter.bytes
 	}
-	if e.Ref.IsKeyLetter() {
-		return
+	if !e.Ref.IsKeyLetter() {
+		m.countMail(letter, sign)
 	}
-	m.mail.add(letter, sign)
+}
+
+// countMail changes what operators are told of.
+func (m *Mailbox) countMail(mail tally, sign int64) {
+	m.mail.add(mail, sign)
 	if m.aside == nil {
-		m.store.waiting.add(letter, sign)
+		m.store.waiting.add(mail, sign)
 	}
 }
 
@@ -127,7 +134,7 @@ func (q *Queue) endShare(from *sender, place int) {
 func (m *Mailbox) chargeAccounts(sign int64) {
 	for q := range m.allQueues {
 		for _, s := range q.shares {
-			m.account(s.from).add(usage{s.bytes, 1}, sign)
+			m.account(s.from).add(usage{s.bytes, 1, s.converted.bytes}, sign)
 		}
 	}
 	if m.aside == nil {
@@ -152,7 +159,7 @@ func (q *Queue) HeardFrom(e Entry, origin node.Origin) {
 // letters took two, and none if they all came from other relays. A converted letter has none either. Its sender
 // does not know its id, and would close a link that brought many such acks.
 func (q *Queue) Origins(e Entry) []node.Origin {
-	if e.Ref.Date <= legacy.LastDate {
+	if e.isConverted() {
 		return nil
 	}
 	return q.shareOf(e.from).knownOrigins()

@@ -14,7 +14,6 @@ import (
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
@@ -54,16 +53,29 @@ func TestOldMailOfTwoStoresComesInTheOrderOfWriting(t *testing.T) {
 	}
 }
 
-func TestKnownOldMailThatIsSentAgainIsCountedOnce(t *testing.T) {
-	known.Bug(t, "Mail that waited at the upgrade from 2.1.0 is counted twice", "letters for")
+func TestOldMailThatIsSentAgainIsCountedOnce(t *testing.T) {
 	n, _, _ := Script(t, Config{Cells: 1})
 	p := newOldPair(n, noFork)
 	p.convert(true)
-	waiting := n.Relays[0].Status().Queued
 	p.writer.Start()
-	if n.Run(minute); n.Relays[0].Status().Queued != waiting {
-		t.Errorf("the relay counts %d letters for %d messages", n.Relays[0].Status().Queued, waiting)
+	waiting := int64(p.writer.Status().Undelivered)
+	expect := func(when string, want int64) {
+		t.Helper()
+		n.Run(minute)
+		for _, r := range n.Seated() {
+			if got := r.Status().Queued; got != want {
+				t.Errorf("%s, %s counts %d letters for %d messages", when, r, got, want)
+			}
+		}
 	}
+	expect("once they are sent again", waiting)
+	n.Relays[0].Kill()
+	n.Relays[0].Start()
+	n.Burn(n.Relays[1])
+	n.Publish()
+	expect("after a restart and a burn", waiting)
+	p.reader.Start()
+	expect("once they are delivered", 0)
 }
 
 // moves are the ways in which a mailbox gets new owners.

@@ -1,0 +1,53 @@
+package mailbox
+
+import (
+	"tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A sender that upgrades from release 2 sends all its undelivered messages again, so each then has two letters here. The
+// converted ones must neither take the room that the others need, nor be counted as more mail.
+
+func (e Entry) isConverted() bool { return e.Ref.Date <= legacy.LastDate }
+
+// convertedSize is zero for any other letter.
+func (e Entry) convertedSize() tally {
+	if !e.isConverted() {
+		return tally{}
+	}
+	return tally{1, int64(e.Size)}
+}
+
+// standsForConverted reports whether a new letter is one of a set that repeats all of a share's converted ones. That takes a
+// sender who has lost none of its mail. The share may be nil.
+func (s *share) standsForConverted(l *wire.Letter, ref wire.Ref) bool {
+	return s != nil && s.converted.letters > 0 && !l.Break && !ref.IsKeyLetter()
+}
+
+// repeated is how many of the share's letters are no further messages.
+func (s *share) repeated() int64 { return min(s.converted.letters, s.standIns) }
+
+// countConverted is the part of Queue.charge that follows from those two kinds of letter.
+func (q *Queue) countConverted(own *share, e Entry, sign int64) {
+	m, size, before := q.to, e.convertedSize(), own.repeated()
+	own.converted.add(size, sign)
+	m.account(e.from).converted += sign * size.bytes
+	if e.standsIn {
+		own.standIns += sign
+	}
+	if q.refused {
+		return
+	}
+	if !e.from.ended {
+		m.converted += sign * size.bytes
+	}
+	m.countMail(tally{letters: own.repeated() - before}, -1)
+}
+
+// counted leaves converted mail out of the bytes that stand in an upload's way. For a hand-off it counts, or it would have no bound.
+func (a Allowance) counted(bytes, converted int64) int64 {
+	if a == ForUploads {
+		return bytes - converted
+	}
+	return bytes / a.quotas
+}
