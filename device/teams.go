@@ -91,7 +91,7 @@ func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, er
 // Update changes a team that this device manages, and returns once the change is queued for every member. Those
 // who were removed are told so. If another manager removes someone at the same time, the removal stands.
 // It first waits a little for the changes that the relays hold. After a restore, Replace needs the present list, as Post does.
-// A device that has lately lost a store makes a team only by its id, or once a member has said that it manages none of that name.
+// A device that has lately lost a store makes a team only by its id, or once some members have said that it manages none of that name.
 func (t Teams) Update(ctx context.Context, name string, u TeamUpdate) (Team, error) {
 	shown, _ := read(t.d, t.d.core.Teams().Shown)
 	return t.updateFrom(ctx, shown, name, u)

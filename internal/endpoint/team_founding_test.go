@@ -47,7 +47,15 @@ func TestASecondManagerWhoHasLostHerStoreFoundsNoSecondTeamOfOneName(t *testing.
 				t.Errorf("with nobody to ask, setting it gave %v", err)
 			}
 			w.Must(w.setAsAUser(deputy, "east@"+deputy.Identity.Name, w.c))
+			w.b.Kill()
+			w.c.Kill()
 			away.Heal()
+			w.Run(minute)
+			if err := w.setAsAUser(deputy, "north", w.b, w.Devices[5]); !errors.Is(err, report.ErrOldList) {
+				t.Errorf("on a newcomer's word, setting it gave %v", err)
+			}
+			w.b.Start()
+			w.c.Start()
 			w.Run(sim.Soon)
 			if err := w.setAsAUser(deputy, "north", w.b); !errors.Is(err, report.ErrAmbiguousTeam) || len(w.b.Endpoint.Teams().List()) != 1 {
 				t.Errorf("before she has accepted the team, setting it gave %v", err)

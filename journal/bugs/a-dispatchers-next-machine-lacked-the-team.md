@@ -10,7 +10,8 @@ U5, U15. Found by an independent test that worked through the runbooks.
 **Cost.** About seven small messages for each team of a replaced phone.
 
 **A second fix.** A second manager's new phone that nobody had heard from knew none of her teams, so `team set north` founded another, and the person whom she left off stayed in the true one.
-For 30 days after a lost store, a device now asks up to six of the listed members first (`founding.go`). With no answer it refuses, and names the id that founds a team.
+For 30 days after a lost store, a device now asks up to six of the listed members first (`founding.go`). Unless all answer it refuses, and names the id that founds a team.
+At first one answer was enough, and an independent attack on the fix got that from a newcomer.
 Joining the two teams afterwards was rejected, since a stranger's invitation could then collect her list.
 
-That costs a round trip. With no signal, or among phones of 3.0.0, such a device needs the id. `TestASecondManagerWhoHasLostHerStoreFoundsNoSecondTeamOfOneName` shows it.
+That costs a round trip. With no signal, one of those phones off, or among phones of 3.0.0, such a device needs the id. `TestASecondManagerWhoHasLostHerStoreFoundsNoSecondTeamOfOneName` shows it.

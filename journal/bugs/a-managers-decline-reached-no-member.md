@@ -7,7 +7,9 @@ What the fix of LD3 left. An independent test of teams found it.
 **Cause.** A decline was the change together with its undoing. A change that dismisses the decliner voids that undoing, so nothing was sent.
 
 **Fix.** He signs a change that names the other as declined (`protocol/team/decline.go`). It spreads like any change, so it also holds for a member who is restored, or who gets the late removal afterwards.
-It counts only from a manager in office, so a member who finds two managers' removals of each other side by side still has to choose.
+
+**What cannot be known.** A member who was away may find two managers' removals of each other side by side. The dismissed one can sign a decline as well as the other can, and sooner, and an accomplice can show
+her list. Swap the two names and the mail is the same. So no rule can take one side's decline without letting a dismissed manager take the team, and that member still has to choose.
 
 **Cost.** One change in the history. Phones of 3.0.0 take it for a demotion of nobody.
 

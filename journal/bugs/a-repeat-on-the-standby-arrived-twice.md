@@ -13,7 +13,7 @@ acknowledges a second such message without showing it. It fetches the repeat's f
 
 **A second fix.** A recipient that had been restored or replaced lacked that row, and showed the repeat with no mark. It now also leaves a mark with its owners for each such message (`inbox/keymarks.go`).
 A restored one hides the repeat and reports its gap. That costs one more ack for each message with a key, and one question for each that a restored sender writes to such a recipient.
-At first the marks went by pouch too, where they halved the acks of a trip. They now wait for a link. [Roll calls](a-standby-started-a-second-roll-call.md) have their own fix.
+At first the marks went by pouch too, where they halved the acks of a trip. They now wait for a link. They also cut a flooded cell's rate, so all but a few wait half a minute. [Roll calls](a-standby-started-a-second-roll-call.md) have their own fix.
 
 **What cannot be had.** Suppose that the recipient no longer has the first text, and yet hides a repeat and shows any other text under that key. Whoever holds all that the two ends use for this
 can restore the sender, send a guess, and see whether it is shown. So that behaviour is itself a test of a guess. Hiding both texts would lose saved mail, and showing both is no longer once.
@@ -21,7 +21,7 @@ can restore the sender, send a guess, and see whether it is shown. So that behav
 - With the recipient's own secret in the hash, that takes both phones and the key. We chose this, since no single seized phone can test anything, even with a relay's recording.
 - A new phone has no secret of the old one, so the sender's phone and a relay would be enough. It therefore shows either text, marked `may_repeat`.
 
-A recipient that runs 3.0.0 shows the repeat. So does a restored one whose owners lack the mark, because it is over 30 days old or never left a camp.
+A recipient that runs 3.0.0 shows the repeat. So does a restored one whose owners lack the mark, because it is over 30 days old or had yet to leave.
 
 **Tests.** `TestASendThatIsRepeatedOnAStandbyArrivesOnce`, `TestAPhotoThatAStandbySendsAgainArrivesOnceAndTrue`, `TestAPostThatAStandbyRepeatsReachesEachMemberOnce` and `TestAKeyThatItsSenderHasForgottenServesAgain`; `TestARecipientThatHasLostItsStoreKnowsAStandbysRepeat`.
 

@@ -112,3 +112,19 @@ func TestADeletedCallLeavesNoIDToTestAGuessAgainst(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatThatIsOnItsWayStandsInForNoReminder(t *testing.T) {
+	s := newScene(t)
+	s.ByCommand = true
+	backup := sim.BackUpAndRestart(s.caller)
+	s.start(0)
+	s.awaitRow(rollcall.Reached, rollcall.NoDoubt)
+	s.her.Kill()
+	s.caller.Restore(backup)
+	s.start(0)
+	s.Run(time.Minute)
+	s.On(s.caller, func() { s.Must(s.caller.RollCalls.Remind(s.id, nil)) })
+	s.her.Start()
+	s.Run(time.Minute)
+	s.wantInbox(s.her, "Are you safe?", "Are you safe?")
+}

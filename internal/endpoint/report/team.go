@@ -33,7 +33,7 @@ func (doubtedList) Unwrap() error { return ErrOldList }
 type UnaskedTeam string
 
 func (id UnaskedTeam) Error() string {
-	return "this device is new or restored, and no member has said whether you manage a team of that name already: try again, or give the team's id, which for a team that you found is " + string(id)
+	return "this device is new or restored, and not all the members whom it has asked have said whether you manage a team of that name already: try again, or give the team's id, which for a team that you found is " + string(id)
 }
 
 func (UnaskedTeam) Unwrap() error { return ErrOldList }

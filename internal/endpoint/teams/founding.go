@@ -12,14 +12,11 @@ import (
 )
 
 // A name means the team of that name which this device manages, or else a new one. A device that has lately lost a store may manage one
-// that it has not heard of. So before it founds a team, it asks a few of those whom it would list.
+// that it has not heard of. So before it founds a team, it asks a few of those whom it would list. Each must say that she
+// knows of none, since any one may be a newcomer.
 
-const (
-	// canvassFor is how long after the loss it does so.
-	canvassFor = 30 * 24 * time.Hour
-	// moreDenials is how long the others are waited for, once one has said that she knows of no such team.
-	moreDenials = 5 * time.Second
-)
+// canvassFor is how long after the loss it does so.
+const canvassFor = 30 * 24 * time.Hour
 
 // A loss is when the device last lost a store, in milliseconds.
 type loss int64
@@ -46,9 +43,8 @@ func (s *Set) mayLackTeams() bool {
 
 // A canvass is that question about one team, in this run.
 type canvass struct {
-	awaited []string
-	denied  bool
-	until   time.Duration
+	listed, awaited []string
+	began           time.Duration
 }
 
 // MayFound comes before an update. Its error is an ErrOldList, and it may pass after the next TeamChanged.
@@ -62,20 +58,17 @@ func (s *Set) MayFound(typed string, u team.Update) error {
 	}
 	id := h.ref.ID
 	c := s.canvasses[id]
-	if c == nil || s.env.Now() > c.until+askAfter {
-		listed := slices.DeleteFunc(slices.Concat(u.Appoint, u.Added()), func(name string) bool { return name == s.self() })
-		c = &canvass{denied: len(listed) == 0, until: s.env.Now()}
+	listed := slices.DeleteFunc(slices.Concat(u.Appoint, u.Added()), func(name string) bool { return name == s.self() })
+	if c == nil || s.env.Now() > c.began+askAfter || !slices.Equal(c.listed, listed) {
+		c = &canvass{listed: listed, began: s.env.Now()}
 		s.canvasses[id] = c
-		for _, name := range listed {
-			if len(c.awaited) < 2*hinters && !slices.Contains(c.awaited, name) {
-				c.awaited = append(c.awaited, name)
-			}
+		const most = 2 * hinters
+		for i := range min(len(listed), most) {
+			c.awaited = append(c.awaited, listed[i*len(listed)/min(len(listed), most)])
 		}
 		s.tell(team.Ref{ID: id}, nil, c.awaited...)
 	}
-	if !c.denied || (len(c.awaited) > 0 && s.env.Now() < c.until) || slices.ContainsFunc(s.kept, func(n *news) bool {
-		return n.standing == unjudged && slices.Contains(c.awaited, n.from)
-	}) {
+	if len(c.awaited) > 0 {
 		return report.UnaskedTeam(id.String())
 	}
 	return nil
@@ -93,14 +86,8 @@ func (s *Set) answerCanvass(id team.ID) {
 }
 
 func (s *Set) takeDenial(id team.ID, from string) {
-	c := s.canvasses[id]
-	if c == nil || !slices.Contains(c.awaited, from) {
-		return
+	if c := s.canvasses[id]; c != nil && slices.Contains(c.awaited, from) {
+		c.awaited = slices.DeleteFunc(c.awaited, func(name string) bool { return name == from })
+		s.notify(id)
 	}
-	if !c.denied {
-		c.denied, c.until = true, s.env.Now()+moreDenials
-		s.env.Host.After(moreDenials, func() { s.notify(id) })
-	}
-	c.awaited = slices.DeleteFunc(c.awaited, func(name string) bool { return name == from })
-	s.notify(id)
 }
