@@ -162,7 +162,7 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 		s.confirm(c)
 	}
 	for _, p := range silent {
-		if !s.isUnderWay(p.last) || c.restored || c.recovered { // her phone may hide that question, as a lost store's repeat
+		if !s.isUnderWay(p.last) || (p.lastKeyed && (c.restored || c.recovered)) { // her phone may hide that question, as a lost store's repeat
 			p.opens, p.reminder = false, s.tagging
 			s.savePeer(c, p)
 			s.owe(duty{c.id, p.name}, aloud)

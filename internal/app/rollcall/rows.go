@@ -112,6 +112,7 @@ type peer struct {
 	reminder  tag      // or of this reminder
 	mailWaits bool     // the inbox knows of mail from her that it has yet to take
 	last      uint64   // the position of the last question that is for her to read
+	lastKeyed bool     // that one is a start's, or has a tag
 	first     uint64   // the position of the first question that is for her to read
 	copies    []uint64 // those of the quiet notes that were queued behind it
 
@@ -129,7 +130,7 @@ func (p *peer) Code(c *wire.Coder) {
 	c.Uint(&p.pos)
 	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
 	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.delivered, &p.cancelled, &p.withdrawn,
-		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited, &p.askedAgain, &p.opens)
+		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited, &p.askedAgain, &p.opens, &p.lastKeyed)
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)

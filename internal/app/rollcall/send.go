@@ -253,7 +253,7 @@ func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 	s.tell(c, p, n, body, v)
 	p.askedAt, p.withdrawn = cmp.Or(p.askedAt, p.pos), false
 	if asks {
-		p.first, p.last = cmp.Or(p.first, p.askedAt), p.pos
+		p.first, p.last, p.lastKeyed = cmp.Or(p.first, p.askedAt), p.pos, n.opens || n.tag != tag{}
 	}
 	if isCopy && len(p.copies) < mostCopies {
 		p.copies = append(p.copies, p.pos)
