@@ -8,7 +8,11 @@ import (
 // A sender that upgrades from release 2 sends all its undelivered messages again, so each then has two letters here. The
 // converted ones must neither take the room that the others need, nor be counted as more mail.
 
-func (e Entry) isConverted() bool { return e.Ref.Date <= legacy.LastDate }
+// isConverted goes by the date, because the rows that a conversion writes have no mark.
+func (e Entry) isConverted() bool { return e.Ref.Date <= legacy.LastDate && !e.misdated }
+
+// misdated reports whether a letter only has the date of a converted one. A sender may give a letter any date.
+func misdated(l *wire.Letter) bool { return l.Date <= legacy.LastDate && l.Form != wire.Converted }
 
 // convertedSize is zero for any other letter.
 func (e Entry) convertedSize() tally {

@@ -189,7 +189,7 @@ func (s *Store) addNew(l *wire.Letter, place Place, from *card.Card, allowed All
 		return reason
 	}
 	q, e := m.queueFrom(l.From, refusedBy != nil), Entry{Ref: place.Ref, After: l.After, Size: SizeOf(l), from: sender, refused: refused}
-	e.standsIn = q.shareOf(sender).standsForConverted(l, e.Ref)
+	e.standsIn, e.misdated = q.shareOf(sender).standsForConverted(l, e.Ref), misdated(l)
 	if inReserve {
 		q.reserved++
 	}

@@ -19,6 +19,7 @@ type Entry struct {
 	from     *sender
 	refused  *wire.Ref // see RefusalBefore; usually nil
 	standsIn bool      // see standsForConverted
+	misdated bool
 }
 
 // Sender is the card that proves the letter, even after its device is revoked.
@@ -102,7 +103,7 @@ func (q *Queue) indexKey(ref wire.Ref) []byte { return ref.Append(q.indexRows())
 // indexValue encodes a letter's row in the queue's index. Only a queue of refused letters needs the refusal.
 func (q *Queue) indexValue(e Entry, why refusal) []byte {
 	to := q.to.address
-	row := indexRow{wire.Route{From: q.from, FromKey: e.from.id, To: to.Name, ToKey: to.Key}, e.Size, e.After, e.refused, e.standsIn}
+	row := indexRow{wire.Route{From: q.from, FromKey: e.from.id, To: to.Name, ToKey: to.Key}, e.Size, e.After, e.refused, e.standsIn, e.misdated}
 	if q.refused {
 		return wire.Marshal(nil, &refusedRow{row, why})
 	}

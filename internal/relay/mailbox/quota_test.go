@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/relaytest"
@@ -41,6 +42,23 @@ func TestAbsentRecipientsNeverLockASenderOut(t *testing.T) {
 		if taken := write(l, 0, colleague+1, 40); taken != 0 {
 			t.Errorf("%s: %d notes to a name without a card were taken", name, taken)
 		}
+	}
+}
+
+func TestALetterWithTheDateOfAConvertedOneCountsLikeAnyOther(t *testing.T) {
+	const fit = 20
+	l := enrolled(t, 2, mailbox.Limits{SenderBytes: fit * letterSize})
+	var after *relaytest.Letter
+	var taken int64
+	for ; taken < 10*fit; taken++ {
+		after = l.NewLetter(relaytest.Card(0, 1), relaytest.Card(1, 1), after, letterSize).With(func(l *wire.Letter) { l.Date = wire.Date(1 + taken) })
+		if !l.Add(after).New {
+			break
+		}
+		restart(l)
+	}
+	if queued, _ := l.Mail.Queued(); taken < fit || taken > 2*fit || queued != taken {
+		t.Errorf("%d letters fit, %d were taken, and %d are counted", fit, taken, queued)
 	}
 }
 

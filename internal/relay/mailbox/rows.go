@@ -72,13 +72,14 @@ type indexRow struct {
 	after    wire.Ref
 	refused  *wire.Ref
 	standsIn bool
+	misdated bool
 }
 
 func (r *indexRow) Code(c *wire.Coder) {
 	r.Route.Code(c)
 	wire.Int(c, &r.size, 1<<20)
 	follows, followsRefusal := !r.after.IsZero(), r.refused != nil
-	c.Flags(&follows, &followsRefusal, &r.standsIn)
+	c.Flags(&follows, &followsRefusal, &r.standsIn, &r.misdated)
 	if follows {
 		r.after.Code(c)
 	}
@@ -89,7 +90,7 @@ func (r *indexRow) Code(c *wire.Coder) {
 }
 
 func (r *indexRow) entry(key []byte, from *sender) Entry {
-	e := Entry{After: r.after, Size: r.size, from: from, refused: r.refused, standsIn: r.standsIn}
+	e := Entry{After: r.after, Size: r.size, from: from, refused: r.refused, standsIn: r.standsIn, misdated: r.misdated}
 	record.Read(key[len(key)-wire.RefSize:], &e.Ref)
 	return e
 }
