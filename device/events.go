@@ -20,6 +20,9 @@ func (d *Device) dispatch(e Event) {
 		d.obeyWipe()
 		d.neighbours.followCore()
 	}
+	if d.core != nil && e.Kind == RosterChanged {
+		d.host.Egress().DoubtClockAfter(d.core.Bundle().Roster.Expires)
+	}
 	if e.Kind == report.Vouched {
 		return
 	}

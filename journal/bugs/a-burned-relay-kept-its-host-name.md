@@ -11,7 +11,10 @@ relay that answers a probe. If a name leads elsewhere, it calls there without sh
 
 **Dropped.** Closing a link whose name has moved: a lying name server could then cut a phone off every 30 s.
 
-**Cost.** One question to the name server for each named link every 30 s. Behind a proxy, which does the looking up, it is a handshake: every 30 s
-while there is only one such link, and otherwise every 30 minutes. So a phone behind a proxy that reaches only seized relays, and several of them, can take that long.
+**Cost.** One question to the name server for each named link every 30 s. Behind a proxy, which does the looking up, each look is a handshake.
 
-**Test.** `TestAReplacementIsMetUnderItsNameThoughTheSeizedRelayStillAnswers`.
+**Several seized relays behind a proxy.** To save those bytes, the first fix looked only every 30 minutes if there were several named links. The names now take turns, each within 45 s.
+By arithmetic that is about 12 MB a day for a cell's three, and a fifth of a link of 2 kbit/s. Neither was measured. Looking less often while a mirror or the roll reports nothing newer
+was dropped, since the mirror may be stale, and a network of one cell has no roll.
+
+**Tests.** `TestAReplacementIsMetUnderItsNameThoughTheSeizedRelayStillAnswers` and `TestBehindAProxyEachSeizedRelaysNameHasItsTurnInTheMinute`.

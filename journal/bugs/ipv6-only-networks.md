@@ -7,6 +7,7 @@ Covers next-ipv6-only-network-never-connects and next-move-to-ipv6-goes-unnotice
 **Fix.** When the machine has no route to an IPv4 address, the dialer learns the translator's prefix from `ipv4only.arpa` (RFC 7050) and tries the address under it. That holds for links,
 datagrams, mirrors and proxies. A machine with a route never makes that look-up. When no known route is left, a new address of the machine counts as a move, and so does one of the other IP version.
 
-**Left.** A network that gives its prefix only in router advertisements, and has no DNS64, still needs the system's own translator.
+**Without DNS64 (K76).** If the name server knows of no translator, the dialer tries the prefix that a router last advertised (RFC 8781), which it keeps on disk, and then `64:ff9b::/96`.
+Only Linux passes advertisements on. Asking for one takes a privilege, so a program without it that starts on a new network with an unusual prefix waits for the router's next.
 
-**Tests.** `nat64_test.go` and `network_linux_test.go` in `egress`.
+**Tests.** `nat64_test.go`, `adverts_linux_test.go` and `network_linux_test.go` in `egress`.

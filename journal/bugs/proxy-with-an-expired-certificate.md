@@ -12,4 +12,9 @@
 
 That cost cut off a phone whose battery had gone flat. A proxy now gets the bridges' check, which refuses a certificate that has expired, but not one that seems yet to begin. The same test shows it.
 
-**Open, with no test.** A clock that is far ahead still refuses the proxy, since that looks just like an expired certificate. The other half of K76 is [a prefix that only router advertisements give](ipv6-only-networks.md).
+## A clock that is ahead (K76)
+
+That looks just like an expired certificate, and only a connection can put it right. A device now checks a proxy's or a bridge's certificate at no later time than its roster's expiry. The same test shows it.
+
+**Cost.** If a phone is off until first its roster and then the certificate have expired, it uses that proxy until it has the renewal.
+A clock that is ahead still refuses a certificate that ends before the roster does, until the proxy renews it. `join` and the operator's tools go by the clock alone.

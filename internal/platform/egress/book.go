@@ -21,7 +21,8 @@ type book struct {
 }
 
 type entry struct {
-	IP     netip.AddrPort `json:"ip,omitzero"` // where the name last proved good
+	IP     netip.AddrPort `json:"ip,omitzero"`     // where the name last proved good
+	Prefix netip.Prefix   `json:"prefix,omitzero"` // under ipv4OnlyName: the last that a router gave
 	Ticket []byte         `json:"ticket,omitempty"`
 
 	stalls    int // see Stalled

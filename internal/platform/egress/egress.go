@@ -49,7 +49,8 @@ type Dialer struct {
 	routes      routes
 	translators translators
 	appDials    appDials
-	connectTime atomic.Int64 // how long the last connection took to open
+	connectTime atomic.Int64              // how long the last connection took to open
+	latestTime  atomic.Pointer[time.Time] // see DoubtClockAfter
 
 	waysLock sync.Mutex
 	ways     map[string]*Dialer // see Through
@@ -64,6 +65,7 @@ func New(config Config) *Dialer {
 	if config.Lookup != nil {
 		d.lookup = config.Lookup
 	}
+	d.translators.soliciting.Interval = prefixLife
 	d.book.load(config.File, config.Cipher)
 	return d
 }

@@ -2,17 +2,20 @@ package egress
 
 import (
 	"context"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 )
 
 // A network with only IPv6 reaches an IPv4 address through a translator (NAT64), at an IPv6 address that embeds it. The
 // network's name server does that embedding for host names. For an address that is written out we must, so we ask
-// for a name whose IPv4 addresses are fixed, and see where the answer has them (RFC 7050).
+// for a name whose IPv4 addresses are fixed, and see where the answer has them (RFC 7050). If the name server knows of
+// no translator, we try the prefix that a router last advertised (RFC 8781), and then the one that most networks use.
 const (
 	ipv4OnlyName  = "ipv4only.arpa."
 	prefixLife    = time.Minute
@@ -22,12 +25,18 @@ const (
 
 var ipv4OnlyAddresses = []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 0, 170}), netip.AddrFrom4([4]byte{192, 0, 0, 171})}
 
+var wellKnownPrefix = netip.MustParsePrefix("64:ff9b::/96")
+
+// prefixLengths are in the order of their codes in an advertisement.
+var prefixLengths = []int{96, 64, 56, 48, 40, 32}
+
 // translators remembers the prefixes of the present network's translators.
 type translators struct {
-	asking   singleflight.Group
-	mu       sync.Mutex
-	prefixes []netip.Prefix
-	until    time.Time
+	asking     singleflight.Group
+	soliciting rate.Sometimes
+	mu         sync.Mutex
+	prefixes   []netip.Prefix
+	until      time.Time
 }
 
 func (t *translators) forget() {
@@ -42,7 +51,9 @@ func (d *Dialer) translated(ctx context.Context, to netip.AddrPort) (found []net
 		return nil
 	}
 	for _, prefix := range d.translatorPrefixes(ctx) {
-		found = append(found, netip.AddrPortFrom(embed(prefix, to.Addr()), to.Port()))
+		if through := netip.AddrPortFrom(embed(prefix, to.Addr()), to.Port()); sourceFor(through).IsValid() {
+			found = append(found, through)
+		}
 	}
 	return found
 }
@@ -70,7 +81,11 @@ func (d *Dialer) findTranslators() []netip.Prefix {
 	answers, _ := d.lookup(ctx, "ip6", ipv4OnlyName) // an error means that there is none
 	prefixes, life := prefixesIn(answers), prefixLife
 	if len(prefixes) == 0 {
-		life = noPrefixLife
+		prefixes, life = []netip.Prefix{wellKnownPrefix}, noPrefixLife
+		if advertised := d.book.entry(ipv4OnlyName).Prefix; slices.Contains(prefixLengths, advertised.Bits()) {
+			prefixes = slices.Compact(slices.Insert(prefixes, 0, advertised))
+		}
+		d.translators.soliciting.Do(solicitAdverts)
 	}
 	t := &d.translators
 	t.mu.Lock()
@@ -79,10 +94,28 @@ func (d *Dialer) findTranslators() []netip.Prefix {
 	return prefixes
 }
 
+// takeAdvert takes bytes that begin with an option of a router's advertisement.
+func (d *Dialer) takeAdvert(option []byte) {
+	const kind, size = 38, 16
+	if len(option) < size || option[0] != kind || option[1] != size/8 {
+		return
+	}
+	life, code := binary.BigEndian.Uint16(option[2:])>>3, int(option[3]&7)
+	if life == 0 || code >= len(prefixLengths) {
+		return
+	}
+	var address [16]byte
+	copy(address[:], option[4:size])
+	if prefix := netip.PrefixFrom(netip.AddrFrom16(address), prefixLengths[code]).Masked(); prefix != d.book.entry(ipv4OnlyName).Prefix {
+		d.book.update(ipv4OnlyName, func(e *entry) { e.Prefix = prefix })
+		d.translators.forget()
+	}
+}
+
 // prefixesIn reads the answers for ipv4OnlyName.
 func prefixesIn(answers []netip.Addr) (prefixes []netip.Prefix) {
 	for _, answer := range answers {
-		for _, bits := range []int{96, 64, 56, 48, 40, 32} {
+		for _, bits := range prefixLengths {
 			prefix, err := answer.Prefix(bits)
 			if err != nil || !answer.Is6() || answer.Is4In6() || slices.Contains(prefixes, prefix) {
 				continue

@@ -181,12 +181,19 @@ func TestAProxyWithAnExpiredCertificateGetsNoPassword(t *testing.T) {
 		proxy := serve(t, "127.0.0.1:0", func(conn net.Conn) {
 			httpProxy(tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}))
 		})
-		conn, err := New(Config{Proxy: "https://a:b@" + proxy.String(), Roots: roots}).DialContext(t.Context(), "tcp", "relay.test:443")
+		d := New(Config{Proxy: "https://a:b@" + proxy.String(), Roots: roots})
+		d.DoubtClockAfter(time.Now().AddDate(0, 0, 7))
+		conn, err := d.DialContext(t.Context(), "tcp", "relay.test:443")
 		if _, refused := errors.AsType[*tls.CertificateVerificationError](err); refused != expired || (err == nil) == expired {
 			t.Errorf("expired %v: the dial gives %v", expired, err)
 		}
 		if err == nil {
 			conn.Close()
 		}
+		// This is what a clock that is years ahead sees: the roster has expired too, and before the certificate.
+		d.DoubtClockAfter(template.NotAfter.AddDate(0, -1, 0))
+		conn, err = d.DialContext(t.Context(), "tcp", "relay.test:443")
+		must(t, err)
+		conn.Close()
 	}
 }

@@ -34,6 +34,7 @@ func (d *Dialer) Watch(ctx context.Context, moved func()) error {
 	d.routes.mu.Lock()
 	d.routes.watched = true
 	d.routes.mu.Unlock()
+	watchAdverts(ctx, d.takeAdvert) // without it, translators are found in the other ways
 	return watchSystem(ctx, func() {
 		if d.routes.changed() {
 			moved()

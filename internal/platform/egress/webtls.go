@@ -18,6 +18,10 @@ func (d *Dialer) mirrorTLS(name string) *tls.Config {
 	return d.webTLS(name, true)
 }
 
+// DoubtClockAfter has certificates checked at no later time than that, which is when the device's roster expires. A clock
+// that is past it may be far ahead, and only a connection can show that, or bring the next roster (rule 4).
+func (d *Dialer) DoubtClockAfter(latest time.Time) { d.latestTime.Store(&latest) }
+
 // webTLS always allows for a clock that is behind, as that of a phone whose battery went flat may be.
 func (d *Dialer) webTLS(name string, mayHaveExpired bool) *tls.Config {
 	return &tls.Config{
@@ -27,6 +31,9 @@ func (d *Dialer) webTLS(name string, mayHaveExpired bool) *tls.Config {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			leaf := state.PeerCertificates[0]
 			options := x509.VerifyOptions{DNSName: name, Roots: d.config.Roots, Intermediates: x509.NewCertPool(), CurrentTime: time.Now()}
+			if latest := d.latestTime.Load(); latest != nil && options.CurrentTime.After(*latest) && options.CurrentTime.After(leaf.NotAfter) {
+				options.CurrentTime = *latest
+			}
 			if options.CurrentTime.Before(leaf.NotBefore) || (mayHaveExpired && options.CurrentTime.After(leaf.NotAfter)) {
 				options.CurrentTime = leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
 			}

@@ -1,7 +1,9 @@
 package live
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -17,15 +19,12 @@ import (
 const (
 	namesEvery   = 30 * time.Second // which leaves half of a roster's minute to fetch it
 	namePatience = 2 * time.Minute
-
-	roundsBehindAProxy = 60
 )
 
 // names belongs to the loop.
 type names struct {
 	checks map[string]*nameCheck // by address
 	next   host.Timer            // one for all links, so that a phone's radio wakes once
-	rounds int
 }
 
 type nameCheck struct {
@@ -50,25 +49,25 @@ func (h *Host) watchNames(l *link, route host.Route) {
 }
 
 func (h *Host) checkNames() {
-	var named []*link
+	known := make(map[string]roster.Key)
 	for l := range h.links {
-		if len(l.names) > 0 {
-			named = append(named, l)
+		for _, address := range l.names {
+			known[address] = l.peer
 		}
 	}
 	h.names.next = nil
-	if len(named) > 0 {
-		h.names.next = h.After(h.config.namesEvery, h.checkNames)
-	}
-	// Behind a proxy each look costs a handshake. So it is rare there, unless one relay could hide a roster by itself.
-	rare := len(named) > 1 && h.dialer.out.Lookup() == nil
-	if h.names.rounds++; rare && h.names.rounds%roundsBehindAProxy != 0 {
+	if len(known) == 0 {
 		return
 	}
-	for _, l := range named {
-		for _, address := range l.names {
-			h.checkName(address, l.peer)
-		}
+	due, wait := slices.Collect(maps.Keys(known)), h.config.namesEvery
+	// Behind a proxy each look costs a handshake, so the names take turns. A cell's three, and a guest's, all fit into 45 s.
+	if h.dialer.out.Lookup() == nil {
+		wait = max(min(wait, wait*3/2/time.Duration(len(due))), wait/4)
+		due = []string{slices.MinFunc(due, func(a, b string) int { return cmp.Compare(h.names.checkOf(a).began, h.names.checkOf(b).began) })}
+	}
+	h.names.next = h.After(wait, h.checkNames)
+	for _, address := range due {
+		h.checkName(address, known[address])
 	}
 }
 

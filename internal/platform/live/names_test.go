@@ -49,3 +49,29 @@ func TestAReplacementIsMetUnderItsNameThoughTheSeizedRelayStillAnswers(t *testin
 		})
 	}
 }
+
+// The app's dialler stands for a proxy, which looks names up by itself.
+func TestBehindAProxyEachSeizedRelaysNameHasItsTurnInTheMinute(t *testing.T) {
+	seized := map[string]*puppet{"a.test:7443": start(t, Config{}, echo), "b.test:7443": start(t, Config{}, echo), "c.test:7443": start(t, Config{}, echo)}
+	replacement, strays := start(t, Config{}, echo), start(t, Config{}, echo)
+	var moved atomic.Bool
+	phone := start(t, Config{namesEvery: time.Hour, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+		to := seized[address]
+		if moved.Load() && address == "b.test:7443" {
+			to = replacement
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", to.route.Addresses[0])
+	}}, echo)
+	phone.Do(func() { phone.MeetStrays(strays) })
+	for address, relay := range seized {
+		phone.dial(t, host.Route{Key: relay.route.Key, Addresses: []string{address}})
+		phone.Do(func() { phone.names.checkOf(address).began = -time.Hour })
+	}
+	moved.Store(true)
+	for range seized {
+		phone.Do(phone.checkNames)
+	}
+	if met := next(t, strays.opened); met.Peer() != replacement.route.Key {
+		t.Error("it has met another relay")
+	}
+}
