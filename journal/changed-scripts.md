@@ -223,3 +223,9 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 | The model of letters | The world with a fast clock and a lost sender was a limit that reordered mail. It must now keep the order, and may call a message `late` needlessly, since that model has only one mark. |
 | `wrong-good-position-called-void`, `lib/record_rig.py`, the audit's reader and `TestAPositionStaysGoodHoweverManyLaterMessagesGo` | They go on by cursor, since [a position and an id no longer do](bugs/a-position-and-its-id-recurred.md). `TestAPositionWhoseMessageTheFirstReleaseDeletedStaysGood` gives the position alone. The simulated script may be refused an id, and may never skip. |
 | The simulation's `checkOrderByName` | It accepts `order_unknown` in place of `late` where the letters' times do not show the order. `clocksHideOrder`, which accepted no mark at all, is gone with its two tests. |
+
+## A roster no longer voids the tries that are under way
+
+`TestABreakVoidsTheTriesThatAreUnderWay` required any new roster to begin a dead relay's 13 s again, which is [the bug](bugs/rosters-in-a-row-kept-mail-from-saved.md). Its roster now adds a silent relay, under the same limit.
+Two expected failures that tried seeds until one failed, for 300 relays and for wakes at 8 kbit/s, passed all their 8 and 60 seeds. They now play one, like other tests.
+`TestAPostIsNotRepeatedIntoALinkThatFell` is gone, since the same scenario now passes under the stricter limit of a minute.

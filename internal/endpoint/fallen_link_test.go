@@ -60,17 +60,25 @@ func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll(t *testing
 	}
 }
 
-// P3. Texts to twelve people leave at the rate that the link had. Only the three home relays lack the burn.
-func TestKnownABurnComesThoughMailWasSentAsTheLinkFell(t *testing.T) {
-	known.Bug(t, "Mail sent just after a link slows can delay a burn", "in vain for the burn")
-	burnBehindTexts(t, 12, minute)
+// P3. The device still takes the link for a quick one. Only the three home relays lack the burn.
+func TestABurnComesThoughMailWasSentAsTheLinkFell(t *testing.T) { burnBehindTexts(t, 12, minute) }
+
+// The device takes the link for a quick one, and the simulation's link drops nothing.
+func TestALinkThatSlowsUnderMailGetsTheRosterInAMinute(t *testing.T) {
+	play(t, sim.Config{Cells: 3}, func(s *stage) {
+		s.put(lte, s.from)
+		s.from.Radio.Rate = thinnest.kbit * 125
+		for range 8 {
+			s.from.Send(s.to, 3000)
+		}
+		s.Run(2 * second)
+		s.hideAtOneRelay(s.from, s.foreign(s.from)[4])
+		s.Await("the roster", minute, s.from.Current)
+	})
 }
 
 // P3. Their copies and retries would take the link for most of the minute.
 func TestABurnComesThoughAFewTextsWereSentAsTheLinkFell(t *testing.T) { burnBehindTexts(t, 3, minute) }
-
-// The post's own bytes take that link 27 s. With its repeats the burn took over three minutes.
-func TestAPostIsNotRepeatedIntoALinkThatFell(t *testing.T) { burnBehindTexts(t, 12, minute+27*second) }
 
 func burnBehindTexts(t *testing.T, texts int, limit time.Duration) {
 	for run := range uint64(8) {

@@ -60,33 +60,10 @@ func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.
 	}
 }
 
-// The mail and its copies leave at the quick link's pace, and the simulation's link drops nothing.
-func TestKnownALinkThatSlowsUnderMailGetsTheRosterInAMinute(t *testing.T) {
-	known.Bug(t, "Mail sent just after a link slows can delay a burn", "in vain for the roster")
-	play(t, sim.Config{Cells: 3}, func(s *stage) {
-		s.put(lte, s.from)
-		s.from.Radio.Rate = thinnest.kbit * 125
-		for range 8 {
-			s.from.Send(s.to, 3000)
-		}
-		s.Run(2 * second)
-		s.hideAtOneRelay(s.from, s.foreign(s.from)[4])
-		s.Await("the roster", minute, s.from.Current)
-	})
-}
-
 func TestKnownALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
 	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the burn")
 	for run := range uint64(200) {
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, longAndSlow) })
-	}
-}
-
-func TestKnownTheOneHonestRelayOf300IsFoundOnASlowLink(t *testing.T) {
-	known.Bug(t, "A network of 300 relays needs faster links than its bytes explain", "in vain for the burn")
-	for run := range uint64(8) {
-		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{}.playOn(s, 100, link{2 * second, 16}) })
-		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{noDatagrams: true}.playOn(s, 100, link{100 * milli, 256}) })
 	}
 }
 
@@ -110,5 +87,5 @@ func TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach(t *testing.T) {
 
 func TestKnownADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
 	known.Bug(t, "Restarts on a thin link can cost the minute", "in vain for the roster")
-	playRestarts(t, thinnest, false)
+	playRestarts(t, thinnest, false, 12*second, 5*second)
 }

@@ -50,6 +50,11 @@ func TestTheOneHonestRelayOf300IsFoundOnTheLinkThatIsPromised(t *testing.T) {
 	}
 }
 
+func TestTheOneHonestRelayOf300IsFoundOnASlowLink(t *testing.T) {
+	t.Run("by datagram", func(t *testing.T) { plight{}.play(t, 100, link{2 * second, 16}) })
+	t.Run("by dial", func(t *testing.T) { plight{noDatagrams: true}.play(t, 100, link{100 * milli, 256}) })
+}
+
 func (p plight) play(t *testing.T, cells int, l link) {
 	t.Parallel()
 	play(t, sim.Config{Cells: 1}, func(s *stage) { p.playOn(s, cells, l) })

@@ -98,11 +98,15 @@ func TestAFilterThatDropsHellosDoesNotMakeALinkSeemThin(t *testing.T) {
 }
 
 func TestADeviceWithoutDatagramsThatKeepsRestartingStillFindsTheRoster(t *testing.T) {
-	playRestarts(t, lte, true)
+	playRestarts(t, lte, true, 38*second, 30*second, 12*second, 5*second)
 }
 
-func playRestarts(t *testing.T, l link, noDatagrams bool) {
-	for _, every := range []time.Duration{38 * second, 30 * second, 12 * second, 5 * second} {
+func TestADeviceThatRestartsTwiceAMinuteOnAThinLinkFindsTheRoster(t *testing.T) {
+	playRestarts(t, thinnest, false, 38*second, 30*second)
+}
+
+func playRestarts(t *testing.T, l link, noDatagrams bool, runs ...time.Duration) {
+	for _, every := range runs {
 		play(t, sim.Config{Cells: 5}, func(s *stage) {
 			d := s.from
 			d.NoDatagrams = noDatagrams

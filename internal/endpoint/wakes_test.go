@@ -336,9 +336,8 @@ func expectShortWakesToSave(t *testing.T, kbit int, silent string) {
 	})
 }
 
-func TestKnownShortWakesOnAThinLinkShowSavedBesideASilentRelay(t *testing.T) {
-	known.Bug(t, "Wakes of half a minute may never show mail as saved", `wake \d showed nothing as saved`)
-	untilASeedFails(t, func() { expectShortWakesToSave(t, 8, "a relay") })
+func TestShortWakesOnAThinLinkShowSavedBesideASilentRelay(t *testing.T) {
+	expectShortWakesToSave(t, 8, "a relay")
 }
 
 func TestKnownShortWakesShowSavedBesideTheSilent(t *testing.T) {

@@ -1,6 +1,6 @@
 # A link that slows and drops nothing holds a minute of bytes
 
-This is N9. The full buffer is a limit, which the threat model states. That the device then [keeps it full](#traced-again) is an open bug.
+This is N9. The full buffer is a limit, which the threat model states. That the device then [keeps it full](#traced-again) is [mostly mended](mail-filled-a-link-that-had-slowed.md).
 
 **Who found it.** `fleet-mixed-window` at 0.05, on links shaped above TCP. One of 20 devices at 2 kbit/s missed the minute in two runs of three, at 60.5 and 66 s.
 
@@ -52,7 +52,7 @@ These links drop nothing, and no kernel repeats a packet. Each row has four seed
 
 If the home relays pass the burn on, it takes 3 s even then, since it needs only the downlink.
 
-**Test.** `TestKnownABurnComesThoughMailWasSentAsTheLinkFell`.
+**Test.** `TestABurnComesThoughMailWasSentAsTheLinkFell`.
 
 ## Repeats now wait
 
@@ -80,4 +80,4 @@ Before, two missed the minute, at 61 and 65 s. After, none did, and the slowest 
 **What failed.** A bound of 2 KiB cost three short texts their third way on a calm link. Renewing the presumed queue while no relay answers changed nothing.
 Holding all mail while the link has a queue helped only the texts that were 2 s apart, and not enough.
 
-**Tests.** `TestABurnComesThoughAFewTextsWereSentAsTheLinkFell` and `TestAPostIsNotRepeatedIntoALinkThatFell`.
+**Tests.** `TestABurnComesThoughAFewTextsWereSentAsTheLinkFell`.

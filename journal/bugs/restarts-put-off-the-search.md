@@ -7,6 +7,9 @@ At 2 kbit/s, runs of 20 s or more took 32 to 65 s. Of six timings with shorter r
 
 **Cause.** A device does not store when it last heard from the relays, so its first restart begins the minute afresh. Each start also spends a thin link on handshakes.
 
-**What failed.** Asking early on a thin link too, once a roll has been answered, did not mend the case of 65 s.
+**Mended.** After any start, a thin link now asks the relays that its first roll lacks as soon as that is answered. An earlier attempt had added the quick link's wait for a second path, and gained nothing.
+Runs of 30 and 38 s were late in 21 of 24 simulated cases, and now take 42 s at most.
 
-**Tests.** `TestKnownADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute`, and `TestADeviceWithoutDatagramsThatKeepsRestartingStillFindsTheRoster` for the part that holds.
+**Open.** Runs of 12 s or less end before a handshake and a roll do. A run of 5 s is even shorter than a question and its piece, so the search would have to store each claim. That was not built.
+
+**Tests.** `TestKnownADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute`. For what holds, `TestADeviceThatRestartsTwiceAMinuteOnAThinLinkFindsTheRoster` and `TestADeviceWithoutDatagramsThatKeepsRestartingStillFindsTheRoster`.

@@ -4,8 +4,7 @@
 
 **Cause.** A new roster counted as a break in the link, which began the silent mirror's 40 s again.
 
-**Fix.** A roster that comes during the tries has the relays tried anew, but a mirror's time runs on. Only a roster that adds a mirror begins it again.
+**Fix.** The tries that are under way run on through a new roster, which only has the roll called again. They begin afresh if it adds a mirror, or if a relay that it adds or moves is still silent when they end.
+The first fix had still begun a dead relay's 14 s again, so rosters that came faster than that held `saved` back.
 
-**Left.** A dead relay's 14 s still begin again, as `TestABreakVoidsTheTriesThatAreUnderWay` requires. So rosters that come faster than that still hold `saved` back.
-
-**Test.** `TestRostersInARowDoNotProlongTheWaitForASilentMirror`, with renewals and with burns.
+**Tests.** `TestRostersInARowDoNotProlongTheWaitForASilentMirror`, with renewals and with burns, and `TestRostersInARowGiveADeadRelayItsTimeOnce`.

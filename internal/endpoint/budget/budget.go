@@ -51,17 +51,19 @@ type Budget struct {
 	answeredAt   time.Duration // when an upload last was
 	answeredLate bool
 
-	accounts    [classes]pace.Account
-	latest      turn
-	measureDue  time.Duration // when even the thinnest link would have finished its first handshake
-	shortUntil  time.Duration // see TwoWays
-	sinceLoss   int           // texts, on this network
-	heldUntil   time.Duration // by overloaded relays
-	drainedAt   time.Duration // when the queue that made the round trip longer than any link's will be gone
-	needsRush   bool
-	jammedUntil time.Duration // see NoteJam
-	bulkUntil   time.Duration // when the part that is on the link will have passed
-	datagramsAt time.Duration // when the uplink will have sent the sweep's datagrams
+	ledger       ledger
+	accounts     [classes]pace.Account
+	latest       turn
+	measureDue   time.Duration // when even the thinnest link would have finished its first handshake
+	shortUntil   time.Duration // see TwoWays
+	sinceLoss    int           // texts, on this network
+	heldUntil    time.Duration // by overloaded relays
+	drainedAt    time.Duration // when the queue that made the round trip longer than any link's will be gone
+	needsRush    bool
+	jammedUntil  time.Duration // see NoteJam
+	crampedUntil time.Duration
+	bulkUntil    time.Duration // when the part that is on the link will have passed
+	datagramsAt  time.Duration // when the uplink will have sent the sweep's datagrams
 }
 
 // New returns the budget of a link that is yet to be measured. It calls retime to have the round trip
@@ -72,6 +74,7 @@ func New(now func() time.Duration, retime func()) *Budget { return &Budget{now: 
 func (b *Budget) Forget() {
 	b.latest, b.roundTrip, b.shortUntil, b.sinceLoss, b.trips = turn{}, 0, 0, 0, [2]time.Duration{}
 	b.up, b.down, b.jammedUntil, b.measureDue = pace.Rate{}, pace.Rate{}, 0, 0
+	b.ledger, b.crampedUntil = ledger{}, 0
 }
 
 // Hold stops copies and background traffic until a time, since the relays are overloaded.
@@ -154,11 +157,12 @@ func (b *Budget) noteAnswer(took time.Duration) {
 // MayCopy reports whether a copy fits into time in which the link would be idle. Others is how many
 // bytes are in flight besides its original.
 func (b *Budget) MayCopy(others int) bool {
-	return b.TwoWays() && b.Wait(Copies) == 0 && b.Backlog()+pace.Transfer(others, b.Rate()) <= b.RetryTimeout()
+	return b.TwoWays() && !b.Cramped() && b.Wait(Copies) == 0 && b.Backlog()+pace.Transfer(others, b.Rate()) <= b.RetryTimeout()
 }
 
 // Spend charges a datagram to the uplink.
 func (b *Budget) Spend(bytes int) {
+	b.Owe(bytes)
 	b.datagramsAt = max(b.datagramsAt, b.now()) + pace.Transfer(bytes, b.Rate())
 }
 

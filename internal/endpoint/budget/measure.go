@@ -53,6 +53,9 @@ func (b *Budget) SetRoundTrip(trip time.Duration) {
 	b.noteAnswer(trip)
 	// A longer one has met a queue, or has sat out a break. So it holds things back only for a while.
 	b.drainedAt = b.now() + min(max(trip-timers.LongestTrip, 0), timers.LongestTrip)
+	if trip > timers.LongestTrip {
+		b.crampedUntil = b.now() + timers.JamMemory
+	}
 	b.roundTrip = min(trip, timers.LongestTrip)
 	if before > 0 && isOtherLink(b.roundTrip, before) {
 		b.up, b.down, b.trainsDue = pace.Rate{}, pace.Rate{}, 2
@@ -140,5 +143,12 @@ func (b *Budget) ObserveCommit(took time.Duration) {
 	b.commitTime += (min(took, time.Second) - b.commitTime) / 4
 }
 
-// AckTimeout is how long a relay should wait for this device's ack, which its disk delays.
-func (b *Budget) AckTimeout() time.Duration { return b.RetryTimeout() + 2*b.commitTime }
+// AckTimeout is how long a relay should wait for this device's ack, which its disk delays. On a cramped link each
+// standby that stepped in would only make the ack later.
+func (b *Budget) AckTimeout() time.Duration {
+	timeout := b.RetryTimeout() + 2*b.commitTime
+	if b.Cramped() {
+		return max(timeout, timers.PresumedQueue/2)
+	}
+	return timeout
+}

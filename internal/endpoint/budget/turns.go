@@ -13,8 +13,8 @@ import (
 // handshakes take turns. On a fast link a turn lasts a few milliseconds.
 
 const (
-	// handshakeBytes is about what a link costs in each direction, up to the relay's Welcome.
-	handshakeBytes = 1200
+	// HandshakeBytes is about what a link costs in each direction, up to the relay's Welcome.
+	HandshakeBytes = 1200
 	// The first round trip of a handshake carries the two hellos and the relay's certificate. The
 	// second carries the device's certificate and card.
 	firstTripBytes, secondTripBytes = 950, 700
@@ -29,8 +29,9 @@ type turn struct {
 // BeginTurn notes that a handshake begins, with a home relay or with a guest.
 func (b *Budget) BeginTurn(atHome bool) {
 	b.latest = turn{at: b.now(), taken: true, atHome: atHome}
+	b.Owe(HandshakeBytes)
 	if b.measureDue == 0 {
-		b.measureDue = b.now() + 4*pace.Transfer(handshakeBytes, pace.LeastRate)
+		b.measureDue = b.now() + 4*pace.Transfer(HandshakeBytes, pace.LeastRate)
 	}
 }
 
@@ -50,20 +51,31 @@ func (b *Budget) CancelTurn() { b.latest = turn{} }
 // would fill it again. So for a while its handshakes and its sweep go as on the thinnest link. Mail keeps its measured pace.
 func (b *Budget) NoteJam() { b.jammedUntil = b.now() + timers.JamMemory }
 
+// ObserveFlow takes bytes that have crossed the link both ways in some time, and reports whether that is too quick for a thin one.
+func (b *Budget) ObserveFlow(bytes int, took time.Duration) bool {
+	if took*HandshakeBytes >= timers.ThinTurn*time.Duration(bytes) {
+		return false
+	}
+	b.up.Raise(bytes, took+timers.QuietLink/2) // answers may have been held up together
+	b.down.Raise(bytes, took+timers.QuietLink/2)
+	b.jammedUntil = 0
+	return true
+}
+
 // Jammed reports whether that is so now.
 func (b *Budget) Jammed() bool { return b.now() < b.jammedUntil }
 
 // TurnLength is how long a handshake's bytes take.
 func (b *Budget) TurnLength() time.Duration {
 	if b.Jammed() {
-		return pace.Transfer(handshakeBytes, pace.LeastRate)
+		return pace.Transfer(HandshakeBytes, pace.LeastRate)
 	}
 	return b.measuredTurn()
 }
 
 // measuredTurn is bounded, so that relays that answer slowly on purpose can't stretch it past a few round trips.
 func (b *Budget) measuredTurn() time.Duration {
-	return min(pace.Transfer(handshakeBytes, min(b.Rate(), b.DownRate())), 4*b.roundTrip)
+	return min(pace.Transfer(HandshakeBytes, min(b.Rate(), b.DownRate())), 4*b.roundTrip)
 }
 
 // MeasuredThin is Thin by the link's latest times alone.
@@ -74,7 +86,7 @@ func (b *Budget) GuestTurn() time.Duration {
 	if b.Thin() {
 		return b.after(1)
 	}
-	return min(b.after(1), b.latest.at+pace.Transfer(handshakeBytes, b.SweepRate()))
+	return min(b.after(1), b.latest.at+pace.Transfer(HandshakeBytes, b.SweepRate()))
 }
 
 // SweepRate is the rate at which a sweep may send. To keep P3 it needs the whole of a 30 kbit/s link, whose

@@ -125,6 +125,7 @@ func (x *Uploader) advance(u *upload, have int, timed bool) {
 		} else {
 			x.window.Pass(u.flights[0].BulkFlight, now)
 		}
+		x.links.MailCleared(u.flights[0].At, u.flights[0].Size)
 		u.flights = pace.Shift(u.flights)
 	}
 	u.acked, u.next, u.trial = have, max(u.next, have, u.entry.have), false

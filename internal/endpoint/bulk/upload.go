@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/shelf"
@@ -183,6 +184,9 @@ func (x *Uploader) Resume() {
 		}
 		if room := x.window.Room(flying, x.env.Now()); room <= 0 || u.trial && 3*flying > room {
 			x.pause(x.window.HeldUntil(), x.Resume)
+			return
+		}
+		if !x.links.HasRoom(budget.Chunks, &x.unheld, x.Resume) {
 			return
 		}
 		// Owners stop asking for a blob that has long stood still, until they are offered it again.

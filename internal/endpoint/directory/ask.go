@@ -96,6 +96,9 @@ func (d *Directory) stopAsking(s *search) {
 func (d *Directory) ask() {
 	d.window.Fit(d.links.Budget().DownRate(), d.links.Budget().RetryTimeout())
 	for len(d.urgentQueue)+len(d.queue) > 0 && d.links.Connected() && d.window.Open() {
+		if len(d.urgentQueue) != 1 && !d.links.HasRoom(budget.Lookups, &d.resuming, d.ask) { // one urgent name may be that of a call for help
+			return
+		}
 		s := d.dequeue()
 		if s.step != queued {
 			continue
@@ -134,7 +137,7 @@ func (s *search) question(p *links.Path) {
 
 func (d *Directory) askSecond(s *search) {
 	second := links.Another(d.links.Ranked(), s.first)
-	if s.step == flying && second != nil && d.links.Budget().MayCopy(d.window.Flying()-answerBytes) {
+	if s.step == flying && second != nil && d.links.Budget().Unanswered() < budget.BlindBytes && d.links.Budget().MayCopy(d.window.Flying()-answerBytes) {
 		s.question(second)
 		d.links.Budget().Charge(budget.Copies, answerBytes)
 		s.asked, s.copied = append(s.asked, second), true
@@ -152,6 +155,12 @@ func (d *Directory) await(s *search) {
 	if len(s.asked) > 0 {
 		due = max(due, d.links.Overload().Postponed(s.asked[len(s.asked)-1], s.flight.At, s.tries-len(s.asked)))
 	}
+	if due <= d.env.Now() && !d.links.MayRepeat(s.flight.At, links.LookupBytes, nil) {
+		due = d.env.Now() + d.links.Budget().RetryTimeout()
+		for _, p := range s.asked {
+			d.links.Probe(p)
+		}
+	}
 	if due <= d.env.Now() {
 		d.askForCard(s)
 	} else {
@@ -167,6 +176,9 @@ func (d *Directory) answered(s *search, p *links.Path) {
 	p.Earned()
 	s.step = answered
 	d.window.Land(s.flight, d.env.Now())
+	if s.tries == 1 || s.copied { // otherwise this may answer an earlier try
+		d.links.MailCleared(s.flight.At, links.LookupBytes)
+	}
 	switch {
 	case s.first == nil, d.links.AnsweredInOverload(p, s.first, s.flight.At), p == s.first && p.Queued(s.flight.At):
 	case p == s.first && (s.tries == 1 || s.copied):

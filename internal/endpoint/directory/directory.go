@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/roster"
@@ -40,7 +41,8 @@ type Directory struct {
 	plates    *recent.Map[string, heldPlate]
 	epoch     holder.Epoch
 	searches  map[string]*search
-	searching []*search // in the order in which they began
+	resuming  host.Alarm // once the link has room
+	searching []*search  // in the order in which they began
 	refreshes map[string]*refresh
 	asker
 	prefetcher

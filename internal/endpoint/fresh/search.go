@@ -183,7 +183,7 @@ func (s *search) step() {
 	s.links.Dialer().Review()
 }
 
-// followRoster has the relays tried anew. A silent mirror's time runs on, since rosters may come faster than that.
+// followRoster lets the tries that are under way run on, since rosters may come faster than a silent server has had its time.
 func (s *search) followRoster() {
 	newMirrors := s.mirrors.followBundle()
 	if s.sweep.version == s.env.Roster().Version {
@@ -197,10 +197,8 @@ func (s *search) followRoster() {
 	case newMirrors || !trying:
 		s.noteBreak()
 	default:
-		renewedAt := s.mirrors.renewedAt
 		s.brokenAt = s.env.Now()
-		s.beginTries()
-		s.mirrors.renewedAt = renewedAt
+		s.callRoll()
 	}
 }
 
@@ -224,6 +222,10 @@ func (s *search) beginTries() {
 	s.triedAt = s.env.Now()
 	s.since = max(s.since, s.triedAt-timers.SearchLife)
 	s.try(firstTry)
+	s.callRoll()
+}
+
+func (s *search) callRoll() {
 	s.sweep.awaitRoll()
 	s.roll.hurry()
 }
@@ -248,7 +250,15 @@ func (s *search) advance() {
 	switch end, begun := s.triesEnd(); {
 	case !begun, s.phase == secondTry && s.links.Dialer().Undecided():
 	case s.env.Now() < end:
+		// A thin link's dials and proofs are slow, and a short wake has no time for one after the other.
+		if s.phase != secondTry && s.links.Budget().Thin() && s.env.Now() >= s.sweep.dialledAt+timers.LaterDial {
+			s.checkLink()
+		}
 		s.stepBy(end)
+	case s.phase == secondTry && s.sweep.lacksOneListedSince(s.triedAt):
+		renewedAt := s.mirrors.renewedAt
+		s.beginTries()
+		s.mirrors.renewedAt = renewedAt
 	case s.phase == secondTry || (s.sweep.heardAll() && s.mirrors.heardAll()):
 		oldest := min(s.sweep.oldestAnswer(), s.mirrors.oldestAnswer())
 		s.clearUntil = min(oldest, s.triedAt) + timers.RosterDue
@@ -265,9 +275,15 @@ func (s *search) advance() {
 		s.try(secondTry)
 		s.links.RetryHome()
 	default:
-		if s.phase == firstTry {
-			s.enter(checkingLink)
-		}
+		s.checkLink()
+	}
+}
+
+func (s *search) checkLink() {
+	if s.phase == firstTry {
+		s.enter(checkingLink)
+	}
+	if s.monitor.askedAt < s.phaseAt {
 		s.monitor.askUnlessAskedSince(s.phaseAt)
 	}
 }

@@ -78,9 +78,13 @@ func TestNoSecondTryIsMadeWithoutANewProof(t *testing.T) {
 func TestABreakVoidsTheTriesThatAreUnderWay(t *testing.T) {
 	for name, interrupt := range map[string]func(*rig){
 		"a change of network": func(r *rig) { r.RestartPass() },
-		"a new roster":        func(r *rig) { r.Publish(nil) },
-		"a sleep":             func(r *rig) { r.search.stepAt -= 5 * second },
-		"lost links":          func(r *rig) { r.set.ReconnectHome() },
+		"a roster with a new silent relay": func(r *rig) {
+			r.run(second)
+			r.Burn(r.Foreign()[0].Relays[0].Key)
+			r.kill(r.Foreign()[0].Relays[0])
+		},
+		"a sleep":    func(r *rig) { r.search.stepAt -= 5 * second },
+		"lost links": func(r *rig) { r.set.ReconnectHome() },
 	} {
 		r := woken(t)
 		r.kill(r.Foreign()[0].Relays[0])
@@ -90,6 +94,18 @@ func TestABreakVoidsTheTriesThatAreUnderWay(t *testing.T) {
 		took := r.until(routine)
 		r.Expect(took > 13*second, "after %s it took only %v", name, took)
 	}
+}
+
+func TestRostersInARowGiveADeadRelayItsTimeOnce(t *testing.T) {
+	r := woken(t)
+	r.kill(r.Foreign()[0].Relays[0])
+	for range 4 {
+		r.run(3 * second)
+		r.Burn(r.Foreign()[1].Relays[0].Key)
+	}
+	r.Expect(!r.Searched(), "it has not given the dead relay 13 s")
+	r.run(3 * second)
+	r.Expect(r.Searched(), "it is in phase %v", r.phase())
 }
 
 func TestAnUnbrokenMinuteStandsInForACompleteSearch(t *testing.T) {

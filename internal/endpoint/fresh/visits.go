@@ -40,6 +40,10 @@ func (s *sweep) visit() {
 	now := s.env.Now()
 	if !s.slow() {
 		s.quickAt = now
+	} else if s.quickAt != 0 && s.scouted == 0 && s.links.Budget().Thin() { // it has just slowed, and the next keep-alive is too late
+		for _, p := range s.links.Ranked() {
+			s.scout(p)
+		}
 	}
 	s.links.Budget().NeedRush(s.needsRush())
 	ask, dial := s.nextAsk(), s.nextDial()
@@ -61,24 +65,35 @@ func (s *sweep) visit() {
 	}
 	if ask.target != nil {
 		s.stepBy(ask.by)
+		if ask.by <= now+timers.LongestTrip && s.repeats(ask.target) && s.links.Budget().Thin() && !s.visitsFew() {
+			s.links.YieldToSearch()
+		}
 	}
 	if dial.target != nil || s.probes.Busy() || s.probes.Fetching() {
 		s.stepBy(max(dial.by, now+min(s.dialGap(), time.Second)))
 	}
 }
 
-func (s *sweep) needsRush() bool {
-	onlyDialsPass := s.scouted >= blindAsks && s.answeredAt == 0
-	return len(s.targets) > thinAsks || (onlyDialsPass && len(s.targets)-3 > thinDials)
+// onlyDialsPass reports whether relays that are known to be there have had time to answer datagrams, and have not.
+func (s *sweep) onlyDialsPass() bool {
+	return s.scouted >= blindAsks && s.answeredAt == 0 && s.env.Now() > s.scoutedAt+s.answerWait() && !s.links.Behind() && !s.links.Silent()
 }
 
-// keepAlive brings routine visits forward. A slow link also finds out beforehand whether datagrams pass, from a relay
-// that is known to be there.
+func (s *sweep) needsRush() bool {
+	return len(s.targets) > thinAsks || (s.scouted >= blindAsks && s.answeredAt == 0 && len(s.targets)-3 > thinDials)
+}
+
+// keepAlive brings routine visits forward.
 func (s *sweep) keepAlive(p *links.Path) {
 	s.aheadUntil = s.env.Now() + timers.KeepAlive
+	s.scout(p)
+}
+
+// scout has a slow link find out beforehand whether datagrams pass, from a relay that is known to be there.
+func (s *sweep) scout(p *links.Path) {
 	if s.slow() && s.answeredAt == 0 && s.scouted < quickAsks {
 		s.probes.Ask(p.Relay(), s.scouted)
-		s.scouted++
+		s.scouted, s.scoutedAt = s.scouted+1, s.env.Now()
 	}
 }
 
@@ -126,6 +141,9 @@ func (s *sweep) nextAsk() visit {
 		next.by = max(next.by, s.rollDue(next.target))
 	}
 	next = s.soonest(next, firstOf(quick, 0), s.cautiousAsk(), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
+	if s.links.Backlogged() { // a short buffer drops what joins its queue, and a pass would be wasted
+		next.by = max(next.by, s.askedAt+timers.LongestTrip)
+	}
 	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil, s.links.DiallingUntil())
 	return next
 }
@@ -141,8 +159,10 @@ func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
 	case !s.progress.hurried():
 		at = s.calledAt + s.rollTime() + timers.RollRetry + budget.RetryTimeout()
 		at += timers.FirstSpread / 1024 * time.Duration(t.lot%1024)
-		// A thin link has no time for a pass that a late roll would have spared it.
-		return at, s.calledAt != 0 && t.clearAt <= s.progress.since && !budget.Thin()
+		if budget.Thin() { // it has no time for a pass that a late roll would have spared it, and its start was slow enough
+			return s.calledAt, s.rolled && t.clearAt <= s.progress.since
+		}
+		return at, s.calledAt != 0 && t.clearAt <= s.progress.since
 	case s.calledAt != 0 && s.rolled:
 		return s.calledAt, true
 	case s.calledAt != 0:
@@ -188,7 +208,7 @@ func (s *sweep) nextDial() visit {
 	if s.links.Revoked() {
 		period = timers.IdlePass
 	}
-	grace, cautious := s.datagramsGrace(), s.mayHaveSlowed()
+	grace, cautious, claimantsAt := s.datagramsGrace(), s.mayHaveSlowed(), s.claimantsTurn()
 	for _, t := range s.targets {
 		switch {
 		case t.state == unvisited || t.guest != nil || s.probes.Pending(t.relay.Key):
@@ -196,7 +216,7 @@ func (s *sweep) nextDial() visit {
 		case t.state == asked:
 			first = first.with(visit{t, s.firstDial(t, grace, cautious)})
 		case t.state == claiming:
-			claimants = claimants.with(visit{t, s.firstDial(t, grace, cautious)})
+			claimants = claimants.with(visit{t, max(s.firstDial(t, grace, cautious), claimantsAt)})
 		default:
 			later = later.with(s.routine(t, t.dialledAt+period, t.dialAfter))
 		}
@@ -206,11 +226,22 @@ func (s *sweep) nextDial() visit {
 	return next
 }
 
+// claimantsTurn is when a relay whose claim has brought no roster may be dialled. It will most likely send a whole forged one.
+// So on a slow link the others' claims go first, and each such dial then gets the time of a roster.
+func (s *sweep) claimantsTurn() time.Duration {
+	if !s.slow() {
+		return 0
+	}
+	return max(s.dialledAt, s.refutedAt) + linkTime(s.links, handshakeBytes+relayBytes*len(s.targets))
+}
+
 // datagramsGrace is a relay's time to answer by datagram. A dial costs a relay a hundred times as much, so
 // while datagrams pass it waits for the repeats, as far as P3 allows. A slow link on which only TCP may pass has
 // no time to wait at all.
 func (s *sweep) datagramsGrace() time.Duration {
 	switch {
+	case s.links.Budget().Thin() && s.hurriesToFew():
+		return 0
 	case s.trusted():
 		return max(s.answerWait(), min(quickAsks*s.answerWait(), timers.LongestRepeats))
 	case s.slow():
@@ -263,16 +294,21 @@ func (s *sweep) holdsDial(ask visit) bool {
 	if !s.links.Budget().Thin() {
 		return s.slow() && s.probes.Busy()
 	}
-	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
-		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted() && !s.hurriesToFew()))
+	if s.hurriesToFew() && !s.probes.Fetching() && (ask.target == nil || ask.state != unvisited || ask.heardAt > s.progress.since) {
+		return false // a connection costs little until its handshake, which still waits for its turn
+	}
+	asking := !s.onlyDialsPass() && ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
+		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted()))
 	return asking || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
 }
 
 // hurriesToFew reports whether a search waits for so few relays that their datagrams leave room for a dial.
-func (s *sweep) hurriesToFew() bool {
+func (s *sweep) hurriesToFew() bool { return s.progress.hurried() && s.visitsFew() }
+
+func (s *sweep) visitsFew() bool {
 	const few = 3
 	visited := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.state == unvisited })
-	return s.progress.hurried() && len(visited) <= few
+	return len(visited) <= few
 }
 
 func (s *sweep) dial(t *target) {

@@ -33,6 +33,7 @@ func (l *Set) limitIfBlocked(s *seat) time.Duration {
 const dialBytes = 5 * 60
 
 func (l *Set) chargeDial() {
+	l.budget.Owe(connectBytes)
 	if l.budget.Thin() {
 		l.diallingUntil = max(l.diallingUntil, l.env.Now()) + pace.Transfer(dialBytes, pace.LeastRate)
 	}

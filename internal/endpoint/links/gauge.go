@@ -1,6 +1,7 @@
 package links
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -98,6 +99,34 @@ func (g *gauge) observeLateCheck() {
 	if late >= 2 {
 		g.setRoundTrip(timers.PresumedQueue)
 	}
+}
+
+// observeQueue follows each frame, and reports whether it has shown the link to be thinner.
+func (g *gauge) observeQueue() bool {
+	for _, p := range *g.ranked {
+		p.livelyAt = cmp.Or(p.livelyAt, g.env.Now())
+	}
+	late := g.lateCheck()
+	return late != nil && g.budget.ObserveQueue(late.checkMark, g.env.Now()-late.livelyAt)
+}
+
+// lateCheck returns a path whose check must be standing in the link's queue, or nil. That takes two home relays that
+// owe an answer, since one may be lying, and none that has answered since. Their time counts only from the first frame
+// after they were asked, since the link may have been cut until then.
+func (g *gauge) lateCheck() (last *Path) {
+	late := 0
+	for _, p := range *g.ranked {
+		if p.AtHome() && p.checkedAt != 0 && p.livelyAt != 0 && g.env.Now()-p.livelyAt > timers.LongestTrip {
+			late++
+			if last == nil || p.checkedAt > last.checkedAt {
+				last = p
+			}
+		}
+	}
+	if late < 2 || slices.ContainsFunc(*g.ranked, func(p *Path) bool { return p.passedAt >= last.checkedAt }) {
+		return nil
+	}
+	return last
 }
 
 // forgetPresumption follows the loss of the last path. If no answer ever came, the link was not slow but

@@ -183,6 +183,7 @@ func (p *Path) meter() {
 		p.timeout, p.owedFrom = min(l.budget.RetryTimeout(), timers.LongestTrip), p.readAt
 	}
 	p.latest = int(read - p.read)
+	l.budget.Hear(p.latest)
 	p.spent, p.read, p.readAt = p.spent+p.latest, read, now
 	if now <= p.unwantedUntil && p.spent > leastOverrun/2 {
 		paid := min(p.unwanted, p.spent)

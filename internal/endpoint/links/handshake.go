@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/timers"
 )
 
@@ -17,6 +18,7 @@ func (l *Set) connected(p *Path, proceed func()) {
 		return
 	}
 	connecting, trip := l.hooks.Ways.Timing(p.link, l.env.Now()-p.since)
+	l.Cleared(p.since, connectBytes)
 	wasThin := l.budget.Thin()
 	if p.AtHome() && p.direct() {
 		p.seat.connectTime = connecting
@@ -66,6 +68,8 @@ func (p *Path) observeHandshake() {
 		l.budget.ObserveHandshake(l.uncrowded(took))
 	}
 	p.openedIn = took
+	l.budget.Hear(budget.HandshakeBytes)
+	l.Cleared(p.since, budget.HandshakeBytes)
 	l.turns.noteOpened()
 	l.budget.Guess(cmp.Or(p.trip, took/2))
 }

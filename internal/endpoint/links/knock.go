@@ -79,9 +79,7 @@ func (l *Set) doubtLink() {
 		return
 	}
 	l.env.After(&k.alarm, timers.QuietLink, func() {
-		for _, p := range l.ranked {
-			p.ask()
-		}
+		l.checkAll()
 		l.env.After(&k.alarm, k.timeout+timers.QuietLink+l.budget.Queueing(), l.knock)
 	})
 }

@@ -64,6 +64,7 @@ type Set struct {
 	suspiciousUntil time.Duration
 
 	afterPassing func()
+	room         room
 
 	tending    host.Alarm
 	short      bool // fewer than two home relays are reached directly

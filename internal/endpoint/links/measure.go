@@ -29,10 +29,14 @@ func (p *Path) observeCheck() {
 	if len(l.ranked) < 2 || slices.ContainsFunc(l.ranked, func(other *Path) bool { return other.checkedAt != 0 }) {
 		return
 	}
+	if l.Queued() && now-asked > 2*timers.LongestTrip {
+		defer p.ask() // only an answer can show when the queue has gone
+	}
 	first := slices.MinFunc(l.ranked, func(a, b *Path) int { return cmp.Compare(a.timedAt, b.timedAt) })
 	together := asked-(first.timedAt-first.trip) < timers.RelaysWork
 	if l.budget.ObserveTrain(checkBytes*(len(l.ranked)-1), now-first.timedAt, together) {
 		l.preferences.tellBelow(1)
+		l.tending.NoLater(l.env.Host, now, l.Tend) // visits that were timed for a quick link may be due now
 	}
 }
 

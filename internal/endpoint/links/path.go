@@ -3,6 +3,7 @@ package links
 import (
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -33,6 +34,8 @@ type Path struct {
 	heardAt   time.Duration
 	beatDue   time.Duration // by then the relay must have spoken again
 	checkedAt time.Duration // when it was asked for one, until that has come
+	checkMark budget.Mark
+	livelyAt  time.Duration // when any path was first heard after that
 	passedAt  time.Duration // when the latest Hello that the relay has answered left
 	silence   host.Alarm
 	overdue   bool // it has not answered in time, and nor has any other
@@ -62,6 +65,9 @@ const (
 // Send queues a frame. It does nothing once the path is closed.
 func (p *Path) Send(frame wire.Frame) {
 	p.noteSent(frame)
+	if !p.closed {
+		p.set.owe(frame)
+	}
 	p.link.Send(frame)
 }
 

@@ -61,7 +61,7 @@ func (pr *preferences) tellBelow(share float64) {
 			standbyRank = min(standbyRank+1, 2)
 			now.Rank = standbyRank
 		}
-		if pr.budget.TwoWays() {
+		if pr.budget.TwoWays() && !pr.budget.Cramped() {
 			now.CopyDelay = pr.budget.CopyDelayAt(now.Rank)
 		}
 		was := p.prefer

@@ -35,6 +35,9 @@ func (l *Set) Ahead(p *Path) bool {
 func (l *Set) Heard(p *Path) {
 	p.silence.Stop()
 	p.meter()
+	if l.gauge.observeQueue() {
+		l.preferences.tellBelow(1.0 / 2)
+	}
 	l.noteLinkWorks(p)
 	was := p.beatDue
 	p.overdue, p.heardAt = false, l.env.Now()
@@ -107,6 +110,7 @@ func (l *Set) Silent() bool {
 func (p *Path) ask() {
 	if p.checkedAt == 0 && p.Welcomed() {
 		p.checkedAt = p.set.env.Now()
+		p.checkMark, p.livelyAt = p.set.budget.Owe(checkBytes), 0
 		p.link.Send(&wire.Hello{})
 		p.set.env.Host.After(timers.LongestTrip, p.set.gauge.observeLateCheck)
 	}

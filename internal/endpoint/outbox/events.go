@@ -69,7 +69,8 @@ func (o *Outbox) Wake(cell string) {
 	x := o.transmitter
 	delete(x.silentCells, cell)
 	for _, s := range o.active {
-		if s.wait.tries > 1 && s.phase() != blocked && o.env.CellOf(s.to).Name == cell {
+		lacksRoom := s.phase() == blocked && s.cramped > 1 // owners that were only catching up will take it now
+		if s.wait.tries > 1 && !lacksRoom && o.env.CellOf(s.to).Name == cell {
 			x.abandonFlights(s, 0)
 			x.hurry(s)
 		}

@@ -189,8 +189,9 @@ func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
 		landed = s.flights[0]
 		s.flights = pace.Shift(s.flights)
 		x.window.Land(landed.Flight, now)
+		x.clear(landed)
 	}
-	s.cramped, x.unanswered = max(s.cramped-1, 0), 0
+	s.cramped = max(s.cramped-1, 0)
 	x.outbox.setReason(s, "")
 	s.beginWait(now)
 	if len(s.flights) > 0 && s.flights[0].path.Closed() {

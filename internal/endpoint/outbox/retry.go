@@ -18,14 +18,10 @@ const (
 	resendBytes = 2 << 10
 	// crampedLetters must be taken in a row before a stream that met a quota speeds up again.
 	crampedLetters = 8
-	// blindBytes let three short texts take all three ways, and cost the thinnest link 12 s. See mayRepeat.
-	blindBytes = 3 << 10
 )
 
-// mayRepeat reports whether a flight may be copied or tried again. Its silence may mean that the link has slowed, and
-// repeats would then keep a new roster waiting for minutes (P3). So beyond a few bytes they wait until it has left the link.
 func (x *transmitter) mayRepeat(f pace.Flight) bool {
-	return x.window.Flying()-f.Size+x.unanswered < blindBytes || x.links.Passed(f.At, x.resumeRepeats)
+	return x.links.MayRepeat(f.At, f.Size, x.resumeRepeats)
 }
 
 func (x *transmitter) resumeRepeats() {

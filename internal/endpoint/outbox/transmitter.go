@@ -34,7 +34,6 @@ type transmitter struct {
 
 	silentCells map[string]bool // that have lately answered through no path
 	repeatBytes uint64
-	unanswered  int // of those, since a letter was last confirmed
 }
 
 // A line holds the streams whose deadline has passed. The earlier lines go first.
@@ -182,15 +181,22 @@ func (x *transmitter) flush() {
 	x.servePolls()
 	now := x.env.Now()
 	for p := range priorities {
-		x.turns[p].Serve(&x.window, now, func(s *stream) (has, small bool) {
+		peek := func(s *stream) (has, small bool) {
 			m := s.nextUpload()
 			s.inTurn[p] = m != nil
 			return m != nil, m != nil && len(s.flights) < pace.SmallAtOnce && m.row.TextSize() <= pace.Small
-		}, x.upload)
+		}
+		for x.turns[p].Len() > 0 && x.hasRoom(p) && x.turns[p].ServeSome(1, &x.window, now, peek, x.upload) > 0 {
+		}
 		if at := x.window.HeldUntil(); at > now && x.turns[p].Len() > 0 {
 			x.nextFlush.NoLater(x.env.Host, at, x.flush)
 		}
 	}
+}
+
+// hasRoom lets a lone letter pass those that were given up. If it is urgent it passes the search too, since it may be a call for help.
+func (x *transmitter) hasRoom(p priority) bool {
+	return x.window.Flying() == 0 && (p == ahead || !x.links.Yielding()) || x.links.HasRoom(budget.Letters, &x.nextFlush, x.flush)
 }
 
 // serve retries the streams of a line, for as long as the line's budget lasts.
@@ -250,8 +256,15 @@ func (x *transmitter) repeat(p *links.Path, frame wire.Frame) int {
 	p.Send(frame)
 	cost := links.Cost(frame)
 	x.repeatBytes += uint64(cost)
-	x.unanswered = min(x.unanswered+cost, blindBytes)
 	return cost
+}
+
+// clear tells the link's budget of a flight that has landed. Its copies get no answer, and if it was prompt they have passed too.
+func (x *transmitter) clear(f flight) {
+	x.links.MailCleared(f.At, f.Size)
+	if len(f.copies) > 0 && x.env.Now()-f.At <= x.links.Budget().RetryTimeout() {
+		x.links.Cleared(f.copiedAt, f.Size)
+	}
 }
 
 // ways lists the paths that the stream's letters may take, the best first.

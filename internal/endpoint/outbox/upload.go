@@ -10,7 +10,7 @@ import (
 )
 
 // uploadOverhead is about what a letter costs on the link beyond its seal.
-const uploadOverhead = 230
+const uploadOverhead = links.UploadOverhead
 
 // entry is the path for the stream's next letter. A letter follows those in flight, since by another
 // way it could overtake them and be rejected for the gap.

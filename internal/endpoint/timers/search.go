@@ -31,6 +31,9 @@ const (
 	ThinSweepDue  = 34 * time.Second
 )
 
+// LongestYield is how long mail keeps off a thin link for such passes, in each minute.
+const LongestYield = 40 * time.Second
+
 // JamMemory is how long a link counts as thin once a datagram has met a queue on it.
 const JamMemory = 3 * time.Minute
 

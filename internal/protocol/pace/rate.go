@@ -47,5 +47,18 @@ func (r *Rate) Observe(bytes int, spent, noise time.Duration) {
 	}
 }
 
+// Raise takes proof that the link can carry so many bytes in some time.
+func (r *Rate) Raise(bytes int, took time.Duration) {
+	r.bytesASecond = max(r.bytesASecond, int(time.Duration(bytes)*time.Second/took))
+}
+
+// Limit takes proof that the rate is no more than most, and reports whether the estimate was higher.
+func (r *Rate) Limit(most int) (lowered bool) {
+	most = max(most, LeastRate)
+	lowered = r.bytesASecond > most
+	r.bytesASecond = min(r.bytesASecond, most)
+	return lowered
+}
+
 // BytesASecond is the estimate, or zero if nothing has been observed.
 func (r *Rate) BytesASecond() int { return r.bytesASecond }

@@ -20,7 +20,8 @@ const (
 	fetchRounds   = 3
 	leastRound    = 3 * time.Second
 
-	// Each probe that waits for its answer holds a socket, for leastWait even if all are in use.
+	// Each probe that waits for its answer holds a socket, for leastWait even if all are in use. If all
+	// answers have lately been slow it does so for longer, or a short queue would have the rest thrown away.
 	mostWaiting = 128
 	leastWait   = 2500 * time.Millisecond
 
@@ -67,7 +68,8 @@ type Search struct {
 	freeAt    time.Duration // when the link will have sent the last datagram
 	fetchTurn bool          // questions and pieces take turns while both wait
 	sending   host.Alarm
-	failed    int // rounds of fetching, since the search last rested
+	failed    int               // rounds of fetching, since the search last rested
+	trips     [16]time.Duration // of the latest answers
 	rush
 }
 
@@ -98,6 +100,7 @@ func (s *Search) Ask(relay roster.Relay, try int) {
 	if !s.Pending(relay.Key) {
 		if s.Host.Now() > s.freeAt+rushRest {
 			s.failed, s.rush = 0, rush{}
+			clear(s.trips[:])
 		}
 		s.questions = append(s.questions, question{relay, try})
 		s.flush()
@@ -300,12 +303,14 @@ func (s *Search) send(q question, p wire.Probe, piece int, answered func(wire.Pr
 		if sealer.open(datagram, request, &answer) {
 			probe.Stop()
 			s.waiting = slices.DeleteFunc(s.waiting, func(other *sent) bool { return other == probe })
+			copy(s.trips[1:], s.trips[:])
+			s.trips[0] = s.Host.Now() - probe.at
 			answered(answer)
 		}
 	})
 	s.waiting = append(s.waiting, probe)
 	if len(s.waiting) == mostWaiting {
-		s.freeAt = max(s.freeAt, s.waiting[0].at+leastWait)
+		s.freeAt = max(s.freeAt, s.waiting[0].at+min(max(2*slices.Min(s.trips[:]), leastWait), 2*leastWait))
 	}
 }
 

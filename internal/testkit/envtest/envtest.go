@@ -189,7 +189,8 @@ func (r *Rig) Publish(change func(*roster.Roster)) {
 // Burn publishes a roster without the relay.
 func (r *Rig) Burn(key roster.Key) {
 	cell, seat, _ := r.Roster().Find(key)
-	replacement, _ := rostertest.NewRelay(r.world, r.Roster().Cells[cell].Relays[seat].Name+"2")
+	replacement, private := rostertest.NewRelay(r.world, r.Roster().Cells[cell].Relays[seat].Name+"2")
+	r.pairs[replacement.Key] = proof.NewPairs(private, 1)
 	r.Publish(func(next *roster.Roster) { rostertest.Burn(next, r.Roster().Version+1, cell, seat, replacement) })
 }
 
@@ -203,7 +204,7 @@ func (r *Rig) Foreign() (cells []*roster.Cell) {
 	return cells
 }
 
-// PairOf is the key that a relay of the first roster shares with the device.
+// PairOf is the key that a relay shares with the device.
 func (r *Rig) PairOf(relay roster.Key) *proof.Pair {
 	return r.pairs[relay].With(roster.KeyOf(r.Identity.Key))
 }

@@ -45,8 +45,11 @@ func (w *World) carry(from, to *Node, size int, arrive func()) {
 	size += datagramHeaders
 	at, lost := w.now, to == nil || from.NoDatagrams || to.NoDatagrams || from.dark || to.dark || w.Blocked(from, to)
 	cross := func(radio *Radio, free *time.Duration) {
-		*free = max(*free, at) + transfer(size, radio.Rate)
-		at = *free
+		if radio.Buffer != 0 && *free > at+radio.Buffer {
+			lost = true
+			return
+		}
+		at = radio.pass(free, at, size)
 		lost = lost || radio.Loss > 0 && w.Float64() < radio.Loss
 	}
 	if from.Radio != nil {

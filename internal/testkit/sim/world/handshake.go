@@ -83,6 +83,5 @@ func (n *Node) occupy(bytes int, up bool) time.Duration {
 	if up {
 		free = &n.Radio.upFree
 	}
-	*free = max(*free, n.world.now) + transfer(bytes, n.Radio.Rate)
-	return *free - n.world.now
+	return n.Radio.pass(free, n.world.now, bytes) - n.world.now
 }

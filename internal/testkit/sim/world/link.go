@@ -91,6 +91,9 @@ func (p *Process) connect(dialler *link, addresses []string, key roster.Key, hoo
 		if hooks.Limit != 0 { // its first few repeats come each second
 			wait = min(time.Second, hooks.Limit-waited)
 		}
+		if r := p.node.Radio; r != nil && r.Buffer != 0 && r.upFree < w.now+r.Buffer && !dialler.closed {
+			p.node.occupy(synBytes, true)
+		}
 		p.After(wait, func() { p.connect(dialler, addresses, key, hooks, waited+wait, done) })
 		return
 	}

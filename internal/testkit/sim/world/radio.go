@@ -17,8 +17,18 @@ const (
 type Radio struct {
 	Rate int     // bytes a second each way, headers included; 0 for no limit
 	Loss float64 // the share of segments lost, below 1; each loss stalls its connection as TCP would
+	// Buffer, if set, is the longest queue that a datagram may join. The packets of dials that nobody answers then take their time too.
+	Buffer time.Duration
+	// Burst is how many bytes a link that has been idle passes at once, as a carrier's token bucket does.
+	Burst int
 
 	upFree, downFree time.Duration // when each direction has sent all that it holds
+}
+
+// pass gives bytes to one direction at some time, and returns when they will have left it.
+func (r *Radio) pass(free *time.Duration, at time.Duration, bytes int) time.Duration {
+	*free = max(*free, at-transfer(r.Burst, r.Rate)) + transfer(bytes, r.Rate)
+	return max(*free, at)
 }
 
 // A sendQueue holds a link's frames until they have crossed the radios.
@@ -55,12 +65,10 @@ func (l *link) feedRadios() {
 		}
 		size, leaves := n+headerBytes, w.now
 		if from != nil {
-			from.upFree = max(from.upFree, leaves) + transfer(size, from.Rate)
-			leaves = from.upFree
+			leaves = from.pass(&from.upFree, leaves, size)
 		}
 		if to != nil {
-			to.downFree = max(to.downFree, leaves) + transfer(size, to.Rate)
-			leaves = to.downFree
+			leaves = to.pass(&to.downFree, leaves, size)
 		}
 		// A scenario may swap a radio for a faster one, and frames must still keep their order.
 		q.last = max(q.last, leaves)

@@ -1,0 +1,123 @@
+package links
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Mail waits here for room in the budget's ledger of unanswered bytes.
+
+// About what each request costs the link, with its packet's headers.
+const (
+	// UploadOverhead is what a letter costs beyond its seal.
+	UploadOverhead = 230
+	// LookupBytes is what the three owners' answers to a look-up cost.
+	LookupBytes  = 600
+	requestBytes = 100
+	connectBytes = 60
+)
+
+// room is who waits to send mail.
+type room struct {
+	waiters                []waiter
+	clearing               host.Alarm // rings if no answer has made room for them
+	yieldSince, yieldUntil time.Duration
+}
+
+type waiter struct {
+	alarm  *host.Alarm
+	resume func()
+}
+
+// owe enters a frame in the ledger. One that gets no answer is small, and is left out.
+func (l *Set) owe(frame wire.Frame) {
+	switch f := frame.(type) {
+	case *wire.Upload:
+		l.budget.OweMail(budget.Letters, len(f.Letter.Seal)+UploadOverhead)
+	case *wire.Chunks:
+		l.budget.OweMail(budget.Chunks, len(f.Data))
+	case *wire.Lookup:
+		l.budget.OweMail(budget.Lookups, LookupBytes)
+	case *wire.Offer, *wire.OfferClaim, *wire.FreshnessRequest, *wire.RollRequest:
+		l.budget.Owe(requestBytes)
+	}
+}
+
+// HasRoom reports whether more mail may leave. If not, it sets the alarm for resume as soon as that may have changed.
+func (l *Set) HasRoom(kind budget.Mail, alarm *host.Alarm, resume func()) bool {
+	r, now := &l.room, l.env.Now()
+	if l.Yielding() {
+		alarm.NoLater(l.env.Host, r.yieldUntil, resume)
+		return false
+	}
+	if l.budget.HasRoom(kind) {
+		return true
+	}
+	if !slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.alarm == alarm }) {
+		r.waiters = append(r.waiters, waiter{alarm, resume})
+	}
+	// What is unanswered may have gone to a relay that is dead, or lying.
+	passing := min(pace.Transfer(l.budget.Unanswered(), l.budget.Rate()), timers.LongestTrip)
+	r.clearing.NoLater(l.env.Host, now+l.budget.RetryTimeout()+passing, l.checkAll)
+	return false
+}
+
+func (l *Set) checkAll() {
+	for _, p := range l.ranked {
+		p.ask()
+	}
+}
+
+// Cleared takes the answer to a request of so many bytes that left at some time.
+func (l *Set) Cleared(sentAt time.Duration, bytes int) {
+	r, now := &l.room, l.env.Now()
+	l.budget.Answered(sentAt, bytes)
+	r.clearing.Stop()
+	for _, w := range r.waiters {
+		w.alarm.NoLater(l.env.Host, now, w.resume)
+	}
+	r.waiters = r.waiters[:0]
+}
+
+// MailCleared is Cleared for mail. If that is far later than it should be, checks show whether the link has slowed.
+func (l *Set) MailCleared(sentAt time.Duration, bytes int) {
+	l.Cleared(sentAt, bytes)
+	if l.env.Now()-sentAt > max(timers.LongestTrip, 2*l.budget.RetryTimeout()) && !l.budget.Thin() && l.passedAt() < sentAt {
+		l.checkAll()
+	}
+}
+
+// MayRepeat reports whether a request may be copied or tried again. Its silence may mean that the link has slowed, and
+// repeats would then keep a new roster waiting for minutes (P3). So beyond a few bytes they wait until it has left the
+// link. For then, see Passed.
+func (l *Set) MayRepeat(sentAt time.Duration, bytes int, then func()) bool {
+	return !l.Behind() && l.budget.Unanswered()-bytes < budget.BlindBytes || l.Passed(sentAt, then)
+}
+
+// Backlogged reports whether checks are standing in a thin link's queue at this moment.
+func (l *Set) Backlogged() bool { return l.budget.Thin() && l.gauge.lateCheck() != nil }
+
+// Behind reports whether a late request more likely waits in a thin link's queue than is lost.
+func (l *Set) Behind() bool { return l.Queued() || l.Backlogged() }
+
+// Yielding reports whether mail waits for the search.
+func (l *Set) Yielding() bool { return l.env.Now() < l.room.yieldUntil }
+
+// YieldToSearch keeps mail off a thin link for a moment, since datagrams that meet its queue may be dropped. Mail still
+// gets a third of each minute, however long the search goes on.
+func (l *Set) YieldToSearch() {
+	r, now := &l.room, l.env.Now()
+	if !l.budget.ThinForMail() {
+		return
+	}
+	if r.yieldUntil == 0 || now >= r.yieldSince+timers.Unbroken {
+		r.yieldSince = now
+	}
+	r.yieldUntil = min(now+timers.LongestTrip+timers.QuietLink, r.yieldSince+timers.LongestYield)
+}

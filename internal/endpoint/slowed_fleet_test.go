@@ -1,0 +1,103 @@
+package endpoint_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// These tests play what the lab's workloads have shown on real links.
+
+// shortBuffer is the queue behind which the lab's links drop a datagram.
+const shortBuffer = 1500 * milli
+
+// Their round trips do not grow fourfold, so only the queue shows the fall.
+func TestABurnReachesAPhoneThatChatsOnALinkThatHasFallen(t *testing.T) {
+	for _, from := range []link{satellite, longAndSlow} {
+		for run := range uint64(3) {
+			play(t, sim.Config{Cells: 7, Devices: 13, Seed: run}, func(s *stage) {
+				s.burnAmidChat(from, 150, 3)
+				s.Await("the burn", minute, s.from.Current)
+			})
+		}
+	}
+}
+
+// About one run in ten is late.
+func TestKnownABurnReachesAPhoneThatPostsToStrangersOnALinkThatHasFallen(t *testing.T) {
+	known.Bug(t, "Mail sent just after a link slows can delay a burn", "in vain for the burn")
+	for run := range uint64(100) {
+		play(t, sim.Config{Cells: 7, Devices: 13, Seed: run}, func(s *stage) {
+			s.burnAmidChat(lte, 3000, 12)
+			s.Await("the burn", minute, s.from.Current)
+		})
+	}
+}
+
+func TestForgedRostersDoNotCrowdOutTheSearchOnASlowLink(t *testing.T) {
+	play(t, sim.Config{Cells: 20, Seed: 1}, func(s *stage) {
+		s.burnAmongForgers(longAndSlow)
+		s.Await("the burn", minute, s.from.Current)
+	})
+}
+
+func TestKnownTheOneRelayInReachIsFoundBehindATokenBucket(t *testing.T) {
+	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the roster")
+	for run := range uint64(24) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
+			s.burnBehindABucket()
+			s.Await("the roster", minute, s.from.Current)
+		})
+	}
+}
+
+// burnAmidChat lets the sender's link fall while it chats with its team. It then posts to some of them, and soon
+// afterwards there is a burn that its home relays lack.
+func (s *stage) burnAmidChat(from link, post, members int) {
+	d, team := s.from, s.Devices[1:]
+	s.put(from, d)
+	s.Run(s.Between(0, 30*second))
+	d.Delay, d.Radio.Rate, d.Radio.Buffer = 800*milli, thinnest.kbit*125, shortBuffer
+	for at := time.Duration(0); at < 3*minute; at += 20 * second {
+		s.After(at+s.Between(0, 20*second), func() { d.Send(team[s.IntN(len(team))], 150) })
+		s.After(at+s.Between(0, 20*second), func() { team[s.IntN(len(team))].Send(d, 150) })
+	}
+	s.Run(s.Between(0, 40*second))
+	for _, member := range team[:members] {
+		d.Send(member, post)
+	}
+	s.Run(s.Between(0, 20*second))
+	for _, r := range d.Home() {
+		r.Hold.Set(true)
+	}
+	s.Burn(d.Home()[0])
+	s.Publish(s.Relays...)
+}
+
+// burnAmongForgers cuts the sender off from its home. All other relays but one forge rosters, by datagram and on every link.
+func (s *stage) burnAmongForgers(l link) {
+	d, foreign := s.from, s.foreign(s.from)
+	s.put(l, d)
+	s.Run(s.Between(0, 30*second))
+	d.Radio.Buffer = shortBuffer
+	s.Confine(d, sim.Parties(foreign)...)
+	for _, r := range slices.Concat(d.Home(), foreign[1:]) {
+		r.Turn("freeze", "rollback", "forge")
+	}
+	s.Burn(d.Home()[0])
+	s.Publish(foreign[0])
+}
+
+// burnBehindABucket leaves the sender one relay of 60, behind a throttle that makes an idle link seem quick.
+func (s *stage) burnBehindABucket() {
+	d := s.from
+	honest := s.growAround(d, 20, 0, nil)
+	s.put(lte, d)
+	d.Radio.Rate, d.Radio.Burst, d.Radio.Buffer = thinnest.kbit*125, 1600, 12*second
+	s.Run(s.Between(minute, 2*minute))
+	s.Confine(d, honest)
+	s.hideAtOneRelay(d, honest)
+}
