@@ -10,4 +10,7 @@
 
 **Cost.** Those questions, while a file has not been uploaded.
 
-**Test.** `TestARestoredDeviceAsksAgainAboutAFileThatItsOwnersLack`.
+**A second cause.** The script still failed now and then. The phone believed such an answer only if its serial lay in an open leap, and all three owners may have cleared that leap before the sender came.
+It now believes any answer of its own for a file that two owners lack.
+
+**Tests.** `TestARestoredDeviceAsksAgainAboutAFileThatItsOwnersLack` and `TestAFileIsLostOnceItsOwnersLackItAndHaveItsAnswer`.

@@ -67,7 +67,10 @@ func (f *Fetcher) AwaitUpload(b wire.Blob) {
 // Owes reports whether a claim waits for its blob.
 func (f *Fetcher) Owes(claim wire.ID) bool { return f.owed[claim] != nil }
 
-// Claims lists some of those that do, and gives the place of the next, or nil. With onlyLacked it leaves out the
+// OwesInVain reports, of a claim that does, whether two owners lack the blob.
+func (f *Fetcher) OwesInVain(claim wire.ID) bool { return f.downloads.Lacked(f.owed[claim].blob) }
+
+// Claims lists some of those that wait, and gives the place of the next, or nil. With onlyLacked it leaves out the
 // claims whose blobs the owners may have.
 func (f *Fetcher) Claims(from Cursor, onlyLacked bool) (claims []Claim, next Cursor) {
 	some, next := f.someWants(from)

@@ -345,7 +345,8 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 		lacked = !in.ledger.refused(a.From, a.Ref)
 	default:
 		// A claim that this store has answered can be owed again, so only the serial shows that another store did.
-		claimLacked = in.files.Owes(a.Ref.ID) && in.serials.mayBeAnothers(a.Serial)
+		// But if the owners lack the file, it does not matter which store had them delete it.
+		claimLacked = in.files.Owes(a.Ref.ID) && (in.serials.mayBeAnothers(a.Serial) || in.files.OwesInVain(a.Ref.ID))
 	}
 	wentBack := in.serials.isNews(a.Serial, lacked)
 	if (!wentBack && !lacked && !claimLacked) || !in.isOwn(a) {

@@ -154,3 +154,18 @@ func TestARestoredDeviceAsksAgainAboutAFileThatItsOwnersLack(t *testing.T) {
 	r.a.replies(wire.Reply{Answers: []wire.KeptAnswer{{Answer: answerBy(r.Identity, wire.FileCame, "bilal", claim, r.a.greeting().Leaps[0].First+1)}}})
 	r.Expect(r.in.List(0, 1)[0].Attachments[0].State == report.Lost, "the file is not lost")
 }
+
+// The lost store gave that answer in a camp, so the owners had cleared its leap before they were shown it.
+func TestAFileIsLostOnceItsOwnersLackItAndHaveItsAnswer(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	said, file := photo("first")
+	first := bilal.seals(said)
+	r.a.says(first)
+	r.restart()
+	_, serve := r.lackAll()
+	serve(time.Minute)
+	claim := letter.ClaimID(bilal.card.Key, first.Letter.ID, file)
+	r.a.replies(wire.Reply{Answers: []wire.KeptAnswer{{Answer: answerBy(r.Identity, wire.FileCame, "bilal", claim, r.a.greeting().Leaps[0].First+1)}}})
+	r.Expect(r.in.List(0, 1)[0].Attachments[0].State == report.Lost, "the file is not lost")
+}
