@@ -213,6 +213,7 @@ func (in *Inbox) open(h *held) {
 		}
 	}
 	h.readKeyMark()
+	in.readNotice(h)
 	in.consultLegacy(h)
 }
 

@@ -18,6 +18,7 @@ import (
 type Carrier struct {
 	From  roster.Key       // the owner, or zero for a neighbour
 	Reply func(wire.Frame) // takes what the inbox says; it must not call the inbox
+	Lacks []wire.Blob      // the texts that the owner was asked for, and does not have
 
 	closed bool
 }

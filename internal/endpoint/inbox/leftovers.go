@@ -42,6 +42,7 @@ func (in *Inbox) OpenLeftover(way Way, f *wire.Deliver, keys *grants.FormerKeys)
 	h := &held{letter: l, ref: letter.RefOf(l), from: from, message: in.messageOf(l, salt, text), ways: []carrier{{Way: way}}, since: in.env.Now()}
 	h.message.Peer = l.From
 	h.readKeyMark()
+	in.readNotice(h)
 	return &Leftover{in, h}
 }
 

@@ -83,7 +83,7 @@ func (in *Inbox) takeWordOf(v Visit) {
 func (in *Inbox) AwaitsBodyOver(size int64) (from string) {
 	for _, q := range in.sortedQueues() {
 		for _, h := range q.letters {
-			if body, _ := h.message.Fields.LargeBody(); h.state == awaitsBody && body.Blob.Size > size {
+			if body, _ := h.message.Fields.LargeBody(); h.state == awaitsBody && !h.passed && body.Blob.Size > size {
 				return q.name
 			}
 		}

@@ -53,6 +53,9 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 		in.answers.ack(q.name, h.ref, h.carriers()...)
 		return true
 	}
+	if in.refuseIfGivenUp(q, h) {
+		return true
+	}
 	if h.state < awaitsRoom { // after that it may itself be the letter that was asked about
 		h.continues = in.continuesBox(q, h)
 	}

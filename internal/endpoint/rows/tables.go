@@ -73,6 +73,7 @@ const (
 	LostSurveyTable    = 0x99 // one row
 	TrailTable         = 0x9a // position of a deleted message, and one row for the inbox's end
 	FileWaiterTable    = 0x9b // blob that is wanted, and position of a message that has it; see package fetch
+	GivenUpTable       = 0x9c // name of a sender, and hash of its key and of the id of a text that it has given up
 )
 
 // LentTable has one row, with what the members of a camp have used of the device's uplink today.

@@ -43,9 +43,11 @@ const (
 	Forgetful Kind = 24
 	// Deal holds a deal.Sealed. The message enters no inbox.
 	Deal Kind = 25
+	// GivenUp holds the id of a long text that its sender has given up. An empty Unread stands beside it, which hides the message from release 3.0.0 too.
+	GivenUp Kind = 26
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

@@ -1,0 +1,86 @@
+package inbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/bulk"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A sender that gives up a long text says so in a message of its own. The text's letter is then refused, so that relays stop
+// bringing it. That also takes the word of all three owners that they lack the body, so a thief of the sender's key can recall
+// nothing that was saved. An ack would be a false "delivered" to a sender that is restored with the text in its outbox.
+
+// A notice serves once. Such a sender seals the text again, and must then have the time to upload it.
+const (
+	noticeOpen byte = iota + 1
+	noticeUsed
+)
+
+// noticeKey binds a notice to its sender's key, so that a phone can give up only its own texts.
+func noticeKey(h *held, message wire.ID) []byte {
+	return idKey(rows.GivenUpTable, h.letter.From, letter.ClaimID(h.from.Key, message, wire.Blob{}))
+}
+
+// readNotice does not wait for the notice's turn, since that comes after the text's.
+func (in *Inbox) readNotice(h *held) {
+	if id, _ := h.message.Fields.Get(label.GivenUp); len(id) == len(wire.ID{}) {
+		if key := noticeKey(h, wire.ID(id)); in.env.Store.Get(key) == nil {
+			in.env.Store.Put(key, []byte{noticeOpen})
+		}
+	}
+}
+
+func (in *Inbox) hasOpenNotice(h *held) bool {
+	return h.message.Fields.Has(label.LargeBody) && slices.Contains(in.env.Store.Get(noticeKey(h, h.ref.ID)), noticeOpen)
+}
+
+// refuseIfGivenUp reports whether it has answered a letter.
+func (in *Inbox) refuseIfGivenUp(q *queue, h *held) bool {
+	if !in.hasOpenNotice(h) || !in.noOwnerHasBody(h) {
+		return false
+	}
+	if !slices.ContainsFunc(q.letters, func(other *held) bool { return other != h && other.ref.ID == h.ref.ID }) {
+		in.env.Store.Put(noticeKey(h, h.ref.ID), []byte{noticeUsed})
+	}
+	body, _ := h.message.Fields.LargeBody()
+	in.files.BodyPassed(body.Blob, h.ref.ID)
+	in.pass(q, h)
+	in.ledger.refuse(q.name, h.ref, in.serials.noted)
+	in.noteAnswered(q, h)
+	in.answers.refuse(q.name, h.ref, h.carriers()...)
+	return true
+}
+
+func (in *Inbox) noOwnerHasBody(h *held) bool {
+	body, _ := h.message.Fields.LargeBody()
+	onLinks := in.files.Downloads().Holdings(body.Blob)
+	return !in.files.shelf.Whole(body.Blob) && !slices.ContainsFunc(in.env.Home().Relays[:], func(owner roster.Relay) bool {
+		if word := onLinks[owner.Key]; word != bulk.Unsaid {
+			return word != bulk.Lacking || !in.files.lacksBody(h)
+		}
+		return !slices.ContainsFunc(h.ways, func(c carrier) bool {
+			reply, carried := c.Way.(*Carrier)
+			return carried && reply.From == owner.Key && slices.Contains(reply.Lacks, body.Blob)
+		})
+	})
+}
+
+// GivenUpBodies lists the texts of which a pouch should ask whether the owners have them.
+func (in *Inbox) GivenUpBodies() (blobs []wire.Blob) {
+	for _, q := range in.sortedQueues() {
+		for _, h := range q.letters {
+			if body, _ := h.message.Fields.LargeBody(); in.hasOpenNotice(h) {
+				blobs = append(blobs, body.Blob)
+			}
+		}
+	}
+	return blobs
+}
+
+// WasGivenUp reports whether the letter's sender has said that its text will not come.
+func (o *Leftover) WasGivenUp() bool { return o.in.env.Store.Get(noticeKey(o.h, o.h.ref.ID)) != nil }
