@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -80,4 +81,12 @@ func TestAManagersNewPhoneThatIsGivenAnOldListIsShownTheTrueOne(t *testing.T) {
 	w.post(w.b, "Hello")
 	w.settleDoubt(w.c, w.awaitDoubt(w.c), true)
 	w.awaitList(w.b, w.c)
+}
+
+func TestTheFarewellOfAFoundersFirstPhoneWithdrawsNoList(t *testing.T) {
+	w := startCrew(t)
+	appointed := w.signAfter(w.list(w.b).Heads(), w.manager, team.Appoint, w.a)
+	farewell := w.signAfter([]*team.Change{appointed}, w.a, team.Remove, w.manager)
+	w.inject(w.manager, w.b, team.Batch{Changes: []*team.Change{farewell}}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: farewell.Team}))
+	w.Never("the member to forget the team", minute, func() bool { return w.team(w.b).State != report.Accepted })
 }

@@ -43,7 +43,7 @@ func (s *Set) judge(n *news) (work int) {
 		n.needs.parent = lacked
 	case h.list.Changes == nil:
 		work += s.takeFirst(h, n, fresh, batch.Changes)
-	case n.withdraws(h.list, batch.Changes, s.sourceOf(n)):
+	case n.withdraws(h.list, batch.Changes, s.sourceOf(n)) && s.isByLaterPhone(h.list.Changes[0]):
 		s.save(report.UnknownTeam, team.Merge(n.ref.ID))
 		s.drop(n)
 	case n.ref.Version == 0 && len(fresh) == 0 && slices.ContainsFunc(batch.Changes, byUnknownManager):

@@ -25,3 +25,9 @@ func (n *news) withdraws(list *team.List, changes []*team.Change, from team.Sour
 	hasTrueManager := len(list.Managers) > 1 && slices.ContainsFunc(list.Changes, byAnotherKey)
 	return hersAlone && !hasTrueManager && !from.Ended && n.standing == unjudged && n.ref.Version == 0 && slices.ContainsFunc(changes, removesHer)
 }
+
+// isByLaterPhone reports whether another phone may have had the name of a change's signer before. A first phone's list is the true one,
+// and its farewell only says that she has been removed since.
+func (s *Set) isByLaterPhone(c *team.Change) bool {
+	return c.Serial > 1 || len(s.cards.View(c.Signer()).Keys()) > 1
+}
