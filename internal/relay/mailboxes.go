@@ -19,14 +19,11 @@ func (r *Relay) answerMailboxes(c *mesh.Contact, f *wire.MailboxesRequest) {
 		return
 	}
 	r.mesh.Enqueue(c, len(f.Names)*wire.MaxAdoptions, func(done func()) {
-		answer := new(wire.Mailboxes)
-		for _, name := range f.Names {
-			letters, bytes := r.mail.Waiting(name)
-			mailbox := wire.Mailbox{Adopted: wire.Adopted{Name: name}, Letters: letters, Bytes: bytes}
+		answer := &wire.Mailboxes{Items: r.mail.Waiting(f.Names...)}
+		for i, name := range f.Names {
 			if device, has := r.cards.PresentDevice(name); has {
-				mailbox.Adopted = r.adoptions.Of(device)
+				answer.Items[i].Adopted = r.adoptions.Of(device)
 			}
-			answer.Items = append(answer.Items, mailbox)
 		}
 		c.Send(answer)
 		done()

@@ -15,3 +15,6 @@ It keeps its copies and notices, since those mask a liar. Relays of 3.0.0 ignore
 **Tests.** `TestEveryRelayOfATrulyOverloadedCellRationsChunks`, with its limits unchanged, and `TestAFalseReportOfOverloadRationsNothingAtAnIdleRelay`.
 
 **Failed attempts at the check.** A truly slow disk overloads nothing, even at 20 s a commit. With slow cores for all frames, the file never reached the ration, so its two ends' frames cost nothing.
+
+**Later.** The test failed again in one seed. A cell worked at its best rate throughout, yet had no line for up to 8 s, because the uploads stood unread on devices' links.
+Now each believed report adds a second of rationing, up to 10 s ahead. One stall costs files a second, and a long overload 10 s beyond its end.

@@ -49,7 +49,8 @@ type Gate struct {
 	queued  int // bytes
 	review  host.Alarm
 
-	reported tally // at the last report of a line elsewhere
+	reported  tally         // at the last report of a line
+	busyUntil time.Duration // by the reports that were believed
 }
 
 // A Sender is one device's place at the gate.

@@ -27,11 +27,13 @@ func (l *line) tellOwners() {
 	for _, w := range l.windows {
 		if w.peer != nil {
 			w.peer.Send(&wire.SlowDown{Wait: timers.OverloadReport})
+		} else {
+			l.gate.TakeSlowDown()
 		}
 	}
 }
 
-// TakeSlowDown takes another relay's report that requests wait there for this cell.
+// TakeSlowDown takes a report that requests wait for this cell, here or at another relay.
 func (g *Gate) TakeSlowDown() {
 	last, now := g.reported, tally{g.node.Host.Now(), g.node.Counters.Stored}
 	span := now.at - last.at
@@ -40,6 +42,7 @@ func (g *Gate) TakeSlowDown() {
 	}
 	g.reported = now
 	if float64(now.stored-last.stored) >= busyRate*span.Seconds() {
-		g.node.NoteLineElsewhere(now.at + timers.ReportedOverload)
+		g.busyUntil = min(max(g.busyUntil, now.at)+timers.ReportedOverload, now.at+timers.LongestReportedOverload)
+		g.node.NoteLine(g.busyUntil)
 	}
 }

@@ -140,9 +140,32 @@ func TestAnAckRefundsExactlyItsLetterEvenAfterARestart(t *testing.T) {
 	}
 	for i, want := range []int64{4900, 4500, 4000, 0} {
 		l.Acknowledge(chain[i])
-		if _, got := l.Mail.Waiting(after.To); got != want {
+		if got := l.Mail.Waiting(after.To)[0].Bytes; got != want {
 			t.Errorf("after %d acks %d bytes are charged, not %d", i+1, got, want)
 		}
 		restart(l)
 	}
+}
+
+func TestAFormerPhonesMailCountsAsWaitingUntilItIsSentAgain(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	first := l.Write(0, 1, nil)
+	l.Write(0, 1, first)
+	expect := func(when string, want int64) {
+		t.Helper()
+		if got := l.Mail.Waiting(first.To)[0].Letters; got != want {
+			t.Errorf("%s, %d letters wait, not %d", when, got, want)
+		}
+	}
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(1, 2)) })
+	expect("once the phone is replaced", 2)
+	again := first.With(func(l *wire.Letter) { l.ToKey = relaytest.Card(1, 2).KeyID() })
+	l.Add(again)
+	expect("once one is sent again", 2)
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(1, 3)) })
+	expect("once that phone is replaced too", 2)
+	again = first.With(func(l *wire.Letter) { l.ToKey = relaytest.Card(1, 3).KeyID() })
+	l.Add(again)
+	l.Acknowledge(again)
+	expect("once one is taken", 1)
 }

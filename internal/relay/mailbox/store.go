@@ -184,18 +184,6 @@ func (s *Store) Empty() bool { return len(s.mailboxes) == 0 }
 // Queued counts the mail that waits for recipients. It leaves out what is set aside.
 func (s *Store) Queued() (letters, bytes int64) { return s.waiting.letters, s.waiting.bytes }
 
-// Waiting counts the mail for the device that holds a name or, if none does, for those that did.
-func (s *Store) Waiting(name string) (letters, bytes int64) {
-	var sum tally
-	holder := s.cards.View(name).Holder
-	for _, m := range s.mailboxes[name] {
-		if holder == nil || m.address.Key == holder.KeyID() {
-			sum.add(m.mail, 1)
-		}
-	}
-	return sum.letters, sum.bytes
-}
-
 const rowsATurn = 1024
 
 // walk visits the rows under each prefix in turn, with pauses in which live mail is served. Visit may write to the store.

@@ -136,8 +136,8 @@ func (n *Node) MateLags() bool { return n.mateLags && n.Overloaded() }
 // Overloaded reports whether work that only saves time should be shed.
 func (n *Node) Overloaded() bool { return n.Host.Now() < n.overloadedUntil }
 
-// NoteLineElsewhere says that requests for this relay's cell wait at another relay, until some time at least.
-func (n *Node) NoteLineElsewhere(until time.Duration) { n.lineUntil = until }
+// NoteLine says that requests for this relay's cell wait at some relay, until some time at least.
+func (n *Node) NoteLine(until time.Duration) { n.lineUntil = until }
 
 // CellOverloaded reports whether requests wait for this relay's cell, here or elsewhere. It rests partly on another relay's
 // word, so it must switch off nothing that masks a liar.

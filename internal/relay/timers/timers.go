@@ -85,7 +85,9 @@ const (
 	// OverloadEnds is how long no request may have waited before a long overload counts as over.
 	OverloadEnds = time.Second / 2
 	// OverloadReport is how often a relay tells a cell that requests wait for it, and ReportedOverload how long that counts.
-	OverloadReport, ReportedOverload = time.Second / 4, 2 * time.Second
+	OverloadReport, ReportedOverload = time.Second / 4, time.Second
+	// LongestReportedOverload is what reports add up to at most. At its best rate a cell's lines can vanish for nearly so long.
+	LongestReportedOverload = 10 * time.Second
 	// OverloadedStandby is the least that a standby waits for an ack during an overload.
 	OverloadedStandby = time.Second / 2
 	// LeastSlowDown is the shortest wait that a sender is told of.
