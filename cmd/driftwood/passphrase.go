@@ -30,6 +30,9 @@ func (c *passphraseCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := cli.CheckOwner(dir); err != nil { // the change writes most of the files afresh
+		return err
+	}
 	old, err := device.LockOf(dir)
 	if err != nil {
 		return err

@@ -9,9 +9,6 @@ import (
 	"hash/crc32"
 	"io"
 	"strings"
-	"syscall"
-
-	"tideline.example/driftwood/internal/platform/durable"
 )
 
 // A backup may be a device's last copy, so a bad sector in it costs only what lay there. Package zip gives up at the first.
@@ -112,47 +109,4 @@ func nameBefore(file io.ReaderAt, at int64) string {
 		return ""
 	}
 	return string(before[start+headerSize:])
-}
-
-// A patchyFile reads its bad sectors as zeros, which no checksum passes. If neither of its ends can be
-// read, the whole disk is away, and the read fails.
-type patchyFile struct {
-	file io.ReaderAt
-	size int64
-}
-
-func (f patchyFile) ReadAt(p []byte, at int64) (n int, err error) {
-	const sector = 512
-	if n, err = f.file.ReadAt(p, at); !errors.Is(err, syscall.EIO) {
-		return n, err
-	}
-	for n, err = 0, nil; n < len(p) && err == nil; {
-		from := at + int64(n)
-		if from >= f.size {
-			return n, io.EOF
-		}
-		part := p[n:][:min(int64(len(p)-n), sector-from%sector, f.size-from)]
-		if err = f.readSector(part, from); err == nil {
-			n += len(part)
-		}
-	}
-	return n, err
-}
-
-// readSector takes a sector for bad only if it fails between two moments at which the disk works.
-func (f patchyFile) readSector(p []byte, at int64) error {
-	for range 2 {
-		if _, err := durable.ReadAt(f.file, p, at); !errors.Is(err, syscall.EIO) || !f.diskWorks() {
-			return err
-		}
-	}
-	clear(p)
-	return nil
-}
-
-func (f patchyFile) diskWorks() bool {
-	durable.DropCache(f.file)
-	first, _ := f.file.ReadAt(make([]byte, 1), 0)
-	last, _ := f.file.ReadAt(make([]byte, 1), f.size-1)
-	return first+last > 0
 }

@@ -101,3 +101,12 @@ func TestAStickThatFailsForAMomentIsNotTakenForDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveThatHoldsABackupIsNone(t *testing.T) {
+	t.Parallel()
+	dir, _ := withMail(t)
+	archive := append(make([]byte, 512), dt.Must(os.ReadFile(backUp(t, dir)))...)
+	if _, err := devicedir.ReadBackup(bytes.NewReader(archive), int64(len(archive))); err == nil {
+		t.Error("the next backup would replace it")
+	}
+}

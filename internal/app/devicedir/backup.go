@@ -133,8 +133,8 @@ func badBackup(cause error) error {
 }
 
 // ReadBackup reads enough of a backup to tell what secret it needs.
-func ReadBackup(file io.ReaderAt, size int64) (*Backup, error) {
-	file, b := patchyFile{file, size}, new(Backup)
+func ReadBackup(raw io.ReaderAt, size int64) (*Backup, error) {
+	file, b := durable.PatchyFile{File: raw, Size: size, DiskWorks: func() bool { return durable.EitherEndReads(raw, size) }}, new(Backup)
 	if b.entries, b.unlisted = listEntries(file, size); b.unlisted == errNewerBackup {
 		return nil, b.unlisted
 	} else if b.unlisted != nil {
@@ -142,6 +142,9 @@ func ReadBackup(file io.ReaderAt, size int64) (*Backup, error) {
 		if b.entries, err = findEntries(file, size); err != nil {
 			return nil, err
 		}
+	}
+	if len(b.entries) > 0 && b.entries[0].at != headerSize+int64(len(b.entries[0].name)) {
+		return nil, badBackup(errors.New("it begins with something else")) // as an archive does that holds one
 	}
 	data, err := b.small(keyFile)
 	if err != nil {

@@ -136,3 +136,34 @@ func TestAStoreThatIsPutBackFindsItsFilesThoughAnotherHasRun(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEarlierStoreErasesNoFileOfALaterOne(t *testing.T) {
+	t.Parallel()
+	dir, _ := withMail(t)
+	text, earlier, later := bytes.Repeat([]byte("a long text "), 20_000), t.TempDir(), t.TempDir()
+	copyStore := func(from, to string) {
+		for _, name := range []string{"mail.db", "mail.db-wal", "mail.db-ages"} {
+			dt.Check(os.WriteFile(filepath.Join(to, name), dt.Must(os.ReadFile(filepath.Join(from, name))), 0o600))
+		}
+	}
+	copyStore(dir, earlier)
+	d := dt.Must(open(hasty(dir, first)))
+	dt.Must(d.Send(t.Context(), "bilal", []byte("A report follows"), ""))
+	dt.Must(d.Send(t.Context(), "bilal", text, ""))
+	dt.Check(d.Close())
+	files := bulkFiles(dir)
+	copyStore(dir, later)
+
+	copyStore(earlier, dir)
+	d = dt.Must(open(hasty(dir, first)))
+	dt.Must(d.Send(t.Context(), "bilal", []byte("From the earlier store"), ""))
+	for ctx := dt.Context(t); slices.Equal(bulkFiles(dir), files); time.Sleep(50 * time.Millisecond) {
+		dt.Check(ctx.Err()) // the store has yet to sweep
+	}
+	dt.Check(d.Close())
+	copyStore(later, dir)
+	dt.Must(listing(hasty(dir, first)))
+	if got := bulkFiles(dir); !slices.Equal(got, files) {
+		t.Errorf("it has %d of %d files", len(got), len(files))
+	}
+}

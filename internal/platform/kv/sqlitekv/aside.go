@@ -93,23 +93,3 @@ func (db *DB) reclaimBulk() {
 		db.Disk.Remove(aside)
 	}
 }
-
-// sweep removes the files that a crash or a failed commit has left without a row. A store that may have
-// lost rows unseen, as one that was put back has, cannot tell those from the files of a newer main file.
-func (db *DB) sweep() {
-	if db.swept || db.BulkDir == "" || db.untrimmed {
-		return
-	}
-	db.swept = true
-	_, unnamed := sortBulk(db.BulkDir, func(file []byte) (named bool, err error) {
-		err = db.use(func() (err error) { named, err = db.names(file); return err })
-		return named, err
-	})
-	if db.Damage().Unnamed {
-		db.swept = db.snapshots == 0 && moveBulk(db.Disk, db.BulkDir, filepath.Join(db.BulkDir, AsideDir), unnamed) == nil
-		return
-	}
-	for _, name := range unnamed {
-		db.removeBulk([][]byte{fileNamed(name)})
-	}
-}

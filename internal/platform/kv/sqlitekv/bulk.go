@@ -3,7 +3,6 @@ package sqlitekv
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -99,8 +98,7 @@ func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][
 		}
 	}
 	for _, group := range groups {
-		file := make([]byte, 12)
-		rand.Read(file)
+		file := db.newFileName()
 		files = append(files, file)
 		contents, paths := db.pack(group, file)
 		if err := db.makeWay(int64((len(contents)+pageSize)*len(paths)), leaving); err != nil {
@@ -183,15 +181,4 @@ func (db *DB) checkBulkDir() error {
 func (db *DB) names(file []byte) (bool, error) {
 	found, err := db.number("SELECT 1 FROM rows WHERE file = ? LIMIT 1", file)
 	return found == 1, err
-}
-
-// removeBulk need not be durable: without their rows the files cannot be read.
-func (db *DB) removeBulk(files [][]byte) {
-	for _, file := range files {
-		for _, path := range []string{db.bulkPath(file), db.bulkPath(file) + twinSuffix} {
-			if _, err := os.Lstat(path); err == nil && (db.snapshots > 0 || db.Disk.Remove(path) != nil) {
-				db.swept = false
-			}
-		}
-	}
 }

@@ -76,13 +76,14 @@ func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 	}
 	rows, made, err := db.writeBulk(writes, leaving)
 	if err == nil {
+		db.renewMark(made)
 		err = db.commit(rows, leaving)
 	}
 	if err != nil && !db.untrimmed {
 		db.removeBulk(made)
 		db.takeBack()
 	} else if err != nil {
-		db.swept = false // the commit may yet be found on the disk, with rows that name them
+		db.letGo(made...) // the commit may yet be found on the disk, with rows that name them
 	}
 	return err
 }

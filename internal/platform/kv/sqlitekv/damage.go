@@ -33,6 +33,7 @@ type damageRecord struct {
 	mu sync.Mutex
 	Damage
 	copies          copies
+	marks           marks
 	version, onDisk int
 }
 
@@ -40,6 +41,7 @@ type damageRecord struct {
 type damageRow struct {
 	Damage
 	Copies []CopyID `json:",omitempty"`
+	Mark   []byte   `json:",omitempty"`
 }
 
 func (r *damageRecord) change(f func(*Damage)) {
@@ -93,7 +95,7 @@ func (r *damageRecord) unsaved() (report []byte, version int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.version != r.onDisk {
-		report, _ = json.Marshal(damageRow{r.Damage, r.copies.ids})
+		report, _ = json.Marshal(damageRow{r.Damage, r.copies.ids, r.marks.newest()})
 	}
 	return report, r.version
 }
@@ -101,7 +103,7 @@ func (r *damageRecord) unsaved() (report []byte, version int) {
 func (r *damageRecord) saved(version int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.onDisk = version
+	r.onDisk, r.marks.stored = version, r.marks.newest()
 }
 
 // loadDamage adds the stored report to what has been found since the store was opened.
@@ -114,6 +116,7 @@ func (db *DB) loadDamage() error {
 	db.damage.mu.Lock()
 	defer db.damage.mu.Unlock()
 	db.damage.add(stored.Damage)
+	db.damage.marks.stored = stored.Mark
 	if !db.damage.copies.known {
 		db.damage.copies = copies{ids: stored.Copies, known: true}
 	}

@@ -37,18 +37,32 @@ func (db *DB) Snapshot(visit func(path string, contents io.Reader) error) error 
 		}
 	}
 	for _, name := range s.bulk {
-		file, err := os.Open(filepath.Join(db.BulkDir, name))
-		if err != nil {
-			return err
-		}
-		err = visit(file.Name(), file)
-		file.Close()
-		if err != nil {
+		if err := db.visitBulk(filepath.Join(db.BulkDir, name), visit); err != nil {
 			return err
 		}
 	}
 	// Once the store is closed, another may have been writing to those files.
 	return db.use(db.checkAnchors)
+}
+
+// visitBulk goes on past a bad sector. If that is news, an earlier copy may have what lay there, so the store then covers none.
+func (db *DB) visitBulk(path string, visit func(path string, contents io.Reader) error) error {
+	file, err := db.Disk.Open(path, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	patchy := durable.PatchyFile{File: file, Size: info.Size(), DiskWorks: func() bool {
+		if !db.isKnownBad(path) {
+			db.damage.forgetCopies()
+		}
+		return db.reads(unread{db.path, 0, pageSize})
+	}}
+	return visit(path, io.NewSectionReader(patchy, 0, info.Size()))
 }
 
 // Verify reads every page and every large value, so that any damage is dealt with and reported.

@@ -88,13 +88,14 @@ type DB struct {
 	salvaged  int
 	upkeep    *time.Timer
 	upkeepDue bool
-	swept     bool         // of bulk files that no row names
-	snapshots int          // being read, so no file may be removed or replaced
-	unfrozen  *sync.Cond   // on writing, when a snapshot ends
-	logged    atomic.Int64 // the log's size
-	logLength atomic.Int64 // and its file's
-	wentBack  bool         // the log has lost commits, and Repair has yet to run
-	foundLog  uint32       // the age of the commits that the log had at the start, or zero
+	swept     bool            // of bulk files that no row names
+	litter    map[string]bool // those that this run has let go of
+	snapshots int             // being read, so no file may be removed or replaced
+	unfrozen  *sync.Cond      // on writing, when a snapshot ends
+	logged    atomic.Int64    // the log's size
+	logLength atomic.Int64    // and its file's
+	wentBack  bool            // the log has lost commits, and Repair has yet to run
+	foundLog  uint32          // the age of the commits that the log had at the start, or zero
 
 	format, storedFormat int64 // the one that the next commit writes, and the one on disk
 
@@ -125,7 +126,7 @@ type DB struct {
 var _ kv.Backend = (*DB)(nil)
 
 func newDB(path string, options Options) *DB {
-	db := &DB{path: path, Options: options, format: formatPlain, whyClosed: errClosed, badSectors: make(map[string]bool)}
+	db := &DB{path: path, Options: options, format: formatPlain, whyClosed: errClosed, badSectors: make(map[string]bool), litter: make(map[string]bool)}
 	db.unfrozen = sync.NewCond(&db.writing)
 	if db.Disk == nil {
 		db.Disk = durable.System{}
@@ -232,6 +233,7 @@ func Open(path string, options Options) (*DB, error) {
 	if !db.wentBack || db.Repair == nil {
 		db.main.ages.noteRepaired()
 	}
+	db.findLitter()
 	db.planUpkeep()
 	return db, nil
 }
@@ -434,6 +436,9 @@ func (db *DB) Close() error {
 	if db.conn != nil {
 		db.settle() // every commit is safe without it
 		if db.readOnly == nil && db.checkAnchors() == nil {
+			if len(db.litter) > 0 {
+				db.sweep()
+			}
 			db.Hold(0)
 			db.restoreReserve()
 		}

@@ -88,3 +88,14 @@ func (db *DB) measureLogSurely() (wentBack bool, err error) {
 	}
 	return false, &os.PathError{Op: "read", Path: db.path + LogSuffix, Err: syscall.EIO}
 }
+
+// isKnownBad reports whether a bulk file holds a row that is in badSectors.
+func (db *DB) isKnownBad(path string) (known bool) {
+	db.use(func() error {
+		for key := range db.badSectors {
+			db.find([]byte(key), func(r row) error { known = known || db.bulkPath(r.file) == path; return nil })
+		}
+		return nil
+	})
+	return known
+}

@@ -2,6 +2,7 @@ package sqlitekv
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"path/filepath"
 	"sync/atomic"
@@ -125,6 +126,7 @@ func TestAFileThatCannotBeReadForALongWhileKeepsItsRow(t *testing.T) {
 	if got := contents(t, db); len(got) > 0 || len(db.Damage().Lost) != 1 {
 		t.Errorf("it lists %d rows, and reports %+v", len(got), db.Damage())
 	}
+	must(t, db.Snapshot(func(_ string, contents io.Reader) error { _, err := contents.Read(make([]byte, 1000)); return err }))
 	must(t, db.Close())
 	if got := contents(t, open(t, dir, durabletest.Hasty{})); got["itext"] != string(text.Value) {
 		t.Error("the row is gone")
