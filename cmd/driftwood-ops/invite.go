@@ -90,7 +90,7 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	}
 	invitations, err := e.Invite(ctx, e.bundle, names, c.ValidFor, func(taken desk.Taken) (bool, error) {
 		if c.Replace {
-			e.remarkWaiting(ctx, slices.Concat(taken.Working, taken.Revoked))
+			e.remarkWaiting(ctx, slices.Concat(taken.Working, taken.Revoked, taken.Joining))
 		}
 		return c.replace(taken, len(names))
 	})
@@ -139,12 +139,16 @@ func noteDisplayNames(d *desk.Desk, b *roster.Bundle, list *staff.List, invitati
 // replace shows the operator whom the list would cut off or let back in. Two people can have one
 // name, and a list may be older than a revocation.
 func (c *inviteCommand) replace(taken desk.Taken, listed int) (bool, error) {
+	if !c.Replace && len(taken.Working)+len(taken.Revoked) == 0 {
+		return false, nil
+	}
 	if !c.Replace {
 		cli.Remarkf("Left out %s with a device, working or revoked: %s.\n"+
 			"For a new phone of the same person, invite a list of just that name with --replace. Give a namesake another name, in a column headed \"device\".",
 			count(len(taken.Working)+len(taken.Revoked), "name"), desk.Some(slices.Concat(taken.Working, taken.Revoked)))
 		return false, nil
 	}
+	taken.Working = slices.Concat(taken.Working, taken.Joining)
 	for _, name := range taken.Working {
 		cli.Remarkf("%s has a working device. Whoever uses the invitation cuts it off, and gets its waiting mail.", name)
 	}
@@ -191,6 +195,9 @@ func (c *invitationsCommand) Run() error {
 	}
 	if unsure := states["maybe used"]; unsure > 0 {
 		defer cli.Remarkf("%d maybe used: a copy of this desk has given the name a device since.", unsure)
+	}
+	if begun := states["unfinished"]; begun > 0 {
+		defer cli.Remarkf("%d unfinished: the desk could not give the device its pass, so it must join again with the same invitation.", begun)
 	}
 	defer cli.Remarkf("%d used, %d open, %d expired, %d withdrawn.", states["used"], states["open"], states["expired"], states["withdrawn"])
 	return out.flush()

@@ -28,7 +28,7 @@ const (
 // Why an invitation could not be redeemed for now. It stays good.
 var (
 	ErrNoDesk   = errors.New("no enroller is online: ask the operator to run driftwood-ops redeem, then try again")
-	ErrNoAnswer = errors.New("no enroller answered: try again, and if that fails, ask the operator for a new invitation")
+	ErrNoAnswer = errors.New("no enroller answered: try again, and if that fails, tell the operator")
 )
 
 // Redeem gets the device its pass, and checks that the pass is for its keys and from the network

@@ -210,7 +210,7 @@ func (v *view) find(in *ops.Census, invited map[string]string) {
 			continue
 		}
 		at := slices.IndexFunc(found, func(p person) bool { return p.Name == name })
-		if at < 0 || found[at].Standing != wire.Enrolled {
+		if at < 0 || found[at].Standing != wire.Enrolled || invited[name] == "unfinished" {
 			isWhole := in.Knows(v.Roster.Cells[v.Roster.Home(name)].Name) && v.FoundCount == len(found)
 			v.Invited = append(v.Invited, invitation{name, invited[name], at < 0 && isWhole})
 		}

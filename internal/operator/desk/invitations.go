@@ -28,6 +28,7 @@ type Invited struct {
 
 	overtaken bool // something has been signed for its name since, at some desk
 	enrolled  bool // this ledger has given the name to a request since
+	passOwed  bool // it is spent on a device that the desk could not yet answer
 	maybeUsed bool // its enroller's key has, with another ledger, which may have been for this invitation; not stored
 	dated     bool // false for one that the first release made, which has only replaces
 	made      holder.Moment
@@ -41,7 +42,7 @@ func (i *Invited) Code(c *wire.Coder) {
 	c.Name(&i.Name)
 	c.Time(&i.Expires)
 	c.Time(&i.Used)
-	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated, &i.enrolled)
+	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated, &i.enrolled, &i.passOwed)
 	c.Fixed(i.salt[:])
 	c.Fixed(i.replaces[:])
 	c.Fixed(i.usedBy[:])
@@ -50,9 +51,11 @@ func (i *Invited) Code(c *wire.Coder) {
 	}
 }
 
-// State is used, maybe used, withdrawn, expired or open, as far as this desk has heard.
+// State is unfinished, used, maybe used, withdrawn, expired or open, as far as this desk has heard.
 func (i *Invited) State(now time.Time) string {
 	switch {
+	case i.unfinished():
+		return "unfinished"
 	case !i.Used.IsZero():
 		return "used"
 	case i.maybeUsed:
@@ -64,6 +67,8 @@ func (i *Invited) State(now time.Time) string {
 	}
 	return "open"
 }
+
+func (i *Invited) unfinished() bool { return i.passOwed && !i.Withdrawn && !i.enrolled }
 
 // follow notes whether the name has moved on since the invitation was made.
 func (i *Invited) follow(n *holder.Name) {
@@ -136,10 +141,11 @@ func (d *Desk) derive(purpose string, from []byte) [sha256.Size]byte {
 type Taken struct {
 	Working []string // an invitation would cut their devices off
 	Revoked []string // an invitation would let them back in
+	Joining []string // their invitations are unfinished, and still work for the devices that began
 }
 
 // Invite returns an invitation for each name. If some are taken, it asks replace whether to invite
-// those too, and otherwise returns nil for them. An invitation that is still open keeps its secret,
+// those too, and otherwise returns nil for them. An invitation that is still open or unfinished keeps its secret,
 // so a list can be run twice.
 func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, life time.Duration, replace func(Taken) (bool, error)) ([]*invite.Invitation, error) {
 	c, err := d.read(ctx, b, names)
@@ -151,12 +157,14 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 	}
 	// The operator is asked outside any transaction, and the invitations are for what she was shown.
 	var taken Taken
-	views := make(map[string]*holder.Name)
-	err = c.transact(func(*ledger) error {
+	views, joining := make(map[string]*holder.Name), make(map[string]*Invited)
+	err = c.transact(func(l *ledger) error {
 		for _, name := range names {
 			n := c.entries[name].read(c.roster)
 			views[name] = n
-			if n.Holder != nil || !n.Given() && n.Void.Holder != nil {
+			if record := l.invitation(name); record != nil && record.unfinished() && n.Holds(record.usedBy) {
+				taken.Joining, joining[name] = append(taken.Joining, name), record
+			} else if n.Holder != nil || !n.Given() && n.Void.Holder != nil {
 				taken.Working = append(taken.Working, name)
 			} else if n.Taken() {
 				taken.Revoked = append(taken.Revoked, name)
@@ -165,7 +173,7 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 		return nil
 	})
 	replacing := false
-	if err == nil && len(taken.Working)+len(taken.Revoked) > 0 {
+	if err == nil && len(taken.Working)+len(taken.Revoked)+len(taken.Joining) > 0 {
 		replacing, err = replace(taken)
 	}
 	if err != nil {
@@ -205,8 +213,11 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 	invitations, fingerprint := make([]*invite.Invitation, len(names)), b.Fingerprint()
 	return invitations, transact(d.folder, b, func(l *ledger) error {
 		for i, name := range names {
+			record := joining[name]
 			if n := views[name]; replacing || !n.Taken() {
-				record := d.invite(l, name, n, life)
+				record = d.invite(l, name, n, life)
+			}
+			if record != nil {
 				invitations[i] = &invite.Invitation{Name: name, Secret: d.secret(record), Fingerprint: fingerprint,
 					Expires: record.Expires, Addresses: someAddresses(b.Roster, name)}
 			}

@@ -186,3 +186,34 @@ func TestAnEnrollerIsNotDroppedTogetherWithTheCellOfItsDevices(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInvitationIsUnfinishedUntilItsDeviceGetsItsPass(t *testing.T) {
+	s := newScene(t, roster.KeepingCells)
+	down := s.stopLastKeeper()
+	made := s.invite(s.there, time.Hour)
+	expect := func(state string, inSheet bool) {
+		t.Helper()
+		_, err := s.do(s.there, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
+			again, err := d.Invite(t.Context(), s.Bundle, []string{s.name}, time.Hour, func(desk.Taken) (bool, error) { return false, nil })
+			if err == nil && inSheet != (again[0] != nil && again[0].Secret == made.Secret) {
+				t.Errorf("while it is %s, the list gives %v", state, again[0])
+			}
+			return nil, err
+		})
+		s.Must(err)
+		records, err := desk.Invitations(s.there, s.Bundle)
+		if s.Must(err); records[0].State(s.Time()) != state {
+			t.Errorf("it is %s, not %s", records[0].State(s.Time()), state)
+		}
+	}
+	for range 2 {
+		s.want(s.redeem(s.there, sim.Online, made, s.first).Err, desk.ErrNotStored)
+		expect("unfinished", true)
+	}
+	for _, r := range down {
+		r.Start()
+	}
+	s.Run(sim.Soon)
+	s.Must(s.redeem(s.there, sim.Online, made, s.first).Err)
+	expect("used", false)
+}

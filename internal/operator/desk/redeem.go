@@ -31,6 +31,7 @@ type caller struct {
 	invited *Invited
 	text    []byte
 	request *card.Request
+	first   bool // its call is the one that spent the invitation
 }
 
 func (d *Desk) caller(l *ledger, payload []byte) *caller {
@@ -101,7 +102,40 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	}
 	c.leaveWithKeepers()
 	c.answer(redemptions, callers)
+	c.noteOwedPasses(redemptions, callers)
 	return redemptions, c.storedEnds(), nil
+}
+
+// noteOwedPasses records whose invitations are spent without a pass, and whose no longer are. That is only for the
+// operator to see, so no answer waits for a ledger that cannot be written.
+func (c *command) noteOwedPasses(redemptions []*Redemption, callers []*caller) {
+	owed := make(map[invite.ID]bool)
+	for _, from := range callers {
+		if from != nil && from.first {
+			owed[from.call.ID] = true
+		}
+	}
+	for i, r := range redemptions {
+		switch from := callers[i]; {
+		case r == nil || r.Err != nil || r.Refusal != invite.Granted && !from.first:
+		case from.invited.passOwed:
+			owed[from.call.ID] = false
+		default:
+			delete(owed, from.call.ID)
+		}
+	}
+	if len(owed) == 0 {
+		return
+	}
+	_ = transact(c.folder, c.bundle, func(l *ledger) error {
+		for id, is := range owed {
+			if record := l.issued(id); record != nil && !record.Used.IsZero() {
+				record.passOwed = is
+				l.putInvitation(record)
+			}
+		}
+		return nil
+	})
 }
 
 // readForCalls does not wait for a cell whose relays the operator does not know, which would hold up the other calls.
@@ -237,7 +271,7 @@ func (c *command) redeem(l *ledger, from *caller) (_ invite.Refusal, again bool)
 		e.trial.invited, e.trial.made = true, n.Moment()
 	}
 	if !used {
-		record.Used, record.usedBy = now, id
+		record.Used, record.usedBy, from.first = now, id, true
 		l.putInvitation(record)
 	}
 	return invite.Granted, again && e.trial == nil && !c.resumed[record.Name]
