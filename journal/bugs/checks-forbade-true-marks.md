@@ -11,7 +11,7 @@
 A replacement's text passed a lost phone's unfinished one with no gap. [The rule of places](../order.md) ends that.
 
 **Excuses that are gone.** `checkOnceByName` was off after any change to the cell, for any restored sender, and once a sender had waited 30 s. It now allows a repeat only if it is marked, and then only after such a change or wait.
-A cell that was lost with its acks is still excused. `read` no longer lets a restored sender repeat mail to a new phone out of order, except after such a loss.
+A cell that was lost with its acks is still excused. `read` no longer lets a restored sender repeat mail to a new phone out of order, except after such a loss. `checkOrderByName` no longer spares a sender that was copied or revoked.
 
 **Excuses that stay (T7).** `fillsUnprovenGap` allows a `late` repeat behind a gap if the only relays with the ack are burned, or if two or more have it and all are down. The phone then has two sure owners' word that there is no ack,
-and to drop the message could lose it. One relay that is down excuses nothing. Mail of a copied or revoked sender may be out of order, but must be marked.
+and to drop the message could lose it. One relay that is down excuses nothing.

@@ -137,6 +137,9 @@ func (v *correspondent) moveTip(h *held, at place, now wire.Date, ahead bool) {
 	if isGuess || (l.Break && !h.continues) || (at == unproved && !(v.unplaced && names(l, v.tip))) {
 		v.joinedAt, v.joinedOnGuess = now, isGuess || (v.joinedOnGuess && written <= v.joinedAt)
 	}
+	if !isGuess && l.Break && names(l, v.tip) && written >= v.highest {
+		v.joinedOnGuess = false // the relays have timed a later message of that chain
+	}
 	if l.Break {
 		now = now.Add(timers.DateMargin)
 	}

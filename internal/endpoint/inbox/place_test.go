@@ -275,3 +275,13 @@ func TestAFormerPhonesAckThatDoesNotCountMarksItsMessage(t *testing.T) {
 	r.has("pay 100")
 	r.Expect(r.in.List(0, 1)[0].MayRepeat, "it has no mark")
 }
+
+func TestTheRelaysTimeSupersedesAGuess(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	lost := bilal.writes("lost", shifted(-time.Minute), broken)
+	guess := bilal.writes("guess", guessed)
+	r.comes(guess, bilal.writes("timed", broken, after(guess)))
+	r.comes(lost)
+	r.has("guess", "timed", "lost*")
+}

@@ -66,8 +66,7 @@ func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 		if !sameName || m.savedIn == nil || m.savedIn.at >= later.sentAt || later.follows(m) {
 			continue
 		}
-		mayBeUnordered := m.From.copies > 0 || later.From.Revoked || m.Begun() && (d.Restored || n.replaced(d))
-		if mayBeUnordered && (in.Late || in.OrderUnknown || in.MayRepeat) {
+		if isRepeat := m.Begun() && (d.Restored || n.replaced(d)); isRepeat && (in.Late || in.OrderUnknown || in.MayRepeat) {
 			continue
 		}
 		// New owners wait for the old ones in the phone's place. It must then say that it does not know the order.

@@ -235,6 +235,9 @@ func (p places) show(s *marking, l note) (f fault) {
 	if l.afterBreak || (!proved && !(s.unplaced && namesTip)) {
 		s.joinedAt, s.joinedOnGuess = now, l.timing != timed || (s.joinedOnGuess && l.written <= s.joinedAt)
 	}
+	if l.timing == timed && l.afterBreak && namesTip && l.written >= s.highest {
+		s.joinedOnGuess = false
+	}
 	s.inTurn |= 1 << l.message
 	s.tip, s.unplaced, s.highest = l.message, !proved, max(s.highest, min(l.written, now))
 	return f
