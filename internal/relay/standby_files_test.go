@@ -34,7 +34,11 @@ func TestAStandbyLeavesTheFileOfALaptopThatIsOff(t *testing.T) {
 		r.Start()
 	}
 	to.Start()
+	to.SetFetchLimit(1000)
 	n.Run(5 * minute)
+	if file := to.Endpoint.Inbox(0, 1)[0].Attachments[0]; file.State != report.Pending {
+		t.Errorf("nobody would ask for a file that shows as %s", file.State)
+	}
 	to.SetFetchLimit(0)
 	n.Run(minute)
 	if file := to.Endpoint.Inbox(0, 1)[0].Attachments[0]; file.State != report.Complete {

@@ -389,7 +389,11 @@ func (f *Fetcher) moved(b wire.Blob) {
 // none. Until then its sender may only be away. That makes no answer: two relays may be wrong, and a notice starts the download again.
 func (f *Fetcher) lacking(b wire.Blob) {
 	w := f.wants[b]
-	if w == nil || w.answered {
+	if w == nil {
+		return
+	}
+	if w.answered {
+		f.setLapsed(w, true)
 		return
 	}
 	if w.isBody() {

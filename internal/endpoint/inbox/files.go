@@ -204,7 +204,7 @@ func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
 // answeredElsewhere takes the lost store's answer to a claim. It gives the owners that again with the message's ack, since
 // they keep a file until they have both.
 func (f *Files) answeredElsewhere(a *wire.Answer) {
-	c := f.Answered(a.Ref.ID)
+	c := f.Answered(a.Ref.ID, a.Kind)
 	f.in.ledger.noteClaimAnswer(c.From, c.ID, a.Kind)
 	f.answer(c.From, c.ID, a.Kind, nil)
 	if f.in.ledger.knows(c.From, c.Message) {
