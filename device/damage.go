@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -52,6 +51,10 @@ func lostPositions(found sqlitekv.Damage) (positions []uint64) {
 	return positions
 }
 
+func (d *Device) isReportedLost(pos uint64) bool {
+	return d.files != nil && slices.Contains(lostPositions(d.files.Damage()), pos)
+}
+
 func (d *Device) isGone(pos uint64) bool {
 	return !d.files.HasRow(rows.PositionKey(rows.InboxTable, pos))
 }
@@ -65,11 +68,15 @@ func (d *Device) sweepFiles(givenUp func(pos uint64) bool) error {
 	d.sweeping.Lock()
 	defer d.sweeping.Unlock()
 	found := d.files.Damage()
-	if !d.mayHaveLostHolders() || d.mayHaveMailAway() {
+	if !d.mayHaveLostHolders() {
 		return nil
 	}
 	positions := slices.DeleteFunc(lostPositions(found), func(pos uint64) bool { return !givenUp(pos) })
-	sweep, err := read(d, func() *endpoint.FileSweep { return d.core.SweepFiles(positions) })
+	d.turn(func() { d.core.GiveUpLost(positions) })
+	if d.mayHaveMailAway() {
+		return nil
+	}
+	sweep, err := read(d, d.core.SweepFiles)
 	for more := err == nil; more; {
 		more, err = read(d, func() bool { return sweep.Step() && (d.files.Damage().At.Equal(found.At) || !d.mayHaveMailAway()) })
 	}

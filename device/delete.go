@@ -14,7 +14,7 @@ import (
 func (d *Device) Delete(ctx context.Context, positions ...uint64) error {
 	return d.erase(ctx, positions, positions, func(pos uint64, done func(error)) {
 		d.core.Delete(pos, func(found bool) {
-			if found {
+			if found || d.isReportedLost(pos) {
 				done(nil)
 			} else {
 				done(ErrNoMessage)

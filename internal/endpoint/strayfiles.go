@@ -15,9 +15,14 @@ type FileSweep struct {
 	next   []byte // a row of the first
 }
 
-// SweepFiles starts one. It also gives up what the lost messages at these positions were still waiting for.
-func (e *Endpoint) SweepFiles(givenUp []uint64) *FileSweep {
-	e.inbox.Files().ReleaseLost(givenUp)
+// GiveUpLost ends what is left of the lost messages at some positions, in order: their places in their conversations, and the wait for their files.
+func (e *Endpoint) GiveUpLost(positions []uint64) {
+	e.index.ForgetReceived(positions)
+	e.inbox.Files().ReleaseLost(positions)
+}
+
+// SweepFiles starts a sweep.
+func (e *Endpoint) SweepFiles() *FileSweep {
 	e.shelf.BeginCensus()
 	// A stand-in moves into its message's row without a word to the shelf, so its table is read first.
 	return &FileSweep{e: e, tables: []byte{rows.StandInTable, rows.InboxTable, rows.OutboxTable, rows.UnsentTable}}

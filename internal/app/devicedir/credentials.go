@@ -7,11 +7,15 @@ import (
 	"io/fs"
 	"os"
 
+	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/protocol/card"
 )
 
 // A device that has joined keeps its identity and its card in two files each, since it opens no mail without them.
+
+// replacedSuffix is for an identity that a restore has found under a key which it lacks. That key file may yet be put back.
+const replacedSuffix = ".replaced"
 
 func parseSealed[T any](h *held, name string, sealed []byte, parse func([]byte) (*T, error)) (*T, error) {
 	data, err := h.unseal(name, sealed)
@@ -35,8 +39,10 @@ func load[T any](h *held, name string, parse func([]byte) (*T, error)) (*T, erro
 	if value != nil {
 		return value, nil
 	}
-	if value, _ = read(name + spareSuffix); value != nil {
-		return value, nil
+	for _, suffix := range []string{spareSuffix, replacedSuffix} {
+		if value, _ = read(name + suffix); value != nil {
+			return value, nil
+		}
 	}
 	return nil, err
 }
@@ -44,6 +50,9 @@ func load[T any](h *held, name string, parse func([]byte) (*T, error)) (*T, erro
 // credentials returns what the folder has so far of an identity and its card.
 func (h *held) credentials() (*card.Identity, *card.Card, error) {
 	identity, err := load(h, identityFile, card.ParseIdentity)
+	if errors.Is(err, box.ErrForged) {
+		err = fmt.Errorf("%w\nIf you have put back an earlier %s and its copy, put the later ones there again: they open the earlier mail too", err, keyFile)
+	}
 	if err != nil {
 		return nil, nil, h.lost(identityFile, err)
 	}

@@ -118,3 +118,22 @@ func TestABackupIsRestoredIntoAFolderWhoseKeysHaveGoneTheirOwnWay(t *testing.T) 
 		}
 	}
 }
+
+func TestKeysAndMailThatWereMovedAwayForARestoreOpenWhenTheyArePutBack(t *testing.T) {
+	t.Parallel()
+	dir, want := withMail(t)
+	path, earlier := backUp(t, dir), t.TempDir()
+	moveOut := func(to string) {
+		for _, file := range dt.Must(filepath.Glob(filepath.Join(dir, "[km]*"))) {
+			dt.Check(os.Rename(file, filepath.Join(to, filepath.Base(file))))
+		}
+	}
+	dt.Check(hasty(dir, first).Protect(second))
+	moveOut(earlier)
+	dt.Check(errors.Join(restore(path, dir), hasty(dir, first).Protect(third)))
+	moveOut(t.TempDir())
+	copyOver(earlier, dir)
+	if got, err := listing(hasty(dir, second)); got != want {
+		t.Errorf("the device has %.200q, %v", got, err)
+	}
+}

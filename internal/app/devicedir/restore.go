@@ -98,6 +98,11 @@ func (h *held) restoreLock(record *keyRecord) error {
 
 // restoreKeys leaves a card that is newer than the backup's.
 func (h *held) restoreKeys(record *keyRecord, sealed map[string][]byte) error {
+	if _, locked := load(h, identityFile, card.ParseIdentity); locked != nil && !h.has(keyFile) {
+		if err := h.disk().Rename(h.path(identityFile), h.path(identityFile+replacedSuffix)); err != nil {
+			return err
+		}
+	}
 	if err := h.restoreLock(record); err != nil {
 		return err
 	}

@@ -85,8 +85,7 @@ func TestAMessageThatIsAwayForAMonthComesBackWithItsPhoto(t *testing.T) {
 	text := strings.Repeat("A long report. ", 4000)
 	folder := withPhotos(t, "Look", text)
 	dt.Check(folder.LoseRow(rows.PositionKey(rows.InboxTable, 1)))
-	files, away := bulkFiles(folder.Dir), filepath.Join(t.TempDir(), "away")
-	textFile := files[slices.IndexFunc(files, func(path string) bool { return dt.Must(os.Stat(path)).Size() < int64(len(millPhoto)) })]
+	textFile, away := textFileIn(folder.Dir), filepath.Join(t.TempDir(), "away")
 	dt.Check(os.Rename(textFile, away))
 	for range 2 {
 		d := openAMonthLater(folder.Dir)
@@ -166,4 +165,20 @@ func TestAnEarlierStoreErasesNoFileOfALaterOne(t *testing.T) {
 	if got := bulkFiles(dir); !slices.Equal(got, files) {
 		t.Errorf("it has %d of %d files", len(got), len(files))
 	}
+}
+
+func TestDeletingAMessageThatIsAwaySucceedsAndLeavesNothing(t *testing.T) {
+	t.Parallel()
+	folder := withPhotos(t, strings.Repeat("A long report. ", 4000))
+	dt.Check(os.Remove(textFileIn(folder.Dir)))
+	d := dt.Open(t, folder.Dir, device.Options{Offline: true})
+	err := d.Delete(t.Context(), 1)
+	if c, _ := d.Conversations().Find("amina"); err != nil || c.Unread > 0 || len(bulkFiles(folder.Dir)) > 0 {
+		t.Errorf("it gives %v, and leaves %d unread and %v", err, c.Unread, bulkFiles(folder.Dir))
+	}
+}
+
+func textFileIn(dir string) string {
+	files := bulkFiles(dir)
+	return files[slices.IndexFunc(files, func(path string) bool { return dt.Must(os.Stat(path)).Size() < int64(len(millPhoto)) })]
 }

@@ -60,7 +60,7 @@ func (f Folder) destroyKeys() (err error) {
 	}
 	for _, name := range []string{keyFile, keyFile + spareSuffix, identityFile, identityFile + spareSuffix, cardFile, cardFile + spareSuffix,
 		trustFile, trustFile + spareSuffix, dealFile, dealFile + spareSuffix} {
-		for _, suffix := range []string{"", draftSuffix, plainSuffix, sealedSuffix} {
+		for _, suffix := range []string{"", draftSuffix, plainSuffix, sealedSuffix, replacedSuffix} {
 			err = errors.Join(err, unlessAbsent(durable.Shred(disk, f.path(name+suffix)))) // another program may be wiping too
 		}
 	}

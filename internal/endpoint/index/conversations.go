@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -275,10 +276,32 @@ func (x *Index) ForgetLost(id string) {
 			lost = append(lost, entry{table: p.table, pos: p.pos, order: order, conversation: id})
 		}
 	}
+	x.forget(lost)
+}
+
+// ForgetReceived is Remove for messages that could not be read when they were erased. The positions must be in order.
+func (x *Index) ForgetReceived(positions []uint64) {
+	erased := rows.Erased(x.store, rows.InboxTable)
+	if positions = slices.DeleteFunc(slices.Clone(positions), erased.Has); len(positions) == 0 {
+		return
+	}
+	var lost []entry
+	for key, p := range record.Values[place](x.store, []byte{rows.TimelineTable}, nil) {
+		if _, named := slices.BinarySearch(positions, p.pos); named && p.table == rows.InboxTable {
+			lost = append(lost, entry{table: p.table, pos: p.pos, order: ^record.Number(key), conversation: string(key[1 : len(key)-9])})
+		}
+	}
+	x.forget(lost)
+	for _, pos := range positions {
+		erased.Add(pos)
+	}
+}
+
+func (x *Index) forget(lost []entry) {
 	for _, e := range lost {
-		x.store.Delete(timelineKey(id, e.order))
+		x.store.Delete(timelineKey(e.conversation, e.order))
 		x.noteRemoval(&e)
-		x.tell(id, e.order)
+		x.tell(e.conversation, e.order)
 	}
 }
 

@@ -20,7 +20,7 @@ const mostInMemory = 128 << 20
 
 // salvageInMemory leaves the store's files as they are. The caller holds both locks.
 func (db *DB) salvageInMemory(unwritable error) error {
-	if db.main.length*pageSize > mostInMemory {
+	if db.main.length*pageSize > min(mostInMemory, freeMemory(db.system)/2) {
 		return kv.Damaged(unwritable)
 	}
 	copied, err := db.copyInMemory(onDisk(db.log.synced))

@@ -101,8 +101,13 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 
 // salvageSomehow gives up the reserve only if that may help, since another program could take it.
 func (db *DB) salvageSomehow(cause error) (changed bool, err error) {
-	mayOverwrite := db.Repair != nil // which a crash in the middle would call for
-	inPlace := mayOverwrite && db.mayGrow(db.main.count*pageSize, 0) != nil
+	// A crash in the middle would call for Repair. A program that ran out of memory would be killed at every try.
+	mayOverwrite := db.Repair != nil && memoryPerByte*db.main.count*pageSize <= freeMemory(db.system)
+	noRoom := db.mayGrow(db.main.count*pageSize, 0)
+	if noRoom != nil && !mayOverwrite && db.Repair != nil {
+		return false, noRoom
+	}
+	inPlace := mayOverwrite && noRoom != nil
 	try := func() (err error) { changed, err = db.salvageOnDisk(cause, inPlace); return err }
 	if !inPlace {
 		err = db.withReserve(try)

@@ -77,6 +77,7 @@ var (
 type DB struct {
 	path string
 	Options
+	system fs.FS // for freeMemory
 
 	// writing is held for all of a commit, a checkpoint or a salvage, and is taken first.
 	writing   sync.Mutex
@@ -126,7 +127,8 @@ type DB struct {
 var _ kv.Backend = (*DB)(nil)
 
 func newDB(path string, options Options) *DB {
-	db := &DB{path: path, Options: options, format: formatPlain, whyClosed: errClosed, badSectors: make(map[string]bool), litter: make(map[string]bool)}
+	db := &DB{path: path, Options: options, system: os.DirFS("/"), format: formatPlain, whyClosed: errClosed}
+	db.badSectors, db.litter = make(map[string]bool), make(map[string]bool)
 	db.unfrozen = sync.NewCond(&db.writing)
 	if db.Disk == nil {
 		db.Disk = durable.System{}
