@@ -6,7 +6,7 @@
 
 **Cause.** A store removes each file of `mail.bulk` that none of its rows names, on the guess that a crash of its own has left it.
 
-**Fix.** A restore and a join first move those files to `mail.bulk/replaced`. So does a store that may have lost rows unseen, such as an older `mail.db` that was put back by hand.
+**Fix.** A restore and a join first move those files to `mail.bulk/replaced`. So does any store with a file that is [not its own litter](store-that-is-put-back-erases-later-photos.md).
 Each store takes back from there what its rows name, and only `wipe` erases the rest. A backup no longer fails on a folder within `mail.bulk`, such as `lost+found`.
 
 **Cost.** Those files keep their room until the user deletes that folder, as `restore` tells her.

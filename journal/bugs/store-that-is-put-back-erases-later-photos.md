@@ -9,3 +9,11 @@
 **Script.** `cases/bug-ops-store-that-is-put-back-erases-later-photos`.
 
 Open.
+
+**Fix.** A store erases a file that no row names only on evidence that it is its own litter (`sqlitekv/litter.go`). Either this run has let go of it, or its name begins with the stored mark.
+Each commit that makes files replaces that mark, as does the first of each run, so only a commit that was cut short leaves such a file. Any other is set aside.
+
+**Cost.** One more sync for a commit that deletes files. A crash between that commit and their removal leaves them in `mail.bulk/replaced`, unreadable.
+A `mail.db` that was copied by hand, and not restored, shares its mark with the very next commit of its original.
+
+**Test.** `TestAnEarlierStoreErasesNoFileOfALaterOne`.
