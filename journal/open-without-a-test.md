@@ -9,7 +9,6 @@
 | K38, K39 | Deleted messages can come back after two faults of the disk. One run under all faults reported the like, perhaps wrongly. |
 | K71, K72 | A device can warn of damage that it does not have, and cannot always name what damage has cost. |
 | K75 | A roster that is dated far ahead keeps keys on a device until then. |
-| K79 | Quiet senders can wait behind busy ones in an overload. |
 | D10 | A repair in place has no bound on its memory. |
 
 ## With a file of their own

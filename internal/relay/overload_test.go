@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -82,19 +83,23 @@ func (c *polledCore) next() {
 	c.host.After(costOf(f)*c.unit, c.next)
 }
 
-// The cell carries about 1,300 messages a second, and is offered 2,400. Its third relay manages half of what the others admit.
-func TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload(t *testing.T) {
-	const loud, recipients, rate, seconds, step = 20, 20, 2400, 10, 10 * time.Millisecond
-	n, _, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 80})
-	var cores []*polledCore
+func restartPolled(n *sim.Network, unit time.Duration) (cores []*polledCore) {
 	for _, r := range n.Relays {
 		r.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-			cores = append(cores, &polledCore{Machine: start(h), host: h, net: n, unit: 16 * time.Microsecond, queues: make(map[host.Link][]wire.Frame)})
+			cores = append(cores, &polledCore{Machine: start(h), host: h, net: n, unit: unit, queues: make(map[host.Link][]wire.Frame)})
 			return cores[len(cores)-1]
 		}
 		r.Kill()
 		r.Start()
 	}
+	return cores
+}
+
+// The cell carries about 1,300 messages a second, and is offered 2,400. Its third relay manages half of what the others admit.
+func TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload(t *testing.T) {
+	const loud, recipients, rate, seconds, step = 20, 20, 2400, 10, 10 * time.Millisecond
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 80})
+	cores := restartPolled(n, 16*time.Microsecond)
 	n.Run(minute)
 	lead := n.Devices[loud].Endpoint.Status().Connected[0]
 	cores[slices.IndexFunc(n.Relays, func(r *sim.Relay) bool { return r.String() == lead })].unit *= 2
@@ -124,5 +129,37 @@ func TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload(t *testing.T) {
 	moved := len(slices.DeleteFunc(slices.Clone(n.Messages), func(m *sim.Message) bool { return !m.Received })) / seconds
 	if p99 := waits[len(waits)*99/100]; p99 > 2*second || moved < 1100 {
 		t.Errorf("%d messages moved in a second, and the quiet senders' p99 is %v", moved, p99)
+	}
+}
+
+// The cell carries about 350 messages a second. Each quiet sender writes half of an equal share.
+func TestKnownQuietSendersWhoShareOneRelayDoNotWaitForBusyOnesAtTheOthers(t *testing.T) {
+	known.Bug(t, "In an overload, people who all reach only one relay can wait behind busier ones", "quiet senders' messages")
+	const pairs, quiet, seconds, step = 8, 40, 8, 20 * time.Millisecond
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 2*pairs + quiet})
+	restartPolled(n, 64*time.Microsecond)
+	recipients, senders := n.Devices[:pairs], n.Devices[pairs:]
+	send := func(i int) *sim.Message { return senders[i].Send(recipients[i%pairs], 200) }
+	for i, d := range senders {
+		if send(i); i < pairs {
+			n.Sever(d, n.Relays[0])
+		} else {
+			n.Sever(d, n.Relays[1], n.Relays[2])
+		}
+	}
+	n.Run(minute)
+	var ofQuiet []*sim.Message
+	for range seconds * second / step {
+		for i := range pairs {
+			send(i)
+		}
+		for range 3 {
+			ofQuiet = append(ofQuiet, send(pairs+len(ofQuiet)%quiet))
+		}
+		n.Run(step)
+	}
+	due := ofQuiet[:len(ofQuiet)*(seconds-2)/seconds]
+	if late := len(slices.DeleteFunc(slices.Clone(due), func(m *sim.Message) bool { return m.Received })); late > len(due)/100 {
+		t.Errorf("%d of %d quiet senders' messages have waited for over 2 s", late, len(due))
 	}
 }

@@ -1,11 +1,13 @@
-# A newcomer without a pass counts as joined
+# A newcomer without a pass counted as joined
 
-**Who found it.** An independent test of the desk.
+**Who found it.** An independent review of the rule that three cells must have a first card.
 
-**How it shows.** One of three cells is down, and not the newcomer's own. His `join` says that no enroller answered, and to ask for a new invitation if that goes on. `invitations` shows his as `used`. A second `invite` says that he has a device, and drops his row from `invitations.csv`, though he still needs it.
+**How it shows.** One of three cells is down, so `join` gets no answer, and advises a new invitation. `invitations` says `used`, and another run of `invite` takes his row out of the sheet. Yet that invitation is the only one that works for him.
 
-**Cause.** The desk counts an invitation as used once it has signed the card. It keeps no note that the pass still [waits for another cell](a-lost-cell-took-a-name-with-it.md).
+**Cause.** The desk spends an invitation when it signs the card, and took that for the whole of joining.
 
-**Script.** `cases/bug-ops-newcomer-without-a-pass-counts-as-joined`.
+**Fix.** The ledger notes that the pass is owed. The invitation is then `unfinished`, and keeps its row. `join` says to tell the operator, whose `redeem` prints the reason.
 
-Open.
+**Test.** `TestAnInvitationIsUnfinishedUntilItsDeviceGetsItsPass`, and `cases/bug-ops-newcomer-without-a-pass-counts-as-joined`.
+
+**What is left.** If the desk is killed between signing and answering, or the answer is lost, the invitation shows as `used`. It still works for that device.
