@@ -22,10 +22,7 @@ func (c Conversations) Check(ctx context.Context, id string) (Conversation, erro
 	}
 	names := []string{found.ID}
 	if found.Team.ID != "" {
-		names = nil
-		for _, member := range found.Team.Members {
-			names = append(names, member.Name)
-		}
+		names = found.Team.Everyone()
 	}
 	fresh := c.d.refreshKeys(ctx, names)
 	found, err = c.Find(id)
@@ -60,8 +57,8 @@ func (d *Device) refreshKeys(ctx context.Context, names []string) (fresh bool) {
 // hasNewKey runs on the loop. It reports whether a message would go, unprotected or to one person, to a key that is not confirmed.
 func (d *Device) hasNewKey(conversation string) bool {
 	now := d.core.Conversation(conversation)
-	return now.KeyChanged || !now.Protected.Sending && slices.ContainsFunc(now.Team.Members, func(m Member) bool {
-		contact, _ := d.core.Contact(m.Name)
+	return now.KeyChanged || !now.Protected.Sending && slices.ContainsFunc(now.Team.Everyone(), func(name string) bool {
+		contact, _ := d.core.Contact(name)
 		return contact.KeyChanged
 	})
 }

@@ -58,13 +58,13 @@ func (u Unsent) finish(s *startedSend, p *place) {
 func (u Unsent) hurry(caller string) {
 	core, ahead := u.d.core, u.d.line.started
 	reachesCaller := func(s *startedSend) bool {
-		return s.id == caller || slices.ContainsFunc(core.Conversation(s.id).Team.Members, func(m Member) bool { return m.Name == caller })
+		return s.id == caller || slices.Contains(core.Conversation(s.id).Team.Everyone(), caller)
 	}
 	for len(ahead) > 0 && !reachesCaller(ahead[len(ahead)-1]) {
 		ahead = ahead[:len(ahead)-1]
 	}
 	for _, s := range ahead {
-		if isTeam(s.id) && (core.AwaitsWord() || len(core.Status().Connected) < 2 || !core.Teams().CatchUp(s.id, false)()) {
+		if isTeam(s.id) && (core.AwaitsWord() || len(core.Status().Connected) < 2 || !core.Teams().HasJudgedAll(s.id)) {
 			return
 		}
 		u.move(s, func(Outgoing, error) {})

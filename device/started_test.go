@@ -3,6 +3,7 @@ package device_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -46,6 +47,38 @@ func TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys(t *testing.T) {
 	}
 	var got device.Incoming
 	for _, want := range []string{"All is well", "Do not come", "HELP"} {
+		if got = dt.Next(t, bilal, got.Pos); string(got.Body) != want {
+			t.Fatalf("%q came in place of %q", got.Body, want)
+		}
+	}
+}
+
+func TestAnAnswerDoesNotOvertakeAPostAtAManagerWhoIsNotListed(t *testing.T) {
+	t.Parallel()
+	n, ctx, silent := dt.New(t, 1), dt.Context(t), new(atomic.Bool)
+	n.RelayLayer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+		return lookupDropper{start(h), silent}
+	}
+	n.StartRelays()
+	amina, bilal := n.Device("amina"), n.Device("bilal")
+	n.Absent("chen")
+	dt.Must(bilal.Teams().Set(ctx, "north", []device.Member{{Name: "amina"}}))
+	call := dt.Must(bilal.RollCalls().Start(ctx, device.Question{Text: "Safe?", To: []string{"amina"}}))
+	asked := dt.Next(t, amina, 0)
+	dt.Must(amina.Teams().Post(ctx, "north", []byte("Hello"), device.Terms{}))
+	dt.Must(bilal.Teams().Update(ctx, "north", device.TeamUpdate{Add: []device.Member{{Name: "chen"}}}))
+	dt.Must(bilal.Send(ctx, "amina", []byte("Chen has joined"), ""))
+	dt.Next(t, amina, asked.Pos)
+	for len(dt.Must(amina.Teams().Find("north")).Members) < 2 {
+		dt.Check(ctx.Err())
+	}
+	time.Sleep(3 * time.Second) // so that the post needs a look-up of its own for that newcomer
+	silent.Store(true)
+	dt.Check(amina.Unsent().Keep(ctx, "north@bilal", device.UnsentMessage{Text: "All is well", Terms: device.Terms{Key: "post"}}))
+	dt.Check(amina.Unsent().Start("north@bilal", "post", true))
+	dt.Must(amina.RollCalls().Answer(ctx, call.ID, device.Answer{State: device.Help}))
+	var got device.Incoming
+	for _, want := range []string{"Hello", "All is well", "HELP"} {
 		if got = dt.Next(t, bilal, got.Pos); string(got.Body) != want {
 			t.Fatalf("%q came in place of %q", got.Body, want)
 		}

@@ -229,3 +229,4 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 `TestABreakVoidsTheTriesThatAreUnderWay` required any new roster to begin a dead relay's 13 s again, which is [the bug](bugs/rosters-in-a-row-kept-mail-from-saved.md). Its roster now adds a silent relay, under the same limit.
 Two expected failures that tried seeds until one failed, for 300 relays and for wakes at 8 kbit/s, passed all their 8 and 60 seeds. They now play one, like other tests.
 `TestAPostIsNotRepeatedIntoALinkThatFell` is gone, since the same scenario now passes under the stricter limit of a minute.
+- `cases/lib/record3_check.py` no longer misses the rest of an outbox whose listing broke off. It also lets a `help` stand whose row has the later `safe` of a phone that was then replaced, [as the manual says](bugs/new-phone-ends-a-call-for-help.md). It still catches all 30 planted faults that apply.

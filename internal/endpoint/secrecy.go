@@ -4,6 +4,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/lists"
 )
 
 func (e *Endpoint) newGrants(encapsulate letter.Encapsulator) *grants.Set {
@@ -33,12 +34,7 @@ func (e *Endpoint) protectionChanged(name string) {
 func (e *Endpoint) protectionOf(c *report.Conversation) report.Secrecy {
 	names := []string{c.ID}
 	if c.Team.ID != "" {
-		names = nil
-		for _, member := range c.Team.Members {
-			if member.Name != e.env.Identity.Name {
-				names = append(names, member.Name)
-			}
-		}
+		names = lists.Without(c.Team.Everyone(), e.env.Identity.Name)
 	}
 	all, anyHeard := report.Secrecy{Sending: len(names) > 0, Receiving: true, NotBefore: e.grants.NotBefore()}, false
 	for i := 0; i < len(names) && (all.Sending || all.Receiving); i++ {

@@ -13,6 +13,4 @@ The caller's phone could then test a guess at a deleted question against its id.
 **Cost.** Six bytes in a note. A phone that has deleted the call cannot tell a repeated start from another question, so it asks again, with the mark `may_repeat`.
 A repeated `help` that had been ended stands again, since it may be meant anew.
 
-**A fault of the fix.** An independent attack found that a hidden repeat, while it was on its way, stood in for a new reminder. A caller that has lost a store now lets no question with a key stand in.
-
 **Tests.** `repeats_test.go` in `internal/app/rollcall`.

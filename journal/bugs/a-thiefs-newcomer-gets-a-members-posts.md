@@ -22,6 +22,4 @@ Before a post or a roll call it looks that phone up. If it has ended, the device
 
 **What cannot be known.** A revocation, by a device that has no link as it posts.
 
-**A fault of the fix.** Any member's list at first undid the user's decline, as an independent attack showed (`TestOnlyAManagersListEndsAMembersDeclineOfANewcomer`).
-
 **Tests.** `TestWhomAStolenPhoneAddedInSecretGetsNoPostAfterItsRevocation`, and the two after it.

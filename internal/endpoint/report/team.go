@@ -2,6 +2,7 @@ package report
 
 import (
 	"errors"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/team"
 )
@@ -69,6 +70,17 @@ type Team struct {
 	Doubts        []Doubt
 
 	Dropped []string // in the answer to an update, those whom it has removed
+}
+
+// Everyone names all who get the team's posts: its members, and a manager who has not listed herself.
+func (t Team) Everyone() []string {
+	names := slices.Clone(t.Managers)
+	for _, m := range t.Members {
+		if !slices.Contains(t.Managers, m.Name) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // A Doubt is a change that may be true, or may have been made after its signer lost her place or her phone. It counts

@@ -63,17 +63,25 @@ func (s *Set) CatchUp(typed string, afresh bool) (done func() bool) {
 	return func() bool {
 		since = cmp.Or(since, s.env.Now()-lookUpLife)
 		checking := toPost && slices.ContainsFunc(s.named(typed), func(h *held) bool { return s.checksSigners(h, since) })
-		if r := &s.reading; slices.ContainsFunc(s.named(typed), s.isManagedByAnother) {
-			if afresh || (!r.caughtUp && !r.running) {
-				afresh = false
-				s.read()
-			}
-			if r.running {
-				return false
-			}
+		if afresh && slices.ContainsFunc(s.named(typed), s.isManagedByAnother) {
+			afresh = false
+			s.read()
 		}
-		return !checking && !s.Judging(typed)
+		return s.HasJudgedAll(typed) && !checking
 	}
+}
+
+// HasJudgedAll is the part of CatchUp that waits for no look-up.
+func (s *Set) HasJudgedAll(typed string) bool {
+	if r := &s.reading; slices.ContainsFunc(s.named(typed), s.isManagedByAnother) {
+		if !r.caughtUp && !r.running {
+			s.read()
+		}
+		if r.running {
+			return false
+		}
+	}
+	return !s.Judging(typed)
 }
 
 // read begins a reading, or has the one that runs send a new check.
