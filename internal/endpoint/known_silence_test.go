@@ -1,8 +1,11 @@
 package endpoint_test
 
 import (
+	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -63,4 +66,25 @@ func TestKnownEveryDeviceHasALinkAMinuteAfterAMassStart(t *testing.T) {
 		n.Run(40 * milli)
 	}
 	n.Await("every device to have a link", minute, allHave(n, 1))
+}
+
+// A roster waits its turn among the other frames on a link, and a relay that is short of CPU falls far behind with those.
+func TestKnownARosterPassesTheBacklogBetweenRelays(t *testing.T) {
+	known.Bug(t, "An overload can feed itself", "in vain for every relay")
+	play(t, sim.Config{Cells: 3}, func(s *stage) {
+		for _, tap := range s.taps {
+			tap.Speak = func(l host.Link, f wire.Frame) { s.After(90*second, func() { l.Send(f) }) }
+		}
+		for _, d := range s.Devices {
+			d.Kill()
+		}
+		s.Renew()
+		s.Confine(s.Mirror)
+		s.Confine(s.Recovery)
+		s.Publish(s.Relays[0])
+		s.Await("the first relay to have the roster", sim.Soon, func() bool { return s.Relays[0].Machine.Bundle().Rank() == s.Bundle.Rank() })
+		s.Await("every relay to have it", minute, func() bool {
+			return !slices.ContainsFunc(s.Relays, func(r *sim.Relay) bool { return r.Machine.Bundle().Rank() < s.Bundle.Rank() })
+		})
+	})
 }

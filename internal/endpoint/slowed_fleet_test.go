@@ -54,6 +54,15 @@ func TestKnownTheOneRelayInReachIsFoundBehindATokenBucket(t *testing.T) {
 	}
 }
 
+// Each phone's dials to the blocked relays keep its buffer full, and the roster waits behind them at every hop.
+func TestKnownARosterCrossesAChainOfNeighboursWhoseLinksHaveJustFallen(t *testing.T) {
+	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the burn")
+	play(t, sim.Config{Cells: 20}, func(s *stage) {
+		s.burnAtTheEndOfAChain()
+		s.Await("the burn", minute, s.from.Current)
+	})
+}
+
 // burnAmidChat lets the sender's link fall while it chats with its team. It then posts to some of them, and soon
 // afterwards there is a burn that its home relays lack.
 func (s *stage) burnAmidChat(from link, post, members int) {
@@ -100,4 +109,21 @@ func (s *stage) burnBehindABucket() {
 	s.Run(s.Between(minute, 2*minute))
 	s.Confine(d, honest)
 	s.hideAtOneRelay(d, honest)
+}
+
+// burnAtTheEndOfAChain leaves the sender only a chain of four neighbours, whose links all fall at about that time.
+func (s *stage) burnAtTheEndOfAChain() {
+	chain := s.Devices[:5]
+	s.put(lte, chain...)
+	for i, d := range chain[:4] {
+		s.Confine(d, sim.Parties(chain[max(i-1, 0):i+2])...)
+		d.Meet(chain[i+1])
+		chain[i+1].Meet(d)
+	}
+	for _, d := range chain {
+		s.After(s.Between(0, 45*second), func() { d.Delay, d.Radio.Rate, d.Radio.Buffer = 800*milli, thinnest.kbit*125, 30*second })
+	}
+	s.Run(45 * second)
+	s.Burn(s.Relays[0])
+	s.Publish()
 }

@@ -1,4 +1,4 @@
-# A link that slows just after the last roll
+# A link that slows just after the last roll (K49)
 
 This is open. A part that knocking added is fixed.
 
@@ -27,5 +27,7 @@ spends 12 s on datagrams before its first dial measures it. And if it falls betw
 
 We had a link that turns slow send its home relays a datagram at once, and stop waiting unless one came back quickly. With a liar in each cell, with all lying, and without UDP, that cut the misses from 39 of 108 runs to 4 of 72.
 But an overloaded fleet then never recovered (`TestAnOverloadedFleetRecovers`), so it went out again (bbdd4e2e, c2474fdb). Going by a prompt freshness proof spared that fleet, and left 20 misses in 72.
+
+**Without UDP it is now nearer.** A link that turns thin sends its home relays a datagram at once, and if none is answered its dials no longer wait for the pass. At 30 kbit/s the median fell from 70 to 62 s, and the slowest from 76 to 68.
 
 **Tests.** `TestAnswersThatWereAskedForApartAreAskedForAgainTogether`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll` for what is open.

@@ -1,4 +1,4 @@
-# A link that slows just as it is blocked
+# A link that slows just as it is blocked (K48, K54, K57)
 
 This is open, and a part is mended.
 
@@ -36,4 +36,21 @@ has not come before they leave asks for the roster after 76 s at best. That does
 
 **The simulation's 12 of 12 was luck.** On fresh seeds some runs are late with no datagram lost, so that case is open too.
 
-**Tests.** `TestMostSearchesAreInTimeOnALinkThatFellAsItWasBlocked`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked` for what is open.
+**Chains and throttles have the same cause.** On real packets, a phone in a chain of neighbours (K54) went on dialling, knocking and asking at about twice its fallen link's rate, so the roster met a full buffer at each hop.
+Two runs took 59 and 62 s. A token bucket (K57) makes a link seem quick without any fall. The simulation shows both, now that its links can drop datagrams and charge for blocked dials.
+
+**The ledger does not help.** It [learns from answers](mail-filled-a-link-that-had-slowed.md), and here there are none. So we tried to fit what a silent device sends into 2 kbit/s. These are the late runs of 16, with that simulation.
+
+| | Token bucket | Fall and block |
+| --- | ---: | ---: |
+| As it is | 8 | 10 |
+| Dials wait until 47 s, and all else waits while a claim is fetched | 4 | 6 |
+| And knocks come only every 4 s | 0 | 2 |
+| Only the knocks, and only while datagrams leave | 8 | 8 |
+| All of it, but dials wait only once a datagram has been answered | 8 | 6 |
+
+The third row is the lead to follow. We did not land it, since it brings every phone back from an ordinary break up to 4 s later. And by arithmetic, a link without UDP that falls to 30 kbit/s in a block would
+then miss the minute. None of the rows was tried on real packets.
+
+**Tests.** `TestMostSearchesAreInTimeOnALinkThatFellAsItWasBlocked`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`, `TestKnownTheOneRelayInReachIsFoundBehindATokenBucket`
+and `TestKnownARosterCrossesAChainOfNeighboursWhoseLinksHaveJustFallen` for what is open.

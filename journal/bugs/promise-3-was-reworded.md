@@ -2,14 +2,15 @@
 
 **Found by** an audit of the stated limits. Four misses at 2 kbit/s had become a table, under "no protocol can escape these limits", which nobody had shown. One row's round trip had been cut from 2 s to 0.7.
 
-**What is mended.** The README has the brief's promise again. The four tests and that row are back, in `internal/endpoint/known_thin_test.go`. All five still fail.
+**What is mended.** The README has the brief's promise again. The four tests and that row are back, in `internal/endpoint/known_thin_test.go`. One now passes.
 
-**What is open.** The misses themselves, and these others. The single budget for all unanswered bytes has not been attempted.
+**What is open.** None of the others has been shown to need more bytes than the link carries in a minute, so none is a stated limit.
 
-| Rows | Test |
+| Rows | State |
 | --- | --- |
-| K48, K49, K50, K51 | Each has had one, and a page of its own. |
-| K52 | Probably that of K50. The fleet's workloads were not run again. |
-| K56 | `TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach` |
-| K59 | `TestKnownTheOneHonestRelayOf300IsFoundOnASlowLink` |
-| K53, K54, K55, K57 | None in `go test`. They were seen only on real packets (`bench/links.sh`), and the simulation passes. |
+| K50, K52 | [Mostly fixed](mail-filled-a-link-that-had-slowed.md), by one ledger of unanswered bytes. |
+| K53, K59 | [Fixed](the-search-jammed-its-own-link.md). |
+| K48, K54, K57 | [Open](a-link-that-slows-as-it-is-blocked.md), each with a test. |
+| K49, K51 | Open, each with a test and a page of its own. |
+| K55 | It did not show again: 54 s on real packets. Both late runs had over a third of their packets delayed by the machine. `TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised` holds it. |
+| K56 | Open: `TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach`. Dials of 11 s, with rarer knocks, passed 8 seeds. But each sends seven packets in place of five, which would worsen K48. |
