@@ -27,6 +27,7 @@ type unreported struct {
 	none bool // the table is known to be empty
 
 	sent     []*wire.Acknowledge
+	sentAt   time.Duration
 	question uint64 // that followed them on each link, so that its reply shows them to have come
 	replied  []roster.Key
 	tries    int
@@ -97,7 +98,7 @@ func (u *unreported) send() {
 		}
 		last := acks[len(acks)-1].Answer
 		ask := &wire.Ask{Question: in.env.Chance.Uint64(), From: last.From, To: last.To, IDs: []wire.ID{last.Ref.ID}}
-		u.sent, u.question, u.replied = acks, ask.Question, nil
+		u.sent, u.sentAt, u.question, u.replied = acks, in.env.Now(), ask.Question, nil
 		for _, way := range in.owners.ways() {
 			for _, ack := range acks {
 				way.Send(ack)
@@ -120,9 +121,20 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 	if isSecond(&u.replied, owner) {
 		u.in.Reported(u.sent)
 		u.tries = 0
-		u.in.env.After(&u.alarm, 0, u.send)
+		u.in.env.After(&u.alarm, u.rest(), u.send)
 	}
 	return true
+}
+
+// rest is the pause after a batch that two owners have confirmed. Acks wait in no relay's line, so key marks would
+// take a busy cell from its mail. They rest for many times as long as the batch was held up.
+func (u *unreported) rest() time.Duration {
+	const times = 16
+	if last := u.sent[len(u.sent)-1].Answer; !last.Ref.ID.IsMark() || last.RunSum == (wire.ID{}) {
+		return 0
+	}
+	heldUp := u.in.env.Now() - u.sentAt - 2*u.in.links.Budget().RoundTrip()
+	return min(times*max(heldUp, 0), keyMarkDelay)
 }
 
 // Unreported signs up to so many answers that the owners may lack, for a pouch, and calls done once they may leave.
