@@ -54,7 +54,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		if !e.passed && !e.known && e.state != awaitsQuorum {
 			before = append(before, e)
 		}
-		h.passedLetter = h.passedLetter || (e.passed && !e.known && !in.ledger.overtaken(q.name, e.ref.ID, last))
+		h.passedLetter = h.passedLetter || (e.passed && !e.known && in.wouldBeMissed(e) && !in.ledger.overtaken(q.name, e.ref.ID, last))
 	}
 	listed, byTwo := in.isListed(q, h)
 	inState := func(s state) bool {
@@ -77,7 +77,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	for _, e := range before {
 		in.pass(q, e)
 	}
-	h.overruled, h.passedLetter = true, h.passedLetter || len(before) > 0 || byTwo
+	h.overruled, h.passedLetter = true, h.passedLetter || slices.ContainsFunc(before, in.wouldBeMissed) || byTwo
 	return false
 }
 

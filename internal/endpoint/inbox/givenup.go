@@ -39,6 +39,11 @@ func (in *Inbox) hasOpenNotice(h *held) bool {
 	return h.message.Fields.Has(label.LargeBody) && slices.Contains(in.env.Store.Get(noticeKey(h, h.ref.ID)), noticeOpen)
 }
 
+// wouldBeMissed is false for a text that its sender has given up, which leaves no gap.
+func (in *Inbox) wouldBeMissed(h *held) bool {
+	return !h.message.Fields.Has(label.LargeBody) || in.env.Store.Get(noticeKey(h, h.ref.ID)) == nil
+}
+
 // refuseIfGivenUp reports whether it has answered a letter.
 func (in *Inbox) refuseIfGivenUp(q *queue, h *held) bool {
 	if !in.hasOpenNotice(h) || !in.noOwnerHasBody(h) {
@@ -83,4 +88,4 @@ func (in *Inbox) GivenUpBodies() (blobs []wire.Blob) {
 }
 
 // WasGivenUp reports whether the letter's sender has said that its text will not come.
-func (o *Leftover) WasGivenUp() bool { return o.in.env.Store.Get(noticeKey(o.h, o.h.ref.ID)) != nil }
+func (o *Leftover) WasGivenUp() bool { return !o.in.wouldBeMissed(o.h) }
