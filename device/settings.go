@@ -18,8 +18,11 @@ func (d *Device) resume(o Options) error {
 	if err == nil && (o.Courier || stored.Courier) {
 		err = d.Camp().carry(true)
 	}
-	if bytesADay := cmp.Or(o.Lend, stored.LendingCap); err == nil && bytesADay != 0 && !o.Brief {
+	if bytesADay := cmp.Or(o.Lend, stored.LendingCap); err == nil && bytesADay != 0 && bytesADay != NoLending && !o.Brief {
 		err = d.lend(bytesADay)
 	}
 	return err
 }
+
+// NoLending, as Options.Lend, sets a stored cap aside for one run.
+const NoLending = -1

@@ -14,6 +14,13 @@ func TestLendingAndCarryingOutlastARestartAndEndWithTheCamp(t *testing.T) {
 	dt.Camp(t, lena)
 	dt.Check(lena.Lend(1_000_000))
 	dt.Check(lena.Camp().SetCourier(true))
+	dt.Check(lena.Close())
+	lena = dt.Open(t, dir, device.Options{GossipListen: options.GossipListen, Lend: device.NoLending})
+	if lena.Lending().Cap > 0 {
+		t.Error("she lends in a run that was told not to")
+	}
+	dt.Check(lena.Close())
+	lena = dt.Open(t, dir, options)
 	for _, on := range []bool{true, false} {
 		for range 2 {
 			if carries, lends := dt.Must(lena.Status()).Pouches.Courier, lena.Lending().Cap > 0; carries != on || lends != on {

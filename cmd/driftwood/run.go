@@ -20,13 +20,13 @@ import (
 
 type runCommand struct {
 	folder
-	Neighbour    []string `placeholder:"ADDRESS" help:"Another device to swap rosters with. Repeatable."`
-	GossipListen string   `placeholder:"ADDRESS" help:"Let other devices swap rosters with this one here."`
-	Discover     bool     `help:"Find neighbours by multicast DNS. This shows the local network that a Driftwood device is present."`
-	Courier      bool     `help:"Carry the sealed mail of this device's camp to the relays, and their replies back."`
-	Chat         bool     `help:"Serve the chat page, and print its link."`
-	ChatListen   string   `placeholder:"ADDRESS" help:"Serve the chat page on this loopback address, not on any free port."`
-	Lend         byteSize `placeholder:"SIZE" help:"Let the members of its camp reach the relays through this device, for up to so much a day, such as 200MB."`
+	Neighbour    []string  `placeholder:"ADDRESS" help:"Another device to swap rosters with. Repeatable."`
+	GossipListen string    `placeholder:"ADDRESS" help:"Let other devices swap rosters with this one here."`
+	Discover     bool      `help:"Find neighbours by multicast DNS. This shows the local network that a Driftwood device is present."`
+	Courier      bool      `help:"Carry the sealed mail of this device's camp to the relays, and their replies back."`
+	Chat         bool      `help:"Serve the chat page, and print its link."`
+	ChatListen   string    `placeholder:"ADDRESS" help:"Serve the chat page on this loopback address, not on any free port."`
+	Lend         *byteSize `placeholder:"SIZE" help:"Let the members of its camp reach the relays through this device, for up to so much a day, such as 200MB. With 0 it lends nothing, whatever its settings say."`
 }
 
 func (runCommand) Help() string {
@@ -34,10 +34,18 @@ func (runCommand) Help() string {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	if c.Lend != 0 && c.Lend < device.MinLending {
+	if c.lending() > 0 && c.lending() < device.MinLending {
 		return cli.WithStatus(cli.WrongCall, device.ErrBadLending)
 	}
 	return cli.Then(func() error { return c.serve(ctx) })
+}
+
+// lending is for device.Options.Lend.
+func (c *runCommand) lending() int64 {
+	if c.Lend == nil {
+		return 0
+	}
+	return cmp.Or(int64(*c.Lend), device.NoLending)
 }
 
 func (c *runCommand) serve(ctx context.Context) error {
@@ -48,7 +56,7 @@ func (c *runCommand) serve(ctx context.Context) error {
 	var hold *share.Hold
 	err := c.unlocking(func(o device.Options) (err error) {
 		o.Neighbours, o.GossipListen, o.Discover, o.Log = c.Neighbour, c.GossipListen, c.Discover, log
-		o.Courier, o.Lend = c.Courier, int64(c.Lend)
+		o.Courier, o.Lend = c.Courier, c.lending()
 		hold, err = share.Attach(ctx, share.Daemon, o)
 		return err
 	})
@@ -78,7 +86,7 @@ func (c *runCommand) warnIfInNoCamp(d *device.Device, log *slog.Logger) {
 	if c.Courier {
 		cli.Remarkf("This device is in no camp yet, so nobody hands it a pouch until 'driftwood camp join'.")
 	}
-	if c.Lend > 0 {
+	if c.lending() > 0 {
 		log.Warn("nobody can borrow this device's uplink until it is in a camp: see driftwood camp")
 	}
 }
