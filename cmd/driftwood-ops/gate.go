@@ -74,7 +74,7 @@ func (c *gateCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	first, _ := mirror.Current()
-	tally := &bridges.Tally{File: folder.UsageFile(), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links, Shut: shut.Has}
+	tally := &bridges.Tally{File: folder.UsageFile(), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links, Shut: shut.Has, CutOff: mirror.CutOff}
 	out := egress.New(egress.Config{Wired: true})
 	g := gate.New(gate.Config{Secret: secret, Roster: newest, Dial: out.DialContext, Lookup: out.Lookup(), Mirror: mirror, MaxLinks: c.Links, Owner: notes.Serve(shut.Serve(tally)), Shut: shut.Has})
 	tally.Open = g.OpenLinks

@@ -60,6 +60,7 @@ type Report struct {
 	Network string                  `json:"network"` // its fingerprint
 	Version uint64                  `json:"version"` // of its roster; zero if it has lost that
 	Bridges map[gate.Entrance]Count `json:"bridges"`
+	CutOff  bool                    `json:"cut_off,omitempty"` // from all relays
 }
 
 // A Prober asks gates and bridges how they are.
@@ -140,7 +141,7 @@ const (
 	InUse   Verdict = "in use"
 	Blocked Verdict = "probably blocked" // it answers the desk, and its links have collapsed
 	Unknown Verdict = "unknown"          // nobody uses it, or its gate does not say
-	Down    Verdict = "down"             // it does not lead the desk to a gate
+	Down    Verdict = "down"             // it does not lead the desk to a gate that reaches a relay
 )
 
 // Health is what was found out about a bridge.
@@ -201,6 +202,9 @@ func (p Prober) Count(ctx context.Context, pool []*Bridge) []Health {
 	markCollapsed(counts)
 	for i := range found {
 		h := &found[i]
+		if h.Verdict == Down {
+			continue
+		}
 		if h.Collapsed = counts[h.entrance()].Collapsed; h.Collapsed {
 			h.Verdict = Blocked
 		} else if h.Links > 0 {
@@ -216,6 +220,8 @@ func (p Prober) count(h *Health, ask func() (Report, error)) {
 	switch {
 	case err != nil:
 		h.Problem = err.Error()
+	case report.CutOff:
+		h.Verdict, h.Problem = Down, fmt.Sprintf("the gate at %s reaches no relay, so its bridges carry no mail", h.Gate.Address)
 	case report.Version < p.Roster.Roster.Version:
 		h.Problem = fmt.Sprintf("the gate at %s lacks roster %d: if that is published, start the gate with it", h.Gate.Address, p.Roster.Roster.Version)
 	}

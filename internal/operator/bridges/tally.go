@@ -34,6 +34,7 @@ type Tally struct {
 	MaxLinks int
 	Open     func() int               // the links that count towards MaxLinks; only Metrics needs it
 	Shut     func(gate.Entrance) bool // such a bridge is not missed
+	CutOff   func() bool              // may be nil
 
 	counts atomic.Pointer[map[gate.Entrance]Count]
 }
@@ -68,7 +69,7 @@ func (t *Tally) Keep(ctx context.Context, links func() map[gate.Entrance]int, lo
 }
 
 func (t *Tally) report() Report {
-	r := Report{Network: t.Network}
+	r := Report{Network: t.Network, CutOff: t.CutOff != nil && t.CutOff()}
 	if b := t.Roster(); b != nil {
 		r.Version = b.Roster.Version
 	}

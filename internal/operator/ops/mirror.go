@@ -29,6 +29,7 @@ const (
 type Mirror struct {
 	rosters *tracker
 	uploads uploads
+	relays  atomic.Int64 // that Follow is connected to
 	doubted atomic.Pointer[roster.Bundle]
 
 	mu   sync.Mutex
@@ -62,9 +63,14 @@ func (m *Mirror) Withholding() bool { return m.doubted.Load() == m.rosters.newes
 // Follow exchanges rosters with the relays until ctx ends.
 func (m *Mirror) Follow(ctx context.Context, c Client) {
 	c.follow(ctx, m.rosters, following{targets: seated, hand: true, work: func(_ target, s *session) error {
+		m.relays.Add(1)
+		defer m.relays.Add(-1)
 		return s.listen(mirrorKeepAlive, nil, nil)
 	}})
 }
+
+// CutOff reports whether Follow is in touch with no relay.
+func (m *Mirror) CutOff() bool { return m.relays.Load() == 0 }
 
 // Poll takes newer rosters from the listed mirrors until ctx ends. A mirror that is not listed itself needs
 // that, since publish does not come to it, and all the relays that it knows may be seized.
