@@ -8,8 +8,8 @@ import (
 
 // Recovered counts the messages that Recover has taken, those that it could not open, and those that only one relay had.
 type Recovered struct {
-	Taken, Unopened, Unconfirmed int64
-	Unsure                       bool // relays that are out of reach may have more
+	Taken, Unopened, Incomplete, Unconfirmed int64
+	Unsure                                   bool // relays that are out of reach may have more
 }
 
 // Recover takes into the inbox the mail that was saved for a phone which this one replaces, given that phone's backup
@@ -23,5 +23,5 @@ func (d *Device) Recover(backupPath, passphrase string) (*Recovered, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Recovered{int64(r.Taken), int64(r.Unopened), int64(r.Unconfirmed), r.Unsure}, nil
+	return &Recovered{int64(r.Taken), int64(r.Unopened), int64(r.Incomplete), int64(r.Unconfirmed), r.Unsure}, nil
 }

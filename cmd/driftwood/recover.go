@@ -54,6 +54,9 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	if found.Unopened > 0 {
 		err = errors.Join(err, fmt.Errorf("%d more could not be opened: another backup of that phone may have their keys", found.Unopened))
 	}
+	if found.Incomplete > 0 {
+		err = errors.Join(err, fmt.Errorf("%d more are long texts that the relays do not have whole, as when a sender gives one up: no backup can help", found.Incomplete))
+	}
 	if found.Unconfirmed > 0 {
 		err = errors.Join(err, fmt.Errorf("%d more were at one relay only, and so were not taken: try again in a few minutes", found.Unconfirmed))
 	}

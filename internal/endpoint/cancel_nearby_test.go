@@ -37,3 +37,16 @@ func TestARestoredSenderWithShortWakesAndNoRelaysSendsItsQueueNearby(t *testing.
 		t.Error("the queue has not left")
 	}
 }
+
+func TestARestoredSenderPacksNoCancelledMailWhileItConnects(t *testing.T) {
+	n, from, to, backup, order := cancelAfterBackup(t)
+	slowUplink, stick := n.NewCamp(from).Isolate(from), new(sim.Stick)
+	from.Restore(backup)
+	n.After(18*second, slowUplink.Heal)
+	from.Swap(stick)
+	sim.Bystander(n, from, to).Swap(stick)
+	n.Run(minute)
+	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
+		t.Errorf("it is %v, and was received: %v", state, order.Received)
+	}
+}

@@ -245,6 +245,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		Ended:        e.rollCalls.Ended,
 		MakeWay:      e.rollCalls.MakeWay,
 		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },
+		GaveUp:       func(name string) { e.nearby.StartAfresh(name) },
 		Moved:        func(name string) { e.nearby.FollowMail(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
 		InCamp:       func() bool { return !e.Camp().IsZero() },

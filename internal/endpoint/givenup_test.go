@@ -19,3 +19,80 @@ func TestTextsThatWereGivenUpHoldUpNoLaterMail(t *testing.T) {
 	n.AwaitSaved(2*minute, mail...)
 	n.AwaitReceived(2*minute, mail...)
 }
+
+func giveUpOnALink(from, to *sim.Device, size int) *sim.Message {
+	from.Rate = 20_000
+	long := from.Send(to, size)
+	from.Net.Await("its letter to go up the link", minute, func() bool { return to.Home()[0].Holds(long) })
+	long.GiveUp()
+	from.Rate = 0
+	return long
+}
+
+func expectNothingQueued(t *testing.T, to *sim.Device) {
+	t.Helper()
+	for _, r := range to.Home() {
+		if queued := r.Status().Queued; queued > 0 {
+			t.Errorf("%s counts %d letters as queued", r, queued)
+		}
+	}
+}
+
+func TestRelaysStopCountingATextThatWasGivenUp(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	giveUpOnALink(from, to, 1<<20)
+	n.Run(5 * minute)
+	expectNothingQueued(t, to)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	if gaps := to.Gaps(); len(gaps) > 0 {
+		t.Errorf("the recipient reports %v", gaps)
+	}
+}
+
+func TestACampStopsAwaitingTextsThatWereGivenUp(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	giveUpOnALink(v.town, v.member, 400_000)
+	giveUpOnALink(v.town, v.member, 1<<20)
+	later := v.town.Send(v.member, 100)
+	v.AwaitSaved(minute, later)
+	for range 5 {
+		restartDevice(v.member)
+		v.member.Swap(v.stick)
+		v.town.Swap(v.stick)
+	}
+	v.member.Swap(v.stick)
+	if warning := v.member.Status().Pouches.Warning; warning != "" || !later.Received {
+		t.Errorf("the later text has come: %v, and the warning is %q", later.Received, warning)
+	}
+	expectNothingQueued(t, v.member)
+}
+
+func TestGivingUpRecallsNoTextThatTheRelaysHave(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	poster := sim.Bystander(v.Network, v.member, v.second, v.courier, v.town)
+	v.town.Kill()
+	long := v.member.Send(v.town, 400_000)
+	for range 2 {
+		v.member.Swap(v.stick)
+		poster.Swap(v.stick)
+	}
+	long.GiveUp()
+	v.member.Swap(v.stick)
+	poster.Swap(v.stick)
+	sim.Thin(v.town)
+	v.town.Start()
+	v.AwaitReceived(60*minute, long)
+}
+
+func TestGivingUpStopsANearbyText(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	v.AwaitReceived(2*minute, v.member.Send(v.second, 100))
+	long, later := v.member.Send(v.second, 4<<20), v.member.Send(v.second, 100)
+	v.Await("its letter to leave", minute, func() bool { return len(long.Letters) > 0 })
+	long.GiveUp()
+	v.AwaitReceived(minute, later)
+	v.Run(minute)
+	if long.Received {
+		t.Error("all of it was sent")
+	}
+}

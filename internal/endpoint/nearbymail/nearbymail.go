@@ -81,6 +81,13 @@ func (x *Exchange) FollowMail(name string) {
 	}
 }
 
+// StartAfresh ends the link to a name, so that both ends let go of all that it has carried unanswered.
+func (x *Exchange) StartAfresh(name string) {
+	if m := x.Members.Find(name); m != nil {
+		m.Close()
+	}
+}
+
 // Ready implements members.Part.
 func (x *Exchange) Ready(m *members.Member) {
 	s := x.sessions[m]

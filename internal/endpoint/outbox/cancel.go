@@ -39,6 +39,8 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
 	if m := o.waiting[pos]; m != nil && pos <= o.synced && m.left && m.stage < acknowledged && m.holdsBack() {
 		o.endAsAbandoned(m)
+		o.reportGivenUp(m)
+		o.parts.GaveUp(m.row.Peer)
 	}
 	o.Cancel(pos, done)
 }

@@ -92,7 +92,7 @@ type heldSince struct{ time.Time }
 
 func (h *heldSince) Code(c *wire.Coder) { c.Time(&h.Time) }
 
-// AwaitsMarks reports whether mail for a name must not be given to a neighbour yet. A link to the relays may take longer than
+// AwaitsMarks reports whether mail for a name cannot be carried yet. A link to the relays may take longer than
 // one to the camp, so the mail waits for one. It does so only once, however short the device's runs are.
 func (o *Outbox) AwaitsMarks(name string) bool {
 	s := o.streams[name]

@@ -34,10 +34,10 @@ func (o *Outbox) LettersFor(name string) int {
 	return 0
 }
 
-// carriable returns a name's stream if its mail may leave, or nil.
+// carriable returns a name's stream if its mail may leave, or nil. It is the one rule for neighbours, couriers and sticks.
 func (o *Outbox) carriable(name string) *stream {
 	s := o.streams[name]
-	if s == nil || s.standing != addressed || o.stopped || o.parts.Cards.Revoked() {
+	if s == nil || s.standing != addressed || o.stopped || o.parts.Cards.Revoked() || o.AwaitsMarks(name) {
 		return nil
 	}
 	return s

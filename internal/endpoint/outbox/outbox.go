@@ -57,6 +57,8 @@ type Parts struct {
 	MakeWay func(name string) error
 	// LeaveMark has the device's own relays keep its ack of an id.
 	LeaveMark func(wire.ID)
+	// GaveUp follows the end of a long text that may be on its way to a neighbour.
+	GaveUp func(name string)
 	// Moved follows any change to what waits for a name. It must not change the outbox.
 	Moved  func(name string)
 	InCamp func() bool

@@ -18,9 +18,17 @@ import (
 const mostBeforeReport = 1024
 
 // Report tells a sender what became of its message.
-func (o *Outbox) Report(to string, r label.Report) {
+func (o *Outbox) Report(to string, r label.Report) { o.report(to, r) }
+
+// reportGivenUp tells a recipient not to await a text any longer.
+func (o *Outbox) reportGivenUp(m *message) {
+	id := m.ref.ID
+	o.report(m.row.Peer, label.Report{}, label.Field{Kind: label.GivenUp, Value: id[:]})
+}
+
+func (o *Outbox) report(to string, r label.Report, more ...label.Field) {
 	if len(o.streamTo(to).queue) < mostBeforeReport && !o.parts.Cards.Revoked() {
-		o.enter(to, parcel{fields: label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, &r)}}})
+		o.enter(to, parcel{fields: append(label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, &r)}}, more...)})
 	}
 }
 

@@ -81,6 +81,7 @@ func connect(t *testing.T) *rig {
 		Grants:       grants.New(r.Env, set, nil, grants.Hooks{MayUpload: func() bool { return false }}),
 		Ended:        func(uint64, *rows.Message) {},
 		LeaveMark:    func(wire.ID) {},
+		GaveUp:       func(string) {},
 		Moved:        func(string) {},
 		InCamp:       func() bool { return false },
 		MembersClock: func() (wire.Date, bool) { return 0, false },

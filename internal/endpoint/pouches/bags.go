@@ -136,10 +136,38 @@ func loadBags(env *env.Env) *bags {
 
 func (bs *bags) save(b *bag) { record.Put(bs.env.Store, b.key(), b) }
 
-// hasRoom leaves the disk enough for the device's own mail. Freed is what the new bytes replace.
-func (bs *bags) hasRoom(bytes, freed int64) bool {
+// makeRoom reports whether a bag can take some bytes, of which freed replace others, and leave the disk enough for the device's
+// own mail. Anybody can fill a stick with pouches, and no carrier can check them. So the oldest that came from sticks make way.
+// If one was real, its member's next pouch repeats it all.
+func (bs *bags) makeRoom(b *bag, from source, bytes, freed int64) bool {
 	store := bs.env.Store
-	return bs.bytes+bytes-freed <= pouch.MaxCarried && store.Failing() == nil && store.Take(bytes*9/8+shelf.ForTexts)
+	if store.Failing() != nil {
+		return false
+	}
+	excess, needsPlace := bs.bytes+bytes-freed-pouch.MaxCarried, bs.bySlot[b.slot] == nil && len(bs.all) >= pouch.MaxEntries
+	onDisk := bytes*9/8 + shelf.ForTexts
+	fits := store.Take(onDisk)
+	if !fits && from != fromMember {
+		return false // the swap fails, and the stick keeps all that it has
+	} else if !fits {
+		excess = max(excess, onDisk-store.Room()) // that room is free by the next try
+	}
+	doomed := make(map[*bag]bool)
+	for i := 0; i < len(bs.all) && (excess > 0 || needsPlace); i++ {
+		if other := bs.all[i]; other != b && (other.source == fromStick || (other.source == passing && from == passing)) {
+			doomed[other], needsPlace = true, false
+			excess -= other.pouch.size() + other.replies.size()
+		}
+	}
+	if excess > 0 || needsPlace {
+		return false
+	}
+	if len(doomed) > 0 {
+		bs.drop(func(other *bag) bool { return doomed[other] })
+		bs.displaced += len(doomed)
+		store.Sync(func() {})
+	}
+	return fits
 }
 
 // keep puts a pouch in the place of its member's last. It returns nil if there is no room, and then changes nothing.
@@ -153,7 +181,7 @@ func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
 	if from == fromMember && set.Size() > b.pouch.size() {
 		forReplies = min(bs.pouchBytes()+set.Size(), pouch.MaxCarried/4)
 	}
-	if !bs.hasRoom(set.Size()+forReplies, b.pouch.size()) || (!known && !bs.makePlace()) {
+	if !bs.makeRoom(b, from, set.Size()+forReplies, b.pouch.size()) {
 		return nil
 	}
 	if !known {
@@ -166,20 +194,6 @@ func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
 	return b
 }
 
-// makePlace reports whether there is one for another bag. Anybody can fill a stick with pouches, and no carrier can check them.
-// So the first that came from a stick makes way. If it was a real one, its member's next pouch repeats it all.
-func (bs *bags) makePlace() bool {
-	if len(bs.all) < pouch.MaxEntries {
-		return true
-	}
-	first := lists.Find(bs.all, func(b *bag) bool { return b.source != fromMember })
-	if first != nil {
-		bs.drop(func(b *bag) bool { return b == first })
-		bs.displaced++
-	}
-	return first != nil
-}
-
 // pouchBytes leaves out the replies, which need none of their own.
 func (bs *bags) pouchBytes() (bytes int64) {
 	for _, b := range bs.all {
@@ -190,7 +204,7 @@ func (bs *bags) pouchBytes() (bytes int64) {
 
 // addReplies reports whether there was room. Those to another pouch go.
 func (bs *bags) addReplies(b *bag, set pouch.Set, at time.Time) bool {
-	if !bs.hasRoom(set.Size(), 0) {
+	if !bs.makeRoom(b, b.source, set.Size(), 0) {
 		return false
 	}
 	if b.replies.id != set.ID {

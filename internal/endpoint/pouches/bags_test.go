@@ -65,3 +65,21 @@ func TestPouchesFromAStickTakeNoMembersPlace(t *testing.T) {
 		t.Errorf("it has %d bags, and the first member's is %v", len(bs.all), bs.bySlot[first])
 	}
 }
+
+func TestPouchesFromAStickTakeNoMembersBytes(t *testing.T) {
+	bs := loadBags(envtest.New(t, 1).Env)
+	first := bs.keep(pouch.Slot{1}, setFor(1), fromMember)
+	fill := func() {
+		b := bs.keep(pouch.Slot{2}, setFor(1), fromStick)
+		b.pouch.copies[0].size += pouch.MaxCarried - bs.bytes
+		bs.bytes = pouch.MaxCarried
+	}
+	for _, from := range []source{fromMember, fromStick, passing} {
+		if fill(); bs.keep(pouch.Slot{3, byte(from)}, setFor(1), from) == nil {
+			t.Fatalf("a pouch of source %d was refused", from)
+		}
+	}
+	if fill(); !bs.addReplies(first, setFor(1, 2), time.Time{}) || bs.bySlot[first.slot] != first || bs.bytes > pouch.MaxCarried {
+		t.Errorf("it has %d bytes, and the first member's bag is %v", bs.bytes, bs.bySlot[first.slot])
+	}
+}

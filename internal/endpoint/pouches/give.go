@@ -2,6 +2,7 @@ package pouches
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/members"
@@ -44,15 +45,20 @@ type edition struct {
 	roster, sent          uint64
 	undelivered, unpacked int
 	answers               wire.Serial
-	mayCarry, asks        bool
+	mayCarry, asks, held  bool
 }
 
 func (x *Service) edition(p *peer) edition {
 	_, undelivered := x.Outbox.Waiting()
 	return edition{
 		roster: x.env.Keeper.Bundle().Rank(), sent: x.Outbox.Last(), undelivered: undelivered, unpacked: x.unpacked,
-		answers: x.Inbox.History().Greeting(roster.Key{}).Serial, mayCarry: p.MayCarry(), asks: x.Inbox.AwaitsOwners(),
+		answers: x.Inbox.History().Greeting(roster.Key{}).Serial, mayCarry: p.MayCarry(), asks: x.Inbox.AwaitsOwners(), held: x.awaitsMarks(),
 	}
+}
+
+// awaitsMarks reports whether the outbox holds mail back for a little, since it may have been cancelled.
+func (x *Service) awaitsMarks() bool {
+	return slices.ContainsFunc(x.Outbox.Recipients(), x.Outbox.AwaitsMarks)
 }
 
 func (x *Service) reviewGiving() {

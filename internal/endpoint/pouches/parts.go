@@ -100,9 +100,14 @@ func (x *Service) longBodies() []wire.Blob {
 	return slices.DeleteFunc(x.Inbox.Files().AwaitedBodies(), func(b wire.Blob) bool { return b.Size <= pouch.MaxBlob || x.Shelf.Whole(b) })
 }
 
-// askForParts adds a request for the rest of each of those.
+// askForParts adds a request for the rest of each of those, and for each text that was given up, of which the relays then say that they lack it.
 func (p *packing) askForParts() {
 	bodies := p.longBodies()
+	for _, b := range p.Inbox.GivenUpBodies() {
+		if !slices.Contains(bodies, b) {
+			bodies = append(bodies, b)
+		}
+	}
 	p.env.Chance.Shuffle(len(bodies), func(i, j int) { bodies[i], bodies[j] = bodies[j], bodies[i] })
 	for _, b := range bodies[:min(len(bodies), mostParted)] {
 		have := p.Shelf.Stored(b) / wire.ChunkSize // a restart loses whatever else has come

@@ -56,9 +56,10 @@ type Service struct {
 	unstored   *packing   // of the last swap, until its caller says that the stick has it
 	unstoredOn roster.Key // that stick
 
-	peers    []*peer
-	ways     []*inbox.Carrier // of the last replies, which keep their letters in the inbox's queues
-	unpacked int              // how often replies have been opened in this run
+	peers      []*peer
+	ways       []*inbox.Carrier // of the last replies, which keep their letters in the inbox's queues
+	unpacked   int              // how often replies have been opened in this run
+	nextSupply host.Alarm       // of the blobs in the last replies
 
 	short      bool // of two home relays
 	shortSince time.Duration

@@ -125,7 +125,7 @@ func (s *Swap) review() {
 	case s.stage == connecting && !s.mayYetConnect(waited),
 		s.stage == posting && (s.post.unposted == 0 || s.post.isStalled(s.since)):
 		s.enter(delivering)
-	case s.stage == delivering && (waited >= timers.SwapPause || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.collects })):
+	case s.stage == delivering && !s.awaitsMarks() && (waited >= timers.SwapPause || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.collects })):
 		s.stage = packingOwn
 		s.packOwn()
 	}
@@ -224,7 +224,7 @@ func (s *Swap) Next() *pouch.Entry {
 func (s *Swap) Outcome() report.Swap {
 	s.outcome.Warning = s.Status().Warning
 	if s.bags.displaced > 0 {
-		s.outcome.Warning = fmt.Sprintf("a stick holds %d pouches, so the oldest %d have made way", pouch.MaxEntries, s.bags.displaced)
+		s.outcome.Warning = fmt.Sprintf("a stick holds %d pouches and %d GiB, so the oldest %d have made way", pouch.MaxEntries, pouch.MaxCarried>>30, s.bags.displaced)
 	}
 	if s.packed != nil && !s.mayCarry() {
 		s.outcome.Warning = "this device's pouch has none of its messages. " + s.env.Keeper.Gate().Advice()

@@ -57,7 +57,11 @@ func (x *Service) unpack(set pouch.Set, done func(good int)) {
 			x.takeCards(s, replies)
 			x.takeForOutbox(s, replies)
 			good := x.takeForInbox(s, replies)
-			x.takeBlobs(replies, x.env.Now()+2*timers.Vigil, func() { done(good) })
+			x.takeBlobs(replies, x.env.Now()+2*timers.Vigil, func() {
+				done(good)
+				// Neither a swap nor the next pouch waits any longer, but a letter may. Its text must still be here then.
+				x.supplyLate(replies, x.env.Now()+timers.LongestLag)
+			})
 		})
 	})
 }
@@ -202,6 +206,11 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 		// The inbox stores its answers for the next pouch, and the rest of what it says can't be heard.
 		visits[i] = inbox.Visit{Way: &inbox.Carrier{From: r.relay, Reply: func(wire.Frame) {}}, Frames: r.Frames, Unsure: r.Unsure, Takeover: r.Takeover}
 		x.ways = append(x.ways, visits[i].Way)
+		each(r, func(f *wire.Fetch) {
+			if way := visits[i].Way; f.Stop && f.Blob != nil && len(way.Lacks) < mostParted {
+				way.Lacks = append(way.Lacks, *f.Blob)
+			}
+		})
 	}
 	for i, r := range replies {
 		each(r, func(f *wire.Shown) { x.Inbox.Received(visits[i].Way, f) })
@@ -252,17 +261,28 @@ func (x *Service) repliedBy(replies []reply) time.Time {
 // another's body, or after a wait for the third owner. So this goes on until nothing more moves.
 func (x *Service) takeBlobs(replies []reply, until time.Duration, done func()) {
 	x.env.Host.After(timers.HoldLook, func() {
-		moved := false
-		for _, r := range replies {
-			moved = x.supply(r) || moved
-		}
-		if moved || (x.Inbox.Holding() && x.env.Now() < until) {
+		if x.supplyAll(replies) || (x.Inbox.Holding() && x.env.Now() < until) {
 			x.takeBlobs(replies, until, done)
 		} else {
 			x.log.keepQuestions(x.Inbox.Questions())
 			x.env.Store.Sync(done)
 		}
 	})
+}
+
+func (x *Service) supplyLate(replies []reply, until time.Duration) {
+	if x.supplyAll(replies) || (x.Inbox.Holding() && x.env.Now() < until) {
+		x.env.After(&x.nextSupply, timers.HoldLook, func() { x.supplyLate(replies, until) })
+	} else {
+		x.env.Store.Sync(func() {})
+	}
+}
+
+func (x *Service) supplyAll(replies []reply) (completed bool) {
+	for _, r := range replies {
+		completed = x.supply(r) || completed
+	}
+	return completed
 }
 
 // supply reports whether a reply has made any blob whole.

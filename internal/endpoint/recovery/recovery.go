@@ -50,10 +50,11 @@ type Run struct {
 	subject message         // of that letter
 	fetched int64
 
-	taken   int
-	missed  map[message]miss
-	movedAt time.Duration
-	look    host.Alarm
+	taken    int
+	missed   map[message]miss
+	bodiless map[message]*inbox.Leftover // a later letter may say that one was given up
+	movedAt  time.Duration
+	look     host.Alarm
 }
 
 // A message may have several letters, of which one is enough.
@@ -68,14 +69,15 @@ type miss uint8
 const (
 	unconfirmed miss = iota
 	unopened
+	incomplete
 )
 
-// mostMissed bounds what a liar's endless list can have counted.
-const mostMissed = 1 << 16
+// mostMissed bounds what a liar's endless list can have counted, and mostBodiless what a sender can have kept in memory.
+const mostMissed, mostBodiless = 1 << 16, 1 << 10
 
 // Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
 func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, backup *Backup, done func(report.Recovered, error)) *Run {
-	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, awaited: backup.awaited, done: done, missed: make(map[message]miss), movedAt: env.Now()}
+	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, awaited: backup.awaited, done: done, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
 	r.advance()
 	return r
 }
@@ -92,7 +94,9 @@ func (r *Run) Stop(cause error) {
 	result.Unsure = cause == nil && r.count(func(l *lister) bool { return l.last && !l.unsure }) < 2
 	for m, why := range r.missed {
 		switch {
-		case r.inbox.Knows(m.from, m.id):
+		case r.inbox.Knows(m.from, m.id), r.bodiless[m] != nil && r.bodiless[m].WasGivenUp():
+		case why == incomplete:
+			result.Incomplete++
 		case why == unopened:
 			result.Unopened++
 		default:
@@ -247,7 +251,10 @@ func (r *Run) finishTaking() bool {
 		r.Stop(report.ErrNoRoom)
 		return false
 	case inbox.BodyIsGone:
-		r.miss(unopened)
+		r.miss(incomplete)
+		if len(r.bodiless) < mostBodiless {
+			r.bodiless[r.subject] = r.taking
+		}
 	case inbox.Taken:
 		r.taken++
 	}

@@ -5,7 +5,8 @@ import "errors"
 // Recovered counts the messages that relays had kept for a former phone of the device's name, and that the device lacked.
 type Recovered struct {
 	Taken       int  `json:"taken"`       // into the inbox
-	Unopened    int  `json:"unopened"`    // the backup lacks the key, or the relays lack the long text
+	Unopened    int  `json:"unopened"`    // the backup lacks the key
+	Incomplete  int  `json:"incomplete"`  // the relays lack part of the long text
 	Unconfirmed int  `json:"unconfirmed"` // only one relay has it, so it may be a replay, and is not taken
 	Unsure      bool `json:"unsure"`      // relays that are out of reach may have more
 }

@@ -34,7 +34,7 @@ func (v *visit) fill() {
 		word := v.Owner.ReplyToRecipient(to, &wire.Ask{To: to.Name})
 		v.reply.Unsure, v.reply.Takeover, v.notYet = word.Unsure, word.Takeover, word.UnderWay
 		first, others := v.Claims.HeldFor(to, v.contact)
-		v.parts = slices.DeleteFunc(v.parts, func(f *wire.Fetch) bool { return !v.Claims.HoldsFor(to, *f.Blob) })
+		v.dropLackedParts(to)
 		forParts := min(len(v.parts), 1) * (costOf(blob.PageChunks*wire.ChunkSize) + wire.ChunkSize)
 		forBlobs := min(costOf(pouch.MaxBlob), v.load.Room-forParts-pouch.Room/16)
 		booked := v.fetchBlobs(first, forBlobs)
@@ -44,6 +44,17 @@ func (v *visit) fill() {
 		v.fetchParts(v.load.Room - booked)
 	}
 	v.awaitBlobs()
+}
+
+// dropLackedParts ends each request for a text that the relay does not hold. If it is sure of that, it says so.
+func (v *visit) dropLackedParts(to mailbox.Address) {
+	v.parts = slices.DeleteFunc(v.parts, func(f *wire.Fetch) bool {
+		lacked := !v.Claims.HoldsFor(to, *f.Blob)
+		if lacked && !v.reply.Unsure && !v.notYet {
+			v.load.Add(&wire.Fetch{Handle: wire.MaxFetches, Blob: f.Blob, Stop: true}) // no chunks have this handle
+		}
+		return lacked
+	})
 }
 
 // A turn is how far the reply has come through one sender's letters.

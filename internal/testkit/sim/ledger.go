@@ -76,6 +76,11 @@ func (l *Letter) Ack() *Ack { return l.To.Net.ackOf(l.Ref.ID, l.Sent.ToKey) }
 
 func (l *Letter) acknowledged() bool { return l.Ack() != nil }
 
+// wasGivenUpUnsaved reports whether the letter's sender has given its text up, and no two relays hold that.
+func (l *Letter) wasGivenUpUnsaved() bool {
+	return l.Message.givenUp && !slices.ContainsFunc(l.claims, func(c *claim) bool { return c.file < 0 && (c.saved || len(c.on) >= 2) })
+}
+
 // owed reports whether P2 still depends on a relay keeping the letter.
 func (l *Letter) owed() bool { return !l.acknowledged() && !l.Message.Received && !l.To.Revoked }
 
@@ -229,7 +234,7 @@ func (n *Network) enterAnswer(d *Device, a wire.Answer) {
 	if a.Kind == wire.Refused {
 		if l := n.Letters[a.Ref]; l != nil && l.garbled() {
 			l.refused = l.mended == nil || l.mended.garbled()
-		} else if l != nil && !n.Garbling {
+		} else if l != nil && !n.Garbling && !l.wasGivenUpUnsaved() {
 			n.Failf("P2: %s refuses %s, which is sound", d, l)
 		}
 		return
