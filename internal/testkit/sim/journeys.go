@@ -38,7 +38,7 @@ func Journeys(t *testing.T, config Config) *Network {
 	}
 	n.NewCamp(n.Devices[:3]...).Isolate()
 	n.Run(2 * minute)
-	mishaps := []func(){j.backUp, j.backUp, j.restore, j.restore, j.replace, j.burn, j.restartRelay, func() { j.stick = new(Stick) }}
+	mishaps := []func(){j.backUp, j.backUp, j.restore, j.restore, j.replace, j.burn, j.restartRelay, j.giveUp, func() { j.stick = new(Stick) }}
 	for range 5 {
 		for range 3 {
 			j.write()
@@ -68,6 +68,19 @@ func (j *journey) write() {
 	default:
 		SendSome(from, to, 1+j.IntN(3), 16+j.IntN(6000))
 	}
+	j.Run(10 * time.Second)
+}
+
+// giveUp has someone in town give up a long text whose letter has reached the relays.
+func (j *journey) giveUp() {
+	from, to := j.Bearers[j.names[3+j.IntN(2)]], j.Bearers[j.names[j.IntN(3)]]
+	from.Rate = 20_000
+	long := from.Send(to, 400_000+j.IntN(800_000))
+	j.Run(5 * time.Second)
+	if len(long.Letters) > 0 {
+		long.GiveUp()
+	}
+	from.Rate = 0
 	j.Run(10 * time.Second)
 }
 
@@ -130,14 +143,14 @@ func (j *journey) awaitAll() {
 		bulk += m.Size + 200_000*len(m.Files)
 	}
 	for trips := 0; len(j.owed()) > 0; trips++ {
-		if m := j.owed()[0]; trips > calmTrips+bulk>>19 {
+		if m := j.owed()[0]; trips >= calmTrips+bulk>>19 {
 			j.Failf("after %d calm trips %s is still on its way: received %v, %+v", trips, m, m.Received, m.Outgoing())
 		}
 		j.trip(time.Hour)
 	}
 }
 
-// owed lists the messages that a sender has yet to see delivered, and those that two relays hold for a phone which lacks them.
+// owed lists the messages that a sender has yet to see delivered, and those that two relays have taken for a phone which lacks them.
 func (j *journey) owed() []*Message {
 	return slices.DeleteFunc(slices.Clone(j.Messages), func(m *Message) bool {
 		if !m.From.Destroyed {
@@ -145,8 +158,6 @@ func (j *journey) owed() []*Message {
 				return false
 			}
 		}
-		to := j.Bearers[m.To]
-		holders := slices.DeleteFunc(to.Home(), func(r *Relay) bool { return !r.Holds(m) })
-		return m.Received || len(holders) < 2 || slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To != to })
+		return m.Received || m.givenUp || !slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == j.Bearers[m.To] && len(l.synced) >= 2 })
 	})
 }
