@@ -303,7 +303,7 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) error {
 	holders := d.ledger.Names(func(last *bridges.Dealt) bool { return slices.ContainsFunc(last.Hosts, isRetired) })
 	// An earlier run may have been cut off after it had logged their deals.
 	for _, name := range d.ledger.Names(func(last *bridges.Dealt) bool { return last.State != bridges.Delivered }) {
-		if slices.ContainsFunc(d.ledger.Knew(name), isRetired) {
+		if slices.ContainsFunc(d.ledger.Knew(name), isRetired) || d.ledger.MayHaveUnlistedDeal(name) {
 			holders = append(holders, name)
 		}
 	}

@@ -16,9 +16,10 @@ type Gap struct {
 }
 
 const (
-	// A seized gate can make up editions. These bound what it adds to a ledger at one time, and how far it pushes serials past the clock.
-	mostEditionsHeard = 16
-	mostSerialLead    = time.Hour
+	// A seized gate can make up notes. These bound what it adds to a ledger, and how far it pushes serials past the clock.
+	mostEditionsHeard    = 16 // at one time
+	mostRetirementsHeard = 32 // of one bridge
+	mostSerialLead       = time.Hour
 )
 
 func newNoteID() string { return rand.Text()[:16] }
@@ -62,34 +63,35 @@ func (l *Ledger) notesFor(g Gate) Notes {
 // bridges whose entrances it knows: its own, which it could refuse anyway, and those that have been retired before.
 func (l *Ledger) learn(h hearing, now time.Time) (changed bool) {
 	var missed []Edition
+	var heard []Retirement
 	noted := make(map[gate.Entrance][]Retirement)
 	for _, one := range h {
 		unknown := without(without(one.Editions, l.Editions), l.Gap.Editions)
 		missed = union(missed, unknown[:min(len(unknown), mostEditionsHeard)])
-		for _, r := range one.Retirements {
-			noted[r.Entrance] = append(noted[r.Entrance], r)
-		}
+		heard = union(heard, one.Retirements)
+	}
+	for _, r := range heard {
+		noted[r.Entrance] = append(noted[r.Entrance], r)
 	}
 	var retired []*Bridge
 	for _, b := range l.Pool(New, Reserve, Team, Personal, Retired) {
-		known := len(b.Retirements)
+		var news []Retirement
 		for _, g := range b.Gates() {
-			for _, r := range noted[g.Secret.EntranceOf(b.Host)] {
-				if !slices.Contains(b.Retirements, r) {
-					b.Retirements = append(b.Retirements, r)
-				}
-			}
+			news = union(news, without(noted[g.Secret.EntranceOf(b.Host)], b.Retirements))
 		}
+		switch room := max(mostRetirementsHeard-len(b.Retirements), 0); {
+		case len(news) > 0 && (room > 0 || b.Use != Retired):
+			b.Retirements = append(b.Retirements, news[:min(len(news), room)]...)
 		// A desk of release 3.0.0 left no notes. Its ledger, or a gate's list of what is shut, is all that shows its retirements.
-		if len(b.Retirements) == known && b.Use != Retired && h.hasShut(b) {
+		case b.Use == Retired && len(b.Retirements) == 0:
+			b.noteRetirement()
+		case b.Use != Retired && h.hasShut(b):
 			b.noteRetirement()
 			missed = append(missed, Edition{ID: newNoteID()})
-		} else if b.Use == Retired && b.Retirements == nil {
-			b.noteRetirement()
+		default:
+			continue
 		}
-		if len(b.Retirements) > known {
-			retired = append(retired, b)
-		}
+		retired = append(retired, b)
 	}
 	l.replace(retired, nil)
 	if len(missed) > 0 {
@@ -109,6 +111,12 @@ func (h hearing) hasShut(b *Bridge) bool {
 // CloseGap follows a deal to everyone, and takes the gap as it was then. One that has grown since stays open.
 func (l *Ledger) CloseGap(dealtOver Gap) {
 	l.Gap.Open = l.Gap.Open && len(without(l.Gap.Editions, dealtOver.Editions)) > 0
+}
+
+// MayHaveUnlistedDeal reports whether a name was dealt to again after a gap, and is not known to have had any deal since.
+func (l *Ledger) MayHaveUnlistedDeal(name string) bool {
+	arrivedSince := func(d *Dealt) bool { return d.State == Delivered && !d.At.Before(l.Gap.Noticed) }
+	return !l.Gap.Noticed.IsZero() && !l.Gap.Open && !slices.ContainsFunc(l.People[name].Deals, arrivedSince)
 }
 
 // mergeGaps leaves what both ledgers have missed.

@@ -72,3 +72,29 @@ func TestALyingGateNeitherUsesUpTheSerialsNorNamesAnotherSite(t *testing.T) {
 		t.Errorf("the path is %s", path)
 	}
 }
+
+func TestALyingGateCannotFillTheOtherGatesNotes(t *testing.T) {
+	l, lie := pool(t, 3, 6, 0), Notes{}
+	for range 1000 {
+		lie.Retirements = append(lie.Retirements, Retirement{newNoteID(), l.Pool(New)[0].entrance()})
+	}
+	l.learn(saying(lie), noon)
+	if passedOn := len(l.notesFor(Gate{}).Retirements); passedOn > mostRetirementsHeard || l.learn(saying(lie), noon) {
+		t.Errorf("the desk passes on %d notes, or learns them anew each time", passedOn)
+	}
+}
+
+func TestAPhoneMayHaveAnyBridgeUntilADealAfterTheGapIsDelivered(t *testing.T) {
+	l, amina := pool(t, 3, 6, 0), Wish{Recipient: phone("amina")}
+	dealTo(t, l, amina)
+	l.People["amina"].Latest().State = Delivered
+	l.learn(saying(Notes{Editions: []Edition{{ID: "missed"}}}), noon)
+	dealTo(t, l, amina)
+	l.CloseGap(l.Gap)
+	for _, want := range []bool{true, false} {
+		if l.MayHaveUnlistedDeal("amina") != want {
+			t.Errorf("with a deal that is %s, the answer is not %v", l.People["amina"].Latest().State, want)
+		}
+		l.People["amina"].Latest().State = Delivered
+	}
+}
