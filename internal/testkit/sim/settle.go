@@ -92,7 +92,7 @@ func (n *Network) living() []*Device {
 func (n *Network) outstanding(messages []*Message) (debts []string) {
 	for _, m := range messages {
 		to, from := n.Bearers[m.To], m.From
-		if to.Destroyed || to.Revoked || m.cancelled {
+		if to.Destroyed || to.Revoked || m.cancelled || (m.givenUp && !m.Saved) {
 			continue
 		}
 		sending := !from.Destroyed && !from.Revoked
