@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -56,8 +55,7 @@ func (db *DB) skippingLost(f func() error) error {
 			if err := db.confirmUnread(); err != nil {
 				return err
 			}
-			if errors.Is(lost, syscall.EIO) { // only wrong bytes show that it will never be read
-				db.badSectors[string(lost.key)] = true
+			if db.noteBadSector(lost) {
 				return nil
 			}
 			db.backlog.Set(kv.Write{Key: lost.key})
@@ -361,6 +359,10 @@ func (w *wreck) appendRows(rows []row, c *connection) ([]row, error) {
 		}, id)
 		if err = cmp.Or(err, garbled); err == nil {
 			_, err = w.store.valueOf(r)
+		}
+		if w.store.noteBadSector(err) && w.store.isAway(err) {
+			w.store.damage.noteAway(r.key)
+			err = nil
 		}
 		if err == nil {
 			rows = append(rows, r)

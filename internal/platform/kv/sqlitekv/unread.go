@@ -99,3 +99,13 @@ func (db *DB) isKnownBad(path string) (known bool) {
 	})
 	return known
 }
+
+// noteBadSector reports whether an error is of a bulk file that the disk would not give. Only wrong bytes show that one will never be read.
+func (db *DB) noteBadSector(err error) bool {
+	lost, isLost := errors.AsType[*lostValue](err)
+	if !isLost || !errors.Is(err, syscall.EIO) {
+		return false
+	}
+	db.badSectors[string(lost.key)] = true
+	return true
+}

@@ -1,6 +1,7 @@
 package sqlitekv
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -113,15 +114,33 @@ func (d renamingDisk) Rename(from, to string) error {
 	return d.Disk.Rename(from, to)
 }
 
-func TestAFileThatCannotBeReadForALongWhileKeepsItsRow(t *testing.T) {
-	t.Parallel()
-	dir, text := create(t), noise("itext", 100<<10)
-	db := open(t, dir, falteringDisk{durabletest.Hasty{}, func(path string, _ int64) error {
+func withoutBulkReads(dir string) durable.Disk {
+	return falteringDisk{durabletest.Hasty{}, func(path string, _ int64) error {
 		if filepath.Dir(path) == filepath.Join(dir, "bulk") {
 			return syscall.EIO
 		}
 		return nil
-	}})
+	}}
+}
+
+func TestASalvageKeepsTheRowOfAFileThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	dir, text := create(t), noise("itext", 100<<10)
+	db := open(t, dir, withoutBulkReads(dir))
+	must(t, db.Commit([]kv.Write{text}))
+	db.writing.Lock()
+	err := db.use(func() error { _, err := db.salvage(kv.ErrDamaged); return err })
+	db.writing.Unlock()
+	must(t, errors.Join(err, db.Close()))
+	if got := contents(t, open(t, dir, durabletest.Hasty{})); got["itext"] != string(text.Value) {
+		t.Error("the row is gone")
+	}
+}
+
+func TestAFileThatCannotBeReadForALongWhileKeepsItsRow(t *testing.T) {
+	t.Parallel()
+	dir, text := create(t), noise("itext", 100<<10)
+	db := open(t, dir, withoutBulkReads(dir))
 	must(t, db.Commit([]kv.Write{text}))
 	if got := contents(t, db); len(got) > 0 || len(db.Damage().Lost) != 1 {
 		t.Errorf("it lists %d rows, and reports %+v", len(got), db.Damage())
