@@ -10,10 +10,11 @@
 
 Open.
 
-**Fix.** A store erases a file that no row names only on evidence that it is its own litter (`sqlitekv/litter.go`). Either this run has let go of it, or its name begins with the stored mark.
-Each commit that makes files replaces that mark, as does the first of each run, so only a commit that was cut short leaves such a file. Any other is set aside.
+**Fix.** A store erases a file that no row names only on evidence that it is its own litter (`sqlitekv/litter.go`). Either this run has let go of it, or the commit that made it never ended,
+which an empty file beside it shows. Any other is set aside.
 
-**Cost.** One more sync for a commit that deletes files. A crash between that commit and their removal leaves them in `mail.bulk/replaced`, unreadable.
-A `mail.db` that was copied by hand, and not restored, shares its mark with the very next commit of its original.
+**Cost.** That empty file, and one more sync for a commit that deletes files. A crash between that commit and their removal leaves them in `mail.bulk/replaced`, unreadable.
+
+**What failed.** The first fix began each name with a mark that the store renewed. A copy of a running store [shared that mark](live-copy-that-is-put-back-erases-the-next-photo.md) with its original's next file.
 
 **Test.** `TestAnEarlierStoreErasesNoFileOfALaterOne`.

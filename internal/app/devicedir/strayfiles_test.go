@@ -145,9 +145,10 @@ func TestAnEarlierStoreErasesNoFileOfALaterOne(t *testing.T) {
 			dt.Check(os.WriteFile(filepath.Join(to, name), dt.Must(os.ReadFile(filepath.Join(from, name))), 0o600))
 		}
 	}
-	copyStore(dir, earlier)
 	d := dt.Must(open(hasty(dir, first)))
 	dt.Must(d.Send(t.Context(), "bilal", []byte("A report follows"), ""))
+	dt.Check(d.Delete(t.Context())) // which leaves the files at rest
+	copyStore(dir, earlier)
 	dt.Must(d.Send(t.Context(), "bilal", text, ""))
 	dt.Check(d.Close())
 	files := bulkFiles(dir)

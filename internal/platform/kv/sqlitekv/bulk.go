@@ -3,6 +3,7 @@ package sqlitekv
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -98,10 +99,14 @@ func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][
 		}
 	}
 	for _, group := range groups {
-		file := db.newFileName()
+		file := make([]byte, 12)
+		rand.Read(file)
 		files = append(files, file)
 		contents, paths := db.pack(group, file)
 		if err := db.makeWay(int64((len(contents)+pageSize)*len(paths)), leaving); err != nil {
+			return nil, files, err
+		}
+		if err := db.markPending(file); err != nil {
 			return nil, files, err
 		}
 		for _, path := range paths {

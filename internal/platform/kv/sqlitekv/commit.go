@@ -76,7 +76,6 @@ func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 	}
 	rows, made, err := db.writeBulk(writes, leaving)
 	if err == nil {
-		db.renewMark(made)
 		err = db.commit(rows, leaving)
 	}
 	if err != nil && !db.untrimmed {
@@ -84,6 +83,8 @@ func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 		db.takeBack()
 	} else if err != nil {
 		db.letGo(made...) // the commit may yet be found on the disk, with rows that name them
+	} else {
+		db.endPending(made...)
 	}
 	return err
 }

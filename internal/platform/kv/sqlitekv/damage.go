@@ -33,7 +33,6 @@ type damageRecord struct {
 	mu sync.Mutex
 	Damage
 	copies          copies
-	marks           marks
 	version, onDisk int
 }
 
@@ -41,7 +40,6 @@ type damageRecord struct {
 type damageRow struct {
 	Damage
 	Copies []CopyID `json:",omitempty"`
-	Mark   []byte   `json:",omitempty"`
 }
 
 func (r *damageRecord) change(f func(*Damage)) {
@@ -95,7 +93,7 @@ func (r *damageRecord) unsaved() (report []byte, version int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.version != r.onDisk {
-		report, _ = json.Marshal(damageRow{r.Damage, r.copies.ids, r.marks.newest()})
+		report, _ = json.Marshal(damageRow{r.Damage, r.copies.ids})
 	}
 	return report, r.version
 }
@@ -103,7 +101,7 @@ func (r *damageRecord) unsaved() (report []byte, version int) {
 func (r *damageRecord) saved(version int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.onDisk, r.marks.stored = version, r.marks.newest()
+	r.onDisk = version
 }
 
 // loadDamage adds the stored report to what has been found since the store was opened.
@@ -116,7 +114,6 @@ func (db *DB) loadDamage() error {
 	db.damage.mu.Lock()
 	defer db.damage.mu.Unlock()
 	db.damage.add(stored.Damage)
-	db.damage.marks.stored = stored.Mark
 	if !db.damage.copies.known {
 		db.damage.copies = copies{ids: stored.Copies, known: true}
 	}

@@ -1,58 +1,35 @@
 package sqlitekv
 
 import (
-	"bytes"
-	"crypto/rand"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // A bulk file that no row names may be litter, or may belong to another main file that has had this one's place. The
-// store erases it only if this run has let go of it, or if its name begins with the stored mark. Each commit that makes
-// files stores a new mark, as does the first of each run. So only a commit that was cut short leaves files with that one.
+// store erases it only if this run has let go of it, or if the commit that made it never ended. An empty file
+// with this suffix lies beside it until then.
+const pendingSuffix = ".pending"
 
-const markSize, fileNameSize = 4, 12
-
-// marks are stored with the report of damage.
-type marks struct{ stored, next []byte }
-
-func (m marks) newest() []byte {
-	if m.next != nil {
-		return m.next
+func (db *DB) markPending(file []byte) error {
+	mark, err := db.Disk.Open(db.bulkPath(file)+pendingSuffix, os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return err
 	}
-	return m.stored
+	return mark.Close()
 }
 
-func randomBytes(count int) []byte {
-	drawn := make([]byte, count)
-	rand.Read(drawn)
-	return drawn
-}
-
-func (r *damageRecord) storedMark() []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.marks.stored
-}
-
-func (db *DB) newFileName() []byte {
-	file := randomBytes(fileNameSize)
-	copy(file, db.damage.storedMark())
-	return file
-}
-
-// renewMark comes before a commit.
-func (db *DB) renewMark(made [][]byte) {
-	if r := &db.damage; db.BulkDir != "" && (len(made) > 0 || r.marks.next == nil) {
-		r.change(func(*Damage) { r.marks.next = randomBytes(markSize) })
+func (db *DB) endPending(files ...[]byte) {
+	for _, file := range files {
+		db.Disk.Remove(db.bulkPath(file) + pendingSuffix)
 	}
 }
 
 // removeBulk leaves to sweep what it cannot remove now.
 func (db *DB) removeBulk(files [][]byte) {
 	for _, file := range files {
-		for _, path := range []string{db.bulkPath(file), db.bulkPath(file) + twinSuffix} {
+		for _, path := range []string{db.bulkPath(file), db.bulkPath(file) + twinSuffix, db.bulkPath(file) + pendingSuffix} {
 			if _, err := os.Lstat(path); err == nil && (db.snapshots > 0 || db.Disk.Remove(path) != nil) {
 				db.letGo(file)
 			}
@@ -63,13 +40,11 @@ func (db *DB) removeBulk(files [][]byte) {
 	}
 }
 
-// findLitter comes before a run's first commit.
 func (db *DB) findLitter() {
-	names, _ := bulkNames(db.BulkDir)
-	mark := db.damage.storedMark()
-	for _, name := range names {
-		if file := fileNamed(name); mark != nil && bytes.HasPrefix(file, mark) {
-			db.letGo(file)
+	entries, _ := os.ReadDir(db.BulkDir)
+	for _, entry := range entries {
+		if name, pending := strings.CutSuffix(entry.Name(), pendingSuffix); pending {
+			db.letGo(fileNamed(name))
 		}
 	}
 }
@@ -98,7 +73,11 @@ func (db *DB) sweep() {
 		}
 		return own
 	})
-	clear(db.litter)
+	pending := db.litter
+	db.litter = make(map[string]bool)
 	db.swept = moveBulk(db.Disk, db.BulkDir, filepath.Join(db.BulkDir, AsideDir), foreign) == nil
 	db.removeBulk(litter)
+	for file := range pending {
+		db.endPending([]byte(file))
+	}
 }
