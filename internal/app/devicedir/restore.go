@@ -153,16 +153,33 @@ func isStoreEntry(entry entry) bool {
 // unpack takes a damaged file too: the store mends what it can, and reports the rest.
 func (h *held) unpack(entry entry, dir string) error {
 	name := filepath.Base(entry.name)
-	file, err := h.disk().Open(h.path(filepath.Join(dir, name)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	file, err := h.disk().Open(h.path(filepath.Join(dir, name)), os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
+	// A bulk file never changes under its name, so the folder's own, if it has one, can stand in.
+	own, _ := os.ReadFile(h.path(filepath.Join(bulkDir, name)))
 	if err = entry.copyTo(io.NewOffsetWriter(file, 0)); errors.Is(err, zip.ErrChecksum) {
-		// A bulk file never changes under its name, so the folder's own, if it has one, is the better copy.
-		own, _ := os.ReadFile(h.path(filepath.Join(bulkDir, name)))
 		_, err = file.WriteAt(own, 0)
+	} else if err == nil {
+		err = fillBlanks(file, own)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// fillBlanks replaces the sectors of zeros that a backup has where it could not read a file.
+func fillBlanks(file durable.File, own []byte) error {
+	const sector = 512
+	backedUp := make([]byte, len(own))
+	size, _ := file.ReadAt(backedUp, 0)
+	for at := 0; at < size; at += sector {
+		if end := min(at+sector, size); slices.Max(backedUp[at:end]) == 0 {
+			if _, err := file.WriteAt(own[at:end], int64(at)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // checkDraft finds any damage now, so that the device reports it from its first start.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tideline.example/driftwood/device"
@@ -240,5 +241,36 @@ func TestARestoreInPlaceKeepsAFileThatTheBackupHasDamaged(t *testing.T) {
 	defer d.Close()
 	if damage := dt.Must(d.Status()).Damage; !damage.At.IsZero() {
 		t.Errorf("it reports %+v", damage)
+	}
+}
+
+// A scratchedDisk cannot read the second sector of any bulk file.
+type scratchedDisk struct{ durabletest.Hasty }
+
+type scratchedFile struct{ durable.File }
+
+func (d scratchedDisk) Open(path string, flag int) (durable.File, error) {
+	file, err := d.Hasty.Open(path, flag)
+	if err == nil && filepath.Base(filepath.Dir(path)) == "mail.bulk" {
+		file = scratchedFile{file}
+	}
+	return file, err
+}
+
+func (f scratchedFile) ReadAt(p []byte, at int64) (int, error) {
+	if at < 1024 && at+int64(len(p)) > 512 {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, at)
+}
+
+func TestARestoreInPlaceFillsWhatTheBackupCouldNotRead(t *testing.T) {
+	t.Parallel()
+	folder, path := withPhotos(t, "Look"), filepath.Join(t.TempDir(), "backup")
+	d := dt.Must(open(devicedir.Folder{Dir: folder.Dir, Disk: scratchedDisk{}}))
+	saveBackup(d, path) // which fails once, for the damage
+	dt.Check(errors.Join(saveBackup(d, path), d.Close(), os.Remove(filepath.Join(folder.Dir, "mail.db")), device.WithBackup(path, folder.Restore)))
+	if !hasPhoto(dt.Open(t, folder.Dir, device.Options{Offline: true}), 1) {
+		t.Error("the photo is lost")
 	}
 }
