@@ -100,6 +100,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 	case *wire.SlowDown:
 		if c.Role() == mesh.SeatedRelay {
 			r.gate.TakeSlowDown()
+			r.owner.TakeSlowDown(c.Link())
 		}
 	case *wire.RollQuery:
 		if c.Role() == mesh.SeatedRelay {

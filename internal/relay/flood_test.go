@@ -156,6 +156,40 @@ func TestAStandbyThatReadsItsCellmatesLateSendsFewNotices(t *testing.T) {
 	}
 }
 
+func TestAnEntryRelayThatHasALineIsSentEachAnswerOnce(t *testing.T) {
+	const texts = 20
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	hasLine := false
+	for _, r := range from.Home() {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if _, forwards := f.(*wire.Forward); forwards && hasLine {
+				l.Send(&wire.SlowDown{Wait: second})
+			}
+			l.Send(f)
+		}
+	}
+	n.Run(minute)
+	answers := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if back, ok := f.(*wire.Return); ok {
+			if _, ok := back.Frame.(*wire.Delivered); ok {
+				return 1
+			}
+		}
+		return 0
+	})
+	for _, hasLine = range []bool{true, false} {
+		*answers = 0
+		for range texts {
+			sim.AwaitDelivered(n, from.Send(to, 3000)) // too long to be copied
+			n.Run(second)
+		}
+		if hasLine != (*answers < texts*3/2) {
+			t.Errorf("with a line %v, %d texts took %d answers", hasLine, texts, *answers)
+		}
+	}
+}
+
 // P3: the roster waits in no line, and what does wait goes to the new owners.
 func TestABurnDuringAFloodReachesEveryoneAndLosesNothing(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1, Devices: 60})

@@ -27,6 +27,15 @@ nearly every letter. The [earlier fix](flooded-cell-missed-its-time.md) rationed
 **Fix.** A repeat from a cellmate rations the notices too. Each device keeps its own ration, so a liar's replays cannot stop them. Seed 37 and five others now take 27.6 to 30.3 s, and seeds 2 to 61 pass.
 The test is unchanged. `TestAStandbyThatReadsItsCellmatesLateSendsFewNotices` shows the cause by itself.
 
+**It came back.** At e2d04a28, 21 of seeds 1 to 60 failed, and took up to 51 s. Two later changes had added work.
+
+| Cause | Fix |
+| --- | --- |
+| After 30 s every recipient sent its key marks as fast as they were confirmed, and acks wait in no line. | Marks rest for 16 times as long as their last batch was held up. |
+| One relay was now the entry of two thirds of the mail, and alone had a line. Its cellmates did not count as overloaded, so each repeated every answer to it. | An entry that reports a line gets each answer once: `TestAnEntryRelayThatHasALineIsSentEachAnswerOnce`. |
+
+The flood of one cell then took 25 to 31.1 s.
+
 ## Later failures
 
 **K67, seen again.** `TestASeizedFolderGivesAwayNothingDeletedOrExpired` failed under the race detector, at the first call after its own examination of the folders.

@@ -56,7 +56,7 @@ func (o *Owner) TakeSpread(f *wire.Acknowledge) (repeated bool) {
 		return false
 	}
 	taken := o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date})
-	if len(taken.Origins) > 0 && !o.node.Overloaded() {
+	if len(taken.Origins) > 0 && !o.sparesRepeats(taken.Origins[0]) {
 		o.Reply(taken.Origins[0], &wire.Delivered{Answer: *a})
 	}
 	return !taken.New

@@ -45,6 +45,8 @@ type Owner struct {
 	repairs    pace.Ration
 
 	awaitingDisk int // of the frames given to Reply
+
+	busyEntries busyEntries
 }
 
 // Any device of the network may ask any relay for a freshness proof, and a key that was forgotten
