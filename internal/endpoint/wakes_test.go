@@ -364,3 +364,22 @@ func TestTheEndOfASearchBesideADeadRelayIsReported(t *testing.T) {
 		}
 	})
 }
+
+// The pass over the silent relays lasts longer than the wake.
+func TestMailLeavesInAShortWakeOnAThinLinkThoughManyRelaysAreSilent(t *testing.T) {
+	play(t, sim.Config{Cells: 8}, func(s *stage) {
+		d := s.from
+		s.put(link{second, 4}, d)
+		s.wait(d.Send(s.to, 100))
+		for _, r := range s.foreign(d) {
+			if !slices.Contains(s.to.Home(), r) {
+				r.CutPower()
+			}
+		}
+		d.Kill()
+		s.Run(2 * minute)
+		d.Start()
+		s.Run(14 * second)
+		s.AwaitReceived(8*second, d.Send(s.to, 100))
+	})
+}

@@ -32,6 +32,7 @@ most by over 90 s. Now 7 of 96 are, and the slowest takes 82 s. The first 4 KiB,
 - Timing the paths after any late proof, and a ceiling from few bytes, took overloaded relays for a thin link. The device then swept them, which `TestFreshnessProofsThatStayLateStartNoRush` caught.
 - Judging by the slower direction held a link of 30 kbit/s to a third of its rate.
 - Holding all mail while round trips are over 3 s would have stopped it for good on a link that is simply that long.
+- Mail at first waited for the pass after a start too, which can outlast a short wake (`TestMailLeavesInAShortWakeOnAThinLinkThoughManyRelaysAreSilent`).
 - We had hoped to delete the gauge's presumed queue and the memory of a jam. They cover a link on which nothing is heard, of which the ledger can say nothing.
 
 **Tests.** `TestABurnReachesAPhoneThatChatsOnALinkThatHasFallen`, `TestABurnComesThoughMailWasSentAsTheLinkFell`, `TestALinkThatSlowsUnderMailGetsTheRosterInAMinute` and `budget/unanswered_test.go`.

@@ -65,13 +65,21 @@ func (s *sweep) visit() {
 	}
 	if ask.target != nil {
 		s.stepBy(ask.by)
-		if ask.by <= now+timers.LongestTrip && s.repeats(ask.target) && s.links.Budget().Thin() && !s.visitsFew() {
+		if s.needsWholeLink(ask) {
 			s.links.YieldToSearch()
 		}
 	}
 	if dial.target != nil || s.probes.Busy() || s.probes.Fetching() {
 		s.stepBy(max(dial.by, now+min(s.dialGap(), time.Second)))
 	}
+}
+
+// needsWholeLink reports whether a thin link's next datagram is part of a pass that must end within P3's minute. That after
+// a start or a sleep does not count, or a phone that wakes only briefly would never send its mail.
+func (s *sweep) needsWholeLink(ask visit) bool {
+	now := s.env.Now()
+	heardInThisWake := ask.heardAt > s.pausedUntil
+	return heardInThisWake && ask.by <= now+timers.LongestTrip && s.repeats(ask.target) && s.links.Budget().Thin() && !s.visitsFew()
 }
 
 // onlyDialsPass reports whether relays that are known to be there have had time to answer datagrams, and have not.
