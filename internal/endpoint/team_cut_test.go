@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -54,5 +55,43 @@ func TestATeamAgreesAcrossACutOfItsHistory(t *testing.T) {
 	w.awaitList(w.manager, w.b)
 	for _, d := range []*sim.Device{w.a, w.b, returner} {
 		w.Must(w.tryPost(d))
+	}
+}
+
+func TestAManagerWhoWasAwayAcrossACutRepeatsHerOwnRemoval(t *testing.T) {
+	for _, how := range []string{"step by step", "all at once"} {
+		t.Run(how, func(t *testing.T) {
+			w := startCrewOfTwoManagers(t)
+			w.lengthen(70, w.manager, w.a)
+			list := w.list(w.manager)
+			for _, d := range []*sim.Device{w.manager, w.b, w.c} {
+				d.Kill()
+			}
+			w.Must(w.update(w.a, team.Update{Remove: just(w.c)}))
+			give := func(batch team.Batch) {
+				w.On(w.a, func() { w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.Ref, batch.Bytes()) })
+			}
+			for turn := 0; !team.IsCutVersion(list.Version); turn++ {
+				var u team.Update
+				for i := range 500 {
+					u.Add = append(u.Add, team.Member{Name: fmt.Sprint("staff", i), DisplayName: fmt.Sprintf("%0120d", turn)})
+				}
+				changes, err := list.Plan(u, w.manager.Card, 1, 0)
+				w.Must(err)
+				for _, c := range changes {
+					c.Sign(sim.NetworkName, w.manager.Identity)
+				}
+				if list = list.With(changes...); how == "step by step" {
+					give(team.Batch{Changes: changes, Partial: true})
+				}
+			}
+			if how == "all at once" {
+				give(team.Batch{Changes: list.Changes})
+			}
+			w.Await("the cut", minute, func() bool { return team.IsCutVersion(w.team(w.a).Version) })
+			if w.includes(w.a, w.c) {
+				t.Error("she lists someone whom she has removed")
+			}
+		})
 	}
 }

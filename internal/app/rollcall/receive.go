@@ -79,6 +79,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note, by wire.KeyID) (news bool
 	if c.deleted {
 		// Only its end is still news. It comes back by a reminder, or if the caller doubts a call for help that only she can end.
 		news = n.kind == closeNote && c.closedMs == erasedMs
+		m.MayRepeat = m.MayRepeat || (n.kind == closeNote && !news) // a trace has no text to compare
 		if news {
 			c.closedMs, _ = s.nowMs()
 			s.save(c)

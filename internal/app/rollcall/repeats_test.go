@@ -128,3 +128,20 @@ func TestARepeatThatIsOnItsWayStandsInForNoReminder(t *testing.T) {
 	s.Run(time.Minute)
 	s.wantInbox(s.her, "Are you safe?", "Are you safe?")
 }
+
+func TestAnEndThatIsRepeatedAfterSheHasDeletedTheCallIsMarked(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe)
+	backup := sim.BackUpAndRestart(s.caller)
+	end := func() {
+		s.On(s.caller, func() { s.Must(s.caller.RollCalls.Close(s.id, "Go home")) })
+		s.Run(time.Minute)
+	}
+	end()
+	s.On(s.her, func() { s.Must(s.her.RollCalls.Delete(s.id)) })
+	s.caller.Restore(backup)
+	end()
+	if inbox := s.her.Endpoint.Inbox(0, 9); len(inbox) != 3 || inbox[1].MayRepeat || !inbox[2].MayRepeat {
+		t.Errorf("she has %+v", inbox)
+	}
+}

@@ -69,7 +69,7 @@ func (s *Set) repeatMissed(h *held, n *news, before *team.List, fresh []*team.Ch
 	if !team.IsCutVersion(h.ref.Version) || h.state != report.Accepted || !h.list.Manages(s.self()) {
 		return
 	}
-	u := h.list.With(fresh...).Missed(before, n.from, fresh)
+	u := h.list.With(fresh...).Missed(before, s.self(), n.from, fresh)
 	if u.Remove = slices.DeleteFunc(u.Remove, func(name string) bool { return !h.has(name) }); len(u.Remove) > 0 {
 		s.publishOrLog(h, h.list, u, 0)
 	}

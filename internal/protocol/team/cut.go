@@ -226,14 +226,17 @@ func (l *List) restatement(generation int) [][]Edit {
 }
 
 // Missed returns the update that repeats the removals which a cut has passed by, since it did not know of them. They are those of an earlier
-// list that had the restatement too, and the latest of some changes that their signer has just sent.
-func (l *List) Missed(earlier *List, sender string, sent []*Change) (u Update) {
+// list that had the restatement too, and the latest of some changes that their signer has just sent. If the earlier list lacked the
+// restatement, nothing shows which of its changes the cut knew of. The manager self then repeats those of hers that no other has followed.
+func (l *List) Missed(earlier *List, self, sender string, sent []*Change) (u Update) {
 	if l.base == nil {
 		return u
 	}
 	var crossed []*Change
 	if base, held := earlier.places[l.base.Hash()]; held {
 		crossed = slices.DeleteFunc(earlier.Beyond(l), func(c *Change) bool { return earlier.follows(base, earlier.places[c.Hash()]) })
+	} else {
+		crossed = slices.DeleteFunc(earlier.unfollowed(self), func(c *Change) bool { return l.Holds(c.Hash()) })
 	}
 	for _, c := range sent {
 		if c.Signer() == sender && c.Made == sent[len(sent)-1].Made && l.Manages(sender) && !l.Holds(c.Hash()) && !earlier.Holds(c.Hash()) {
@@ -242,10 +245,23 @@ func (l *List) Missed(earlier *List, sender string, sent []*Change) (u Update) {
 	}
 	for _, c := range crossed {
 		for _, e := range c.Edits {
-			if e.Verb == Remove && l.Has(e.Name) && !l.Manages(e.Name) {
+			if e.Verb == Remove && l.Has(e.Name) && !l.Manages(e.Name) && (!earlier.Holds(c.Hash()) || !earlier.Has(e.Name)) {
 				u.Remove = append(u.Remove, e.Name)
 			}
 		}
 	}
 	return u
+}
+
+// unfollowed returns a manager's changes that no other manager's follows.
+func (l *List) unfollowed(manager string) (changes []*Change) {
+	var followed big.Int
+	for at, c := range slices.Backward(l.Changes) {
+		if c.Signer() != manager {
+			followed.Or(&followed, &l.ancestors[at])
+		} else if followed.Bit(at) == 0 {
+			changes = append(changes, c)
+		}
+	}
+	return changes
 }
