@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -38,9 +39,13 @@ func TestKnownABurnReachesAPhoneThatPostsToStrangersOnALinkThatHasFallen(t *test
 }
 
 func TestForgedRostersDoNotCrowdOutTheSearchOnASlowLink(t *testing.T) {
-	play(t, sim.Config{Cells: 20, Seed: 1}, func(s *stage) {
+	play(t, sim.Config{Cells: 20, Seed: 2}, func(s *stage) {
 		s.burnAmongForgers(longAndSlow)
+		handshakes := count(s, s.from, func(f *wire.Hello) bool { return len(f.Card) > 0 })
 		s.Await("the burn", minute, s.from.Current)
+		if *handshakes > 8 { // which is more than it needs to look for a way in
+			t.Errorf("it shook hands with %d relays", *handshakes)
+		}
 	})
 }
 

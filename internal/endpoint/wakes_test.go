@@ -337,7 +337,11 @@ func expectShortWakesToSave(t *testing.T, kbit int, silent string) {
 }
 
 func TestShortWakesOnAThinLinkShowSavedBesideASilentRelay(t *testing.T) {
-	expectShortWakesToSave(t, 8, "a relay")
+	first := *sim.FirstSeed
+	defer func() { *sim.FirstSeed = first }()
+	for ; *sim.FirstSeed < first+60 && !t.Failed(); *sim.FirstSeed++ { // a search that is too slow still passes with some
+		expectShortWakesToSave(t, 8, "a relay")
+	}
 }
 
 func TestKnownShortWakesShowSavedBesideTheSilent(t *testing.T) {

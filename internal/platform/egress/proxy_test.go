@@ -182,12 +182,17 @@ func TestAProxyWithAnExpiredCertificateGetsNoPassword(t *testing.T) {
 			httpProxy(tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}))
 		})
 		d := New(Config{Proxy: "https://a:b@" + proxy.String(), Roots: roots})
-		d.DoubtClockAfter(time.Now().AddDate(0, 0, 7))
 		conn, err := d.DialContext(t.Context(), "tcp", "relay.test:443")
 		if _, refused := errors.AsType[*tls.CertificateVerificationError](err); refused != expired || (err == nil) == expired {
 			t.Errorf("expired %v: the dial gives %v", expired, err)
 		}
 		if err == nil {
+			conn.Close()
+		}
+		d.DoubtClockAfter(time.Now().AddDate(0, 0, 7))
+		if conn, err = d.DialContext(t.Context(), "tcp", "relay.test:443"); (err == nil) == expired {
+			t.Errorf("expired %v: under a current roster the dial gives %v", expired, err)
+		} else if err == nil {
 			conn.Close()
 		}
 		// This is what a clock that is years ahead sees: the roster has expired too, and before the certificate.
