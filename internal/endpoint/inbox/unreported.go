@@ -151,7 +151,7 @@ func (u *unreported) sign(most int, withKeyMarks bool, done func([]*wire.Acknowl
 			break
 		}
 		owed = append(owed, *row)
-		if len(owed) >= most {
+		if len(owed) >= most || (key[1] == keyMarkRows && u.wouldDelayAcks(len(owed))) {
 			break
 		}
 	}
@@ -164,6 +164,12 @@ func (u *unreported) sign(most int, withKeyMarks bool, done func([]*wire.Acknowl
 		acks = append(acks, in.answers.tag(in.answers.sign(row.subject), row.date, roster.Key{}))
 	}
 	in.answers.afterCommit(func() { done(acks) })
+}
+
+// wouldDelayAcks reports whether a batch of so many key marks fills the link for so long that a new letter's ack could be overdue.
+func (u *unreported) wouldDelayAcks(marks int) bool {
+	const toAllOwners, longest = 3 * 120, 15 * time.Millisecond
+	return pace.Transfer(marks*toAllOwners, u.in.links.Budget().Rate()) > longest
 }
 
 // Reported forgets answers that two owners have been given.
