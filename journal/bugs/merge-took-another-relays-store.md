@@ -12,5 +12,6 @@ Covers COR6.
 key until its relay has run again, so `merge` also refuses a folder that has another `relay.key`.
 
 **Cost.** One row. A burned relay's volume cannot be given to its replacement. The bare store of a relay that was stopped before the upgrade, and never met this one, still cannot be told.
+Its own stamps are stored without a key or a signature, so it looks like a stand-in of this relay. Refusing those could strand saved mail.
 
 **Test.** `TestTheStoreOfARelayThatWasNeverMetIsNotMerged`.

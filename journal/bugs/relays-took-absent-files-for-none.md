@@ -11,6 +11,8 @@ saved new ones beneath the mount point (K4).
 `data/blobs` that is no mount point, if the old store says that it holds a file.
 
 **Left.** If an old store holds no file, nothing in its folder shows that a volume belongs there. The upgrade's steps say to mount the volumes first.
+That folder is the same as one whose attachments are all delivered, so waiting would stop the upgrade of most relays that have no volume. A volume that returns erases nothing: the relay finds the files missing,
+reports a lost store, and its cellmates mend it. If two relays hide the same file, it has to be merged from beneath the mount point.
 
 **Cost.** A merge reads all of the relay's attachments once more. A disk that has really lost one needs `--whole`.
 
