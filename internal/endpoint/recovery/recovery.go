@@ -43,8 +43,9 @@ type Run struct {
 	keys  *grants.FormerKeys // nil once it has ended
 	done  func(report.Recovered, error)
 
-	awaited []*inbox.Awaited // which were sent before any of the letters
-	listers [3]lister        // by seat
+	awaited []*inbox.Awaited
+	cramped error     // set if one of those did not fit
+	listers [3]lister // by seat
 	decided wire.Bookmark
 	taking  *inbox.Leftover // the letter there, while its body comes
 	subject message         // of that letter
@@ -138,7 +139,8 @@ func (r *Run) secondFurthest() wire.Bookmark {
 
 func (r *Run) advance() {
 	r.followOwners()
-	for r.takeAwaited() && r.finishTaking() && r.decideNext() {
+	r.takeAwaited()
+	for r.finishTaking() && r.decideNext() {
 	}
 	if !r.Running() {
 		return
@@ -147,7 +149,7 @@ func (r *Run) advance() {
 	ended := r.count(func(l *lister) bool { return l.last && len(l.letters) == 0 })
 	switch {
 	case r.taking == nil && len(r.awaited) == 0 && (ended == len(r.listers) || (ended >= 2 && still >= timers.ThirdLister)):
-		r.Stop(nil)
+		r.Stop(r.cramped)
 	case still >= timers.RecoveryStall:
 		r.Stop(report.ErrUnfinished)
 	default:
@@ -219,21 +221,26 @@ func (r *Run) missOne(m message, why miss) {
 	}
 }
 
-// takeAwaited reports whether the letters may have their turn.
-func (r *Run) takeAwaited() bool {
-	for ; len(r.awaited) > 0; r.awaited = r.awaited[1:] {
-		switch r.inbox.TakeAwaited(r.awaited[0]) {
+// takeAwaited asks about several at once, and holds up no letter, since it takes seconds to learn that a file is gone.
+func (r *Run) takeAwaited() {
+	const atOnce = 8 // as many bodies as one key may have under way
+	asking := 0
+	r.awaited = slices.DeleteFunc(r.awaited, func(a *inbox.Awaited) (decided bool) {
+		if asking == atOnce {
+			return false
+		}
+		switch r.inbox.TakeAwaited(a) {
 		case inbox.AwaitsBody:
+			asking++
 			return false
 		case inbox.DoesNotFit:
-			r.Stop(report.ErrNoRoom)
-			return false
+			r.cramped = report.ErrNoRoom
 		case inbox.Taken:
 			r.taken++
 		}
 		r.movedAt = r.env.Now()
-	}
-	return true
+		return true
+	})
 }
 
 // finishTaking reports whether the next letter may have its turn.
