@@ -232,3 +232,13 @@ Two expected failures that tried seeds until one failed, for 300 relays and for 
 - `cases/lib/record3_check.py` no longer misses the rest of an outbox whose listing broke off. It also lets a `help` stand whose row has the later `safe` of a phone that was then replaced, [as the manual says](bugs/new-phone-ends-a-call-for-help.md). It still catches all 30 planted faults that apply.
 - `cases/bug-client-text-given-up-is-awaited-for-ever` required that the phone has no warning at all. One that is alone in a camp for long enough rightly says that it may be cut off. The script now reads the warning about pouches.
 - `TestJourneys` allowed one trip more than it stated, and passed over a text that relays no longer held, or that had also been sealed for a former phone. It no longer does. It also gives texts up now. The simulation does not wait for such a text unless it was saved, and lets it be refused unless two relays hold it.
+
+## Checks of a device's folder
+
+| Check | Change |
+| --- | --- |
+| `bug-ops-upgrade-needs-more-than-the-stated-room` | It leaves 528 KiB, where it left 256, since [the manual was wrong](bugs/upgrade-needs-more-than-the-stated-room.md). Nobody else has checked this. |
+| `TestAFileThatIsAwayKeepsItsRowThoughTheDamageIsForgotten` | It required the row to go, which was [the bug](bugs/a-week-gave-up-mail-that-was-away.md). |
+| `TestABackupWithDamagedKeysIsNeitherKeptNorRestored` | It spoils both copies of the identity, now that there are two. |
+| `TestARestoredRecipientSaysWhichPhotoItMissed` | Relays now set that file aside. Two tests in `relay/standby_files_test.go` check that its room is given back. |
+| `TestAPhoneThatDeletesItsMailHasRoomForMore` | It pauses before it deletes, so that the simulation's reader has seen the mail. |
