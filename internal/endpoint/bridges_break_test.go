@@ -8,7 +8,7 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-func TestBridgesAreLeftAloneForMostOfABreak(t *testing.T) {
+func TestBridgesAreLeftAloneForAThirdOfABreak(t *testing.T) {
 	playBridged(t, 3, lte, func(s *stage) {
 		s.Confine(s.from)
 		s.Run(2 * minute)
@@ -18,7 +18,7 @@ func TestBridgesAreLeftAloneForMostOfABreak(t *testing.T) {
 			s.Run(4 * second)
 			busy += min(*calls, 1)
 		}
-		if busy == 0 || busy > 50 {
+		if busy == 0 || busy > 66 {
 			t.Errorf("bridges were called in %d of 100 spans", busy)
 		}
 	})
@@ -37,4 +37,16 @@ func TestABlockThatBeganInABreakIsPassed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The long round trip stands for a slow look-up of the bridge's name too, which the simulation lacks.
+func TestABridgeIsReachedIfTheLinkComesBackFarSlower(t *testing.T) {
+	playBridged(t, 3, lte, func(s *stage) {
+		cut := s.Confine(s.from)
+		s.Run(minute)
+		s.Censor(s.from, true)
+		s.from.Delay = 2 * second
+		cut.Heal()
+		s.Await("a link through a bridge", minute, func() bool { return s.from.Status().Ways.Way.Kind == report.Bridge })
+	})
 }

@@ -15,6 +15,8 @@ const (
 	WayTrial, LaterWayTrial = 20 * time.Second, 40 * time.Second
 	// BridgeRest is how long a device to which nothing answers leaves its bridges alone, between two rounds of calls.
 	BridgeRest = 16 * time.Second
+	// SlowLookUp is how long a host name takes if the first two name servers are silent.
+	SlowLookUp = 10 * time.Second
 	// WayReturn is how long another way keeps the first place from the direct one.
 	WayReturn = time.Hour
 )

@@ -58,9 +58,9 @@ func (s *Set) rest() {
 func (s *Set) roundLength() time.Duration {
 	const longEvery = 10
 	if s.roundsMade++; s.roundsMade%longEvery == 0 || s.roundTrip() == 0 {
-		return max(timers.WayTrial, s.gap(linkTrips))
+		return timers.LaterWayTrial + s.gap(linkTrips)
 	}
-	return s.gap(linkTrips)
+	return timers.SlowLookUp + s.gap(linkTrips)
 }
 
 // rests reports whether a way waits for the next round.
