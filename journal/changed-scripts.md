@@ -222,6 +222,7 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 | The simulation's `checkLate` and `checkGap` | They [allow true marks and gaps](bugs/checks-forbade-true-marks.md), and `may_repeat` at a replacement or before a second greeting. |
 | The model of letters | The world with a fast clock and a lost sender was a limit that reordered mail. It must now keep the order, and may call a message `late` needlessly, since that model has only one mark. |
 | `wrong-good-position-called-void`, `lib/record_rig.py`, the audit's reader and `TestAPositionStaysGoodHoweverManyLaterMessagesGo` | They go on by cursor, since [a position and an id no longer do](bugs/a-position-and-its-id-recurred.md). `TestAPositionWhoseMessageTheFirstReleaseDeletedStaysGood` gives the position alone. The simulated script may be refused an id, and may never skip. |
+| The simulation's `read` | It allowed any `late` repeat from a restored sender at a new phone. It now needs a lost cell, a file that may be open, or an ack that fewer than two owners had. |
 | The simulation's `checkOrderByName` | It accepts `order_unknown` in place of `late` where the letters' times do not show the order. `clocksHideOrder`, which accepted no mark at all, is gone with its two tests. |
 
 ## A roster no longer voids the tries that are under way

@@ -68,6 +68,7 @@ type record struct {
 	Seq     int               `json:"seq,omitzero"`
 	Pos     int               `json:"pos,omitzero"`
 	ID      string            `json:"id,omitzero"`
+	Cursor  string            `json:"cursor,omitzero"`
 	Sum     string            `json:"sum,omitzero"`
 	Size    int               `json:"size,omitzero"`
 	State   string            `json:"state,omitzero"`

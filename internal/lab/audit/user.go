@@ -102,17 +102,16 @@ func (u *user) inherit(ctx context.Context) error {
 }
 
 func (u *user) noteIncoming(kind string, l line) {
-	u.note(record{Kind: kind, Who: u.name, Peer: l.From, Pos: l.Pos, ID: l.ID, Sum: sum(append(l.Binary, l.Body...)),
+	u.note(record{Kind: kind, Who: u.name, Peer: l.From, Pos: l.Pos, ID: l.ID, Cursor: l.Cursor, Sum: sum(append(l.Binary, l.Body...)),
 		Late: l.Late, NewKey: l.KeyChanged, Team: l.Team, Expires: l.Expires, Size: len(l.Attachments)})
 }
 
 // read follows the inbox as the manual tells a program to. A broken stream is a killed daemon.
 func (u *user) read(ctx context.Context, last record) {
-	place := fmt.Sprint("after=", last.Pos)
 	for sleep(ctx, 100*time.Millisecond) {
-		err := u.api.each(ctx, "inbox?follow&"+place, func(l line) {
+		err := u.api.each(ctx, "inbox?follow&cursor="+last.Cursor, func(l line) {
 			u.noteIncoming(received, l)
-			place = "cursor=" + l.Cursor
+			last.Cursor = l.Cursor
 			u.tidy(ctx, l)
 		})
 		if refused := new(line); errors.As(err, &refused) && refused.Code == "void_position" {

@@ -173,7 +173,7 @@ func (d *Device) read(in report.Incoming) {
 	}
 	for _, earlier := range d.Inbox {
 		// Unless the owners have its acks of a message and all its files, nobody knows that the phone before this one had it.
-		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (m.finalIn == nil || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -197,6 +197,13 @@ func (d *Device) read(in report.Incoming) {
 	script := n.cursorOf(m.To)
 	script.new, m.receivedAt = append(script.new, m), n.Elapsed()
 	d.Inbox, d.Places, m.Received = append(d.Inbox, m), append(d.Places, in.Pos), true
+}
+
+// wasAckedWhole reports whether two owners were given the first phone's ack of a message that has no file left open.
+func (m *Message) wasAckedWhole() bool {
+	n, first := m.From.Net, m.Letters[0]
+	ack := n.ackOf(first.Ref.ID, first.To.Card.KeyID())
+	return m.finalIn != nil || (len(n.claimsOf(m)) == 0 && ack != nil && len(ack.reached) >= 2)
 }
 
 // byThief reports whether an entry of an inbox is unreadable or has a thief's text, and may be a thief's.
