@@ -56,12 +56,14 @@ func (in *Inbox) TakeAwaited(a *Awaited) Taking {
 		}
 		switch {
 		case !in.env.Store.Take(4*int64(len(a.message.Body)) + forSending):
+			in.files.BodyUsed(file.Blob)
 			return DoesNotFit
 		case downloads.Fetched(file.Blob) > 0:
 			in.addAwaited(a)
 			in.files.BodyUsed(file.Blob)
 			return Taken
 		case !downloads.Started(file.Blob):
+			in.files.BodyUsed(file.Blob)
 			return DoesNotFit
 		case !downloads.Unexpected(file.Blob) && !downloads.Gone(file.Blob):
 			return AwaitsBody
