@@ -10,3 +10,8 @@
 | `Harsh` 7400018 at 9a36ad60: a cell is called safe without a file | The storm's. The file's two holders could not read it, and said so. The storm mended their disks, and in the same instant wrote off every loss, theirs too. A write-off gives up just such mail. | Its operator waits for files that only failed for a while. The seed then passes. | `TestANewCellIsNotSafeWhileItsFileCannotBeReadInTheOldOne` |
 
 The last two tests passed before any change, since the product was right. The first fix costs a row for each such word.
+
+## A later one: `Harsh` 5930103 at 6d94f8ed
+
+The only cell has a relay that withholds, and another whose folder was copied, so that its store counts as lost. A cell is then added. Only one relay can vouch for who is revoked, and the new cell rightly saves nothing.
+That is two bad relays in a cell, for which `status` asks for `republish --last-desk`. The storm's operator runs it only if status names every cell. We did not check whether the real desk allows that flag before the withholder is burned. The storm is unchanged, so such a seed can fail again.

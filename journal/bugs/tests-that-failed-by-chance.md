@@ -33,8 +33,12 @@ The test is unchanged. `TestAStandbyThatReadsItsCellmatesLateSendsFewNotices` sh
 | --- | --- |
 | After 30 s every recipient sent its key marks as fast as they were confirmed, and acks wait in no line. | Marks rest for 16 times as long as their last batch was held up. |
 | One relay was now the entry of two thirds of the mail, and alone had a line. Its cellmates did not count as overloaded, so each repeated every answer to it. | An entry that reports a line gets each answer once: `TestAnEntryRelayThatHasALineIsSentEachAnswerOnce`. |
+| In seed 42, forty busy senders joined one line at once. Each had a head start, so the quiet one waited 1.2 s. | A sender with more than four requests waiting has a shorter head start than others. |
 
-The flood of one cell then took 25 to 31.1 s.
+The first two fixes gave 25 to 31.1 s for the flood of one cell. With the third, seeds 1 to 60 pass.
+
+That tipped `TestAnOverloadedCellRationsChunksAndSaysWhenToReturn`: a film's sender wasted 1.5 MB. A device heeds a wait only from two relays, so it sent a second full window to the first, which refused part of it.
+A relay now lets the debt reach two windows, 4 s, before it refuses chunks. Seeds 1 to 24 pass.
 
 ## Later failures
 

@@ -32,8 +32,9 @@ type line struct {
 	sharedUntil          time.Duration // busy senders get equal shares until then
 }
 
-// headStart, in units, is enough for a look-up and a text or two.
-const headStart = 4
+// A head start, in units, is enough for a look-up and a few texts. A sender that comes with more than that gets the
+// shorter one, so that a look-up and a text pass even a crowd that has just begun to flood.
+const headStart, burstStart = 6, 4
 
 // repeatsSought is how far into a queue a repeat is looked for. The oldest requests are repeated first.
 const repeatsSought = 64
@@ -99,6 +100,9 @@ func (l *line) add(s *Sender, r request) {
 		q.requests = append(q.requests, r)
 	} else {
 		q.lookups = append(q.lookups, r)
+	}
+	if q.len() > burstStart {
+		q.turn = max(q.turn, l.turn-burstStart)
 	}
 	if q.len() == 1 {
 		l.joined++

@@ -81,10 +81,10 @@ func TestAFewQuietSendersPassAFullWindowInAnOverload(t *testing.T) {
 }
 
 func TestBusySendersGoInOrderAfterABriefStallAndShareAfterALongOne(t *testing.T) {
-	// Each sender's first four letters have a head start.
+	// Each sender's first four letters have a head start, and a lone letter a longer one.
 	for stall, want := range map[time.Duration]string{
-		50 * time.Millisecond:  "abqababab" + "aaaabbbb",
-		200 * time.Millisecond: "abqababab" + "abababab",
+		50 * time.Millisecond:  "qabababab" + "aaaabbbb",
+		200 * time.Millisecond: "qabababab" + "abababab",
 	} {
 		g := newStalledGate(t)
 		g.send("a", 8)

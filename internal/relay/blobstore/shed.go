@@ -18,8 +18,8 @@ import (
 var overloadShare = pace.Share{OneIn: 1, Ceiling: 1 << 20, Burst: time.Second / 4}
 
 const (
-	mostDebt  = 3 * time.Second
-	leastWait = time.Second // for an upload that is turned down
+	mostDebt  = 4 * time.Second // two full windows, since a device sends one more before a second relay has it wait
+	leastWait = time.Second     // for an upload that is turned down
 )
 
 func (s *Store) rationing() bool { return s.node.CellOverloaded() || s.node.DiskIsBehind() }
