@@ -1,0 +1,11 @@
+# A text that was given up is a gap at a new phone
+
+Open.
+
+**Who found it.** An independent test of long texts that are given up.
+
+**How it shows.** A text is given up while its recipient is off, and her phone is then replaced. The new phone gets all her mail and the notice, yet reports an `unsure` gap. `revoke` says that a letter waits. If `recover` fetches the notice, it counts that as a message.
+
+**Cause.** The text's letter stays in the former phone's mailbox, where `strandedLetters` in `relay/mailbox` lists it. The new phone never sees that letter, and so never refuses it.
+
+**Script.** `cases/bug-client-text-given-up-is-a-gap-at-a-new-phone`.
