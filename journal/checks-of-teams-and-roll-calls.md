@@ -1,0 +1,69 @@
+# Checks of teams and roll calls
+
+## Scripts
+
+The 38 scripts for teams, roll calls, REC2 and L14 pass. At 1afcf87d five could not start their relays on an overloaded machine, and those passed at 28bc8081.
+`TestAnEvacuationOutlivesTheDispatchersMachine` plays the runbook with a standby, and with a replacement.
+
+## Random changes to a team
+
+A seed here is one run, as in `-run 'TestRandomChangesToATeam/^0$' -seed N`. The whole test makes 20 for each seed.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| d209c8f9 | 2,000 from 810001 | [810530](bugs/a-manager-who-came-back-forgot-her-removal.md) |
+| ab861dc0 | 3,747 from 860001 | [862612](bugs/a-founders-farewell-erased-a-restored-list.md) |
+| 1afcf87d | 5,000 from 880001 | none |
+
+No excuse was added. The check of doubts now also covers [those about newcomers](changed-scripts.md), by the same rule.
+The test of forged removals now checks `cameBack` too. Both forgers' tests had 400 seeds from 840001, and [one failed](bugs/a-manager-who-stepped-down-took-late-removals.md). In 100 of them no removal was forged.
+With the history cut after a few changes, 120 seeds passed, and about a third of a sample had a cut.
+
+Seeds 532, 535 and 543 pass all 20 runs. In 3.0.0 each failed because a device dropped a replaced phone's change in silence.
+
+| Run | What happened in 3.0.0 | Now |
+| --- | --- | --- |
+| 532/0 | Both managers resigned, and the founder was replaced. A restored member refused her resignation from another member. | It is shown, and the user confirms it. |
+| 535/10 | The only manager was replaced. The restored founder, whom he had removed, gave his new phone an old list, which then refused his old phone's changes. | The run takes another course, so `TestAManagersNewPhoneThatIsGivenAnOldListIsShownTheTrueOne` has it. |
+| 543/19 | The founder handed over, and was replaced. A restored member and her new phone kept a list from before that. | The handover is shown, and the user confirms it. |
+
+## A record under load
+
+`load-and-check-3` ran with `FAULTS=ordinary,phones,copies`. Seven of ten seeds pass its checker as it was, and nine pass [the corrected one](changed-scripts.md).
+
+| Seeds | Commit | Result |
+| --- | --- | --- |
+| 58102 to 58105 | ab861dc0 | Nothing is broken. |
+| 58203; 58201 and 58204 | 3dd4f141; 28bc8081 | Nothing is broken. The last two had first failed to start their relays. |
+| 58101 | ab861dc0 | The checker took a listing that broke off for a whole outbox. It also wanted a replaced phone's `safe` to end a `help`, which the manual rules out. |
+| 58205 | 3dd4f141 | The second of those. |
+| 58202 | 3dd4f141 | The same. **And one saved message's file was never fetched**, by a recipient that was copied 5 s after the send. That was not traced. |
+
+## The page's rows
+
+These are browser tests in `internal/app/chat`.
+
+| Row | Test |
+| --- | --- |
+| P1 | `TestADoubleTouchAnswersOneQuestion` |
+| P2 | `TestADoubleTouchSendsOrErasesOneUnsentMessage` |
+| P3 | The same, and `TestADoubleTouchPassesNoQuestionAndRemovesOneThing` |
+| P4, P5 | `TestNoNoticeCoversAQuestionAndNoStrayTouchClosesItsForm` |
+| P6 | `TestAnOrderSaysAtOnceThatItIsOver` |
+| P7 | `TestRollCallsWithOneQuestionAreToldApart` |
+| P9 | `TestACallForHelpThatIsCancelledOnThePageStaysHere` |
+| P12 | `TestAStaffListIsShownBeforeItChangesATeam` |
+| P13 | `TestAFounderWhoIsNotListedCanBeDemoted` |
+| P14 | `TestACallForHelpStaysInSightAtBothEnds` |
+| P17 | `TestEnterSendsNothingToTheStartOfAName` |
+| P19 | `TestAnOldAnswerShowsItsDateAndWhoseClockGaveIt` |
+| P20, P25 | `TestAMemberSeesWhoAddedHerAndCanJoinAgainAfterLeaving` |
+
+## Tests that had never been seen to fail
+
+| Row | What was undone | How its test then failed |
+| --- | --- | --- |
+| R2 | The phone's time is not kept. | `TestAnAnswerWithoutTheRelaysTimeSaysWhoseItHas`: the answer is dated by its arrival. |
+| U12 | No question counts as cut. | `TestNobodyIsAddedWithHalfAQuestion`: a reminder without the text is taken. |
+| CLI11 | An answer's key is ignored. | `TestAnAnswerUnderAKeyIsGivenOnce`: the caller gets three answers. |
+| P12 | A staff list is saved at once; a team's id is not checked. | `TestAStaffListIsShownBeforeItChangesATeam`: the team has changed unsaved; no refusal is shown. |
