@@ -19,3 +19,6 @@
 **Left.** A start still reads every awaited file's row once, and memory grows in step with them.
 
 **Tests.** `manyfiles_test.go` in `internal/endpoint/inbox`, at n and 10 n.
+
+**The script still fails on a loaded machine.** At f526e11f the texts cost 43 s of processor time against its limit of 30, and 6 s with empty files. It was not run on an idle one.
+In a profile, 43% went to the store's commits. Another 17% went to `Files.changed`, which describes a whole message again for each of its 16 files.
