@@ -53,7 +53,7 @@ func (b *Budget) SetRoundTrip(trip time.Duration) {
 	b.noteAnswer(trip)
 	// A longer one has met a queue, or has sat out a break. So it holds things back only for a while.
 	b.drainedAt = b.now() + min(max(trip-timers.LongestTrip, 0), timers.LongestTrip)
-	if trip > timers.LongestTrip {
+	if trip > 2*timers.LongestTrip {
 		b.crampedUntil = b.now() + timers.JamMemory
 	}
 	b.roundTrip = min(trip, timers.LongestTrip)

@@ -94,10 +94,10 @@ func (b *Budget) Answered(sentAt time.Duration, bytes int) {
 	}
 }
 
-// pass gives credit only for bytes that met no long queue.
+// pass gives credit only for bytes that met no long queue. While TCP starts, they may need two round trips.
 func (b *Budget) pass(upTo entry) {
 	l := &b.ledger
-	if b.now()-upTo.at < timers.LongestTrip+timers.ThinTurn {
+	if b.now()-upTo.at < max(timers.LongestTrip, 2*b.roundTrip)+timers.ThinTurn {
 		l.credit += float64(upTo.sent - l.passed)
 	}
 	l.passed = upTo.sent
@@ -124,6 +124,8 @@ func (b *Budget) Cramped() bool { return b.now() < b.crampedUntil && b.ThinForMa
 func (b *Budget) HasRoom(kind Mail) bool {
 	switch {
 	case b.ledger.mail[kind] <= b.ledger.passed: // no kind shuts another out, and nor do visits to dead relays
+		return true
+	case kind == Chunks: // their own window would take the pace that it is held to for the link's rate
 		return true
 	case b.Cramped():
 		return b.Unanswered() < crampedBytes

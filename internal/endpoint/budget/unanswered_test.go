@@ -64,3 +64,18 @@ func TestALongWaitLowersTheRateOnlyIfBytesExplainIt(t *testing.T) {
 		}
 	}
 }
+
+// While TCP starts, what it is given takes two round trips.
+func TestALongLinkIsNotHeldToItsFirstBytes(t *testing.T) {
+	b, now := quickLink()
+	b.SetRoundTrip(2800 * time.Millisecond)
+	sentAt, first := *now, fill(b)
+	*now += 2 * b.RoundTrip()
+	b.Answered(sentAt, first)
+	if next := fill(b); next <= first {
+		t.Errorf("it sent %d bytes, and then %d", first, next)
+	}
+	if b.OweMail(Chunks, 16<<10); !b.HasRoom(Chunks) {
+		t.Error("the ledger holds chunks back from their own window")
+	}
+}
