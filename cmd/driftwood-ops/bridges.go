@@ -159,7 +159,7 @@ func (c *bridgesShutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ledger, err := file.Read()
+	ledger, err := witnessesOf(file, c.prober(bundle)).Read(ctx)
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,7 @@ func (c *bridgesShutCommand) Run(ctx context.Context) error {
 	}
 	var failures []error
 	for _, b := range found {
-		if err := c.prober(bundle).Shut(ctx, b); err != nil {
+		if err := c.prober(bundle).ShutAnywhere(ctx, ledger, b); err != nil {
 			failures = append(failures, fmt.Errorf("%s is NOT shut: %w", b.Host, err))
 		} else {
 			cli.Remarkf("%s is shut.", b.Host)

@@ -19,6 +19,32 @@ type passDealer struct {
 	*enroller
 	direct bool            // the operator says that these phones may call relays directly
 	ledger *bridges.Ledger // kept from one check to the next, until there is a deal or a refusal
+
+	gatesErr     error // as of gatesAskedAt
+	gatesAskedAt time.Time
+	caughtUp     bool // with the gates, at some time in this run
+}
+
+// checkGates asks them once for a whole list of names, since a silent one takes long.
+func (d *passDealer) checkGates() error {
+	const answerKeeps = 10 * time.Second
+	if time.Since(d.gatesAskedAt) > answerKeeps {
+		d.gatesErr = d.witnesses().Preview(context.Background(), d.ledger)
+		if d.gatesErr == nil && !d.ledger.CanDeal() {
+			d.gatesErr = errNoBridges
+		}
+		d.gatesAskedAt = time.Now()
+	}
+	return d.gatesErr
+}
+
+// read asks the gates the first time, since only they can show that the ledger lacks someone's deal.
+func (d *passDealer) read() (*bridges.Ledger, error) {
+	if d.caughtUp {
+		return d.bridges.Read()
+	}
+	d.caughtUp = true
+	return d.witnesses().Read(context.Background())
 }
 
 var errNoBridges = errors.New("this name was dealt with --only, and this desk has no bridges for its pass")
@@ -37,7 +63,7 @@ func (d *passDealer) check(b *roster.Bundle, name string, only bool) (err error)
 	case !only && !d.ledger.Only(name):
 		return nil
 	case d.ledger.CanDeal():
-		return d.checkMayDeal(b)
+		return errors.Join(d.checkMayDeal(b), d.checkGates())
 	default:
 		err = errNoBridges
 	}
@@ -52,7 +78,7 @@ func (d *passDealer) deal(b *roster.Bundle, cards []*card.Card) map[string]desk.
 	for _, c := range cards {
 		names = append(names, c.Name)
 	}
-	postscripts, known := make(map[string]desk.Postscript), orEmpty(d.bridges.Read())
+	postscripts, known := make(map[string]desk.Postscript), orEmpty(d.read())
 	only, unknown := d.BridgesOnly(b, names)
 	var wishes []bridges.Wish
 	for _, c := range cards {
@@ -61,6 +87,8 @@ func (d *passDealer) deal(b *roster.Bundle, cards []*card.Card) map[string]desk.
 			postscripts[c.Name] = desk.Postscript{Err: unknown}
 		} else if mode || known.People[c.Name].Latest() != nil {
 			wishes = append(wishes, bridges.Wish{Recipient: desk.Recipient{Name: c.Name, Card: c}, Only: &mode, Joining: true})
+		} else if known.Gap.Open {
+			cli.Remarkf("Warning: the new phone of %s has no bridges, and this desk's ledger may lack her deal. %s.", c.Name, closeGapAdvice)
 		}
 	}
 	if wishes == nil {

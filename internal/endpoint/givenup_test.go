@@ -3,6 +3,8 @@ package endpoint_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -94,5 +96,33 @@ func TestGivingUpStopsANearbyText(t *testing.T) {
 	v.Run(minute)
 	if long.Received {
 		t.Error("all of it was sent")
+	}
+}
+
+func TestKnownATextThatWasGivenUpIsNoGapAtANewPhone(t *testing.T) {
+	known.Bug(t, "A text that was given up can look like a gap", "reports a gap though it has all its mail")
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	giveUpOnALink(from, to, 1<<20)
+	n.Run(minute)
+	next := breaks["replaced"](to, sim.Backup{})
+	n.AwaitReceived(5*minute, from.Send(next, 100))
+	n.Run(5 * minute)
+	if len(next.Gaps()) > 0 {
+		t.Error("the new phone reports a gap though it has all its mail")
+	}
+}
+
+func TestARecoveryCountsNeitherATextThatWasGivenUpNorItsNotice(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	backup := sim.BackUpAndRestart(to)
+	to.Kill()
+	giveUpOnALink(from, to, 1<<20)
+	n.AwaitSaved(minute, from.Send(to, 100))
+	from.Destroy()
+	next := breaks["replaced"](to, sim.Backup{})
+	n.Run(minute)
+	if found, err := next.Recover(to, backup); err != nil || found != (report.Recovered{Taken: 1}) {
+		t.Errorf("it finds %+v: %v", found, err)
 	}
 }

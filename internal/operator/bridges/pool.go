@@ -46,6 +46,9 @@ func (l *Ledger) Add(host string, g Gate, reserve bool) (*Bridge, error) {
 	default:
 		b.Use = New
 	}
+	if b.Gate != g {
+		l.newEdition(0)
+	}
 	gates := b.Gates()
 	b.Gate, l.Bridges[host] = g, b
 	b.noteGates(gates)

@@ -76,6 +76,24 @@ func (p Prober) Shut(ctx context.Context, b *Bridge) error {
 	return errors.Join(failures...)
 }
 
+// ShutAnywhere is Shut for a ledger that may have missed a move. It has every gate in use refuse the bridge. It then calls the
+// site, since that may lead to a gate of which the ledger has never heard.
+func (p Prober) ShutAnywhere(ctx context.Context, l *Ledger, b *Bridge) error {
+	failures := []error{p.Shut(ctx, b)}
+	if l.Gap.Noticed.IsZero() {
+		return failures[0]
+	}
+	for _, g := range without(l.gatesInUse(), b.Gates()) {
+		if err := p.setShut(ctx, g, b.Host, true); err != nil {
+			failures = append(failures, fmt.Errorf("it may have been moved to another gate: %w", err))
+		}
+	}
+	if errors.Join(failures...) == nil && p.try(ctx, b) == nil {
+		return errors.New("it leads to a gate that this desk does not know: add it there with --again, and then retire and shut it")
+	}
+	return errors.Join(failures...)
+}
+
 // Reopen has a bridge's present gate take its path again.
 func (p Prober) Reopen(ctx context.Context, b *Bridge) error {
 	return p.setShut(ctx, b.Gate, b.Host, false)

@@ -29,12 +29,15 @@ type witness struct {
 // A hearing has a witness for each gate in use. One whose bridges are all retired may be seized, and is not asked.
 type hearing []witness
 
-func (w Witnesses) hear(ctx context.Context, l *Ledger, also ...Gate) (h hearing) {
-	gates := also
+func (l *Ledger) gatesInUse() (gates []Gate) {
 	for _, b := range l.Pool(New, Reserve, Team, Personal) {
 		gates = union(gates, []Gate{b.Gate})
 	}
-	for _, g := range gates {
+	return gates
+}
+
+func (w Witnesses) hear(ctx context.Context, l *Ledger, also ...Gate) (h hearing) {
+	for _, g := range union(also, l.gatesInUse()) {
 		h = append(h, witness{Gate: g})
 	}
 	inParallel(h, func(one *witness) { w.exchange(ctx, one, telling{}) })
@@ -107,6 +110,13 @@ func (w Witnesses) Read(ctx context.Context) (*Ledger, error) {
 	l, h, err := w.catchUp(ctx)
 	w.warnOf(h)
 	return l, err
+}
+
+// Preview fails if Update would for want of gates. It adds what they say to a ledger in memory, and takes no lock.
+func (w Witnesses) Preview(ctx context.Context, l *Ledger) error {
+	h := w.hear(ctx, l)
+	l.learn(h, time.Now())
+	return h.checkEnough()
 }
 
 // Update is File.Update for deals. Half of the gates must have been heard before the change, and must have noted it afterwards.
