@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -40,4 +41,14 @@ func TestATextThatWaitedForItsTurnNeedsNoSecondTrip(t *testing.T) {
 	next.Swap(v.stick)
 	v.member.Swap(v.stick)
 	v.AwaitReceived(5*minute, later)
+}
+
+func TestAMemberSoonTriesACourierAgainThatHadNoRoom(t *testing.T) {
+	o := newOutpost(t, sim.Config{Cells: 1})
+	o.Run(minute)
+	o.courier.Disk.Capacity = 1
+	refused := o.member.Send(o.town, 100)
+	o.Await("the courier to refuse it", minute, func() bool { return o.member.Status().Pouches.Warning != "" })
+	o.courier.Disk.Capacity = 1 << 30
+	o.Await("the courier to take it", minute, func() bool { return refused.Outgoing().Where.Place == report.WithCourier })
 }

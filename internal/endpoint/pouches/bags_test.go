@@ -83,3 +83,14 @@ func TestPouchesFromAStickTakeNoMembersBytes(t *testing.T) {
 		t.Errorf("it has %d bytes, and the first member's bag is %v", bs.bytes, bs.bySlot[first.slot])
 	}
 }
+
+func TestASwapThatFindsNoRoomLeavesRoomForTheNext(t *testing.T) {
+	rig := envtest.New(t, 1)
+	x := &Service{env: rig.Env, bags: loadBags(rig.Env)}
+	own := x.bags.keep(pouch.Slot{1}, setFor(1), fromMember)
+	x.bags.keep(pouch.Slot{2}, setFor(1), fromStick)
+	(&Swap{Service: x, full: true}).End(false)
+	if len(x.bags.all) != 1 || x.bags.all[0] != own {
+		t.Errorf("it keeps %v", x.bags.all)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/members"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/camp"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -31,6 +32,7 @@ type giving struct {
 	pending   *packing        // while handing
 	packed    packed
 	notBefore time.Duration
+	refusals  int // in a row, for want of room
 }
 
 // packed describes the last pouch that was made for a courier.
@@ -138,11 +140,13 @@ func (x *Service) fromCourier(p *peer, packet *pouch.Packet) {
 	switch {
 	case packet.Kind == pouch.Kept && awaited:
 		p.pending.noteGiven(p.Card.Key)
+		p.refusals = 0
 		x.watch(p, 0)
 	case packet.Kind == pouch.NoRoom && awaited:
 		x.log.noteTrouble(courierFull)
 		p.packed = packed{}
-		x.watch(p, timers.Repost)
+		x.watch(p, pace.Backoff(timers.PostBusy, p.refusals, timers.Repost)) // the courier may be making room
+		p.refusals++
 	case packet.Kind == pouch.Replies && len(p.replies) > 0:
 		p.replies = append(p.replies[:1], packet)
 	case packet.Kind == pouch.Replies && p.step != unasked:

@@ -38,6 +38,7 @@ type Swap struct {
 	left    []*bag       // to be written
 	outcome report.Swap
 	probe   probe
+	full    bool // an entry has found no room
 }
 
 // A probe finds out whether open links lead anywhere. An uplink that drops packets leaves them open for a minute.
@@ -74,6 +75,7 @@ func (s *Swap) Take(e *pouch.Entry) error {
 		b = s.bags.keep(e.Slot, e.Pouch, from)
 	}
 	if b == nil {
+		s.full = true
 		return report.ErrNoRoom
 	}
 	if b.pouch.id == e.Pouch.ID && b.postedAt.IsZero() && !e.PostedAt.IsZero() {
@@ -85,6 +87,7 @@ func (s *Swap) Take(e *pouch.Entry) error {
 	age := repliedAt.Compare(b.repliedAt.Truncate(time.Second))
 	news := len(e.Replies.Copies) > 0 && (age > 0 || (age < 0 && len(b.replies.copies) == 0))
 	if news && !s.bags.addReplies(b, e.Replies, repliedAt) {
+		s.full = true
 		return report.ErrNoRoom
 	}
 	return nil
@@ -237,6 +240,9 @@ func (s *Swap) End(written bool) {
 	s.unstored = nil
 	if written {
 		s.unstored, s.unstoredOn = s.packed, s.stickKey()
+	}
+	if s.full { // the sticks still have those pouches, and here they would fail every later swap
+		s.bags.drop(func(b *bag) bool { return b.source == fromStick })
 	}
 	s.bags.dropPassing()
 	s.swap = nil
