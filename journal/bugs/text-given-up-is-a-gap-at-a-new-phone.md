@@ -9,3 +9,7 @@ Open.
 **Cause.** The text's letter stays in the former phone's mailbox, where `strandedLetters` in `relay/mailbox` lists it. The new phone never sees that letter, and so never refuses it.
 
 **Script.** `cases/bug-client-text-given-up-is-a-gap-at-a-new-phone`.
+
+**Test.** `TestKnownATextThatWasGivenUpIsNoGapAtANewPhone`.
+
+**Not tried yet.** The owners' list names senders and no letters, so the new phone cannot match the notice with it. A fix must add the letters to that list, and must not let a thief hide a true gap.
