@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -109,5 +110,19 @@ func TestKnownATextThatWasGivenUpIsNoGapAtANewPhone(t *testing.T) {
 	n.Run(5 * minute)
 	if len(next.Gaps()) > 0 {
 		t.Error("the new phone reports a gap though it has all its mail")
+	}
+}
+
+func TestARecoveryCountsNeitherATextThatWasGivenUpNorItsNotice(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	backup := sim.BackUpAndRestart(to)
+	to.Kill()
+	giveUpOnALink(from, to, 1<<20)
+	n.AwaitSaved(minute, from.Send(to, 100))
+	from.Destroy()
+	next := breaks["replaced"](to, sim.Backup{})
+	n.Run(minute)
+	if found, err := next.Recover(to, backup); err != nil || found != (report.Recovered{Taken: 1}) {
+		t.Errorf("it finds %+v: %v", found, err)
 	}
 }

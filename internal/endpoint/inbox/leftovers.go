@@ -22,6 +22,7 @@ const (
 	AwaitsBody        // which is being fetched
 	BodyIsGone        // two owners lack that
 	DoesNotFit
+	Unshown // it was taken, and is from one program to another
 )
 
 // Knows reports whether the device has taken a message.
@@ -72,6 +73,9 @@ func (o *Leftover) Take() Taking {
 	from.lastTicked, from.protected = false, false // the backup still has its key
 	in.ledger.putCorrespondent(name, from)
 	in.Review(name)
+	if h.message.Fields.Automatic() {
+		return Unshown
+	}
 	return Taken
 }
 
