@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster/rostertest"
 )
 
 // tryStandby has a standby run while the first laptop, which has put a file off, is switched off.
-func tryStandby(t *testing.T, size int) (n *sim.Network, from, to *sim.Device) {
+func tryStandby(t *testing.T, size int, byCommand bool) (n *sim.Network, from, to *sim.Device) {
 	n, from, to = sim.Script(t, sim.Config{Cells: 1, Limits: relay.Limits{DiskReserve: smallReserve}})
 	backup := sim.BackUpAndRestart(to)
 	to.SetFetchLimit(1000)
@@ -20,6 +21,9 @@ func tryStandby(t *testing.T, size int) (n *sim.Network, from, to *sim.Device) {
 	n.Run(sim.Soon)
 	from.Kill()
 	to.Kill()
+	if byCommand {
+		backup.Disk.Table()[string(rows.Restored.Key())] = []byte{1}
+	}
 	standby := to.Copy(backup)
 	n.Run(2 * minute)
 	standby.Destroy()
@@ -27,7 +31,12 @@ func tryStandby(t *testing.T, size int) (n *sim.Network, from, to *sim.Device) {
 }
 
 func TestAStandbyLeavesTheFileOfALaptopThatIsOff(t *testing.T) {
-	n, from, to := tryStandby(t, sim.PhotoSize)
+	t.Run("copied", func(t *testing.T) { fetchAfterATrial(t, false) })
+	t.Run("restored", func(t *testing.T) { fetchAfterATrial(t, true) })
+}
+
+func fetchAfterATrial(t *testing.T, byCommand bool) {
+	n, from, to := tryStandby(t, sim.PhotoSize, byCommand)
 	from.Destroy()
 	for _, r := range to.Home() {
 		r.Kill()
@@ -48,14 +57,14 @@ func TestAStandbyLeavesTheFileOfALaptopThatIsOff(t *testing.T) {
 
 func TestAFileThatAStandbyMissedGivesUpItsRoom(t *testing.T) {
 	const size = 1_500_000
-	n, from, to := tryStandby(t, size)
+	n, from, to := tryStandby(t, size, true)
 	leaveRoomForBlobs(n.Relays, size/2)
 	from.Start()
 	n.AwaitSaved(5*minute, from.SendFile(to, size))
 }
 
 func TestAFileThatAStandbyMissedGoesAfterARostersLife(t *testing.T) {
-	n, _, _ := tryStandby(t, sim.PhotoSize)
+	n, _, _ := tryStandby(t, sim.PhotoSize, true)
 	grow(n, rostertest.MaxLife+2*day)
 	for _, r := range n.Relays {
 		n.Await("the file to go", 5*minute, func() bool { return r.BlobBytes() == 0 })

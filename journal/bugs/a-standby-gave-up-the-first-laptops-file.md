@@ -9,7 +9,7 @@
 **Fix.**
 
 - It gives that answer only when two owners have had 10 s to find a second copy, and none has been seen for a day. One that was seen lately may only be asleep.
-- If the first laptop is off for the whole trial, nobody can tell that from a loss. So an owner that shows a device another store's answers marks that device's open claims. If one of those is then
+- If the first laptop is off for the whole trial, nobody can tell that from a loss. So an owner that shows a device another store's answers, or is greeted by one that knows of its restore, marks that device's open claims. If one of those is then
   missed, the claim ends, and its file is set aside (`relay/claims/missed.go`). The first laptop fetches it when it returns. So it shows a missed file as `lost` only once two owners lack it.
 
 **Cost.** After a restore, the sender of such a file sees `delivered` some seconds later, and beside a copy that is then destroyed, a day later. Relays keep the file for a roster's longest life, unless they need its room.

@@ -8,6 +8,6 @@
 
 **Script.** `cases/bug-mail-restored-standby-still-deletes-a-saved-file`.
 
-**Fix.** An owner also marks the claims whose messages were acknowledged within what a greeting recalls. A standby that runs 3.0.0 recalls nothing, so upgrade it first.
+**Fix.** An owner also marks the open claims of a device whose greeting recalls refusals, as every restored one's does. So a file that such a device later declines may be set aside too. A standby that runs 3.0.0 recalls nothing, so upgrade it first.
 
 **Test.** `TestAStandbyLeavesTheFileOfALaptopThatIsOff`, which now tries both kinds of standby.

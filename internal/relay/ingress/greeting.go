@@ -52,7 +52,7 @@ func (s *session) answerGreeting() {
 			shown.Answers, recall = append(shown.Answers, *inside), max(recall, leap.Last)
 		}
 	}
-	if len(shown.Answers) > 0 {
+	if len(shown.Answers) > 0 || g.Recall != 0 { // a store that restore has made knows already
 		mail.NoteForked(to)
 	}
 	if s.in.owner.HasAllAnswers() {
