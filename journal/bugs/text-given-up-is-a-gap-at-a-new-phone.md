@@ -4,7 +4,7 @@ Open.
 
 **Who found it.** An independent test of long texts that are given up.
 
-**How it shows.** A text is given up while its recipient is off, and her phone is then replaced. The new phone gets all her mail and the notice, yet reports an `unsure` gap. `revoke` says that a letter waits. If `recover` fetches the notice, it counts that as a message.
+**How it shows.** A text is given up while its recipient is off, and her phone is then replaced. The new phone gets all her mail and the notice, yet reports an `unsure` gap. `revoke` says that a letter waits. `recover` also counted the notice as a message, which is fixed (`TestARecoveryCountsNeitherATextThatWasGivenUpNorItsNotice`).
 
 **Cause.** The text's letter stays in the former phone's mailbox, where `strandedLetters` in `relay/mailbox` lists it. The new phone never sees that letter, and so never refuses it.
 
