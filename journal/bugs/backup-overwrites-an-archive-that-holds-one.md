@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-backup-overwrites-an-archive-that-holds-one`.
 
-Open.
-
 **Fix.** A file is a backup only if it begins with its first entry.
 
 **Test.** `TestAnArchiveThatHoldsABackupIsNone`.

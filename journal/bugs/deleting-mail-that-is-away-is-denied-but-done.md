@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-deleting-mail-that-is-away-is-denied-but-done`.
 
-Open.
-
 **Fix.** Deleting a position that the device reports as lost succeeds, and takes the message out of its conversation. That reads the index of conversations once.
 
 **Test.** `TestDeletingAMessageThatIsAwaySucceedsAndLeavesNothing`.

@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-folder-put-back-after-a-new-passphrase-does-not-open`.
 
-Open.
-
 **Fix.** A restore that finds no key file, and an identity that it cannot open, keeps that as `identity.replaced`, which the key opens if it is put back.
 If the backup does open the identity, every later key file has the moved one's key too. The error then says to use the later one.
 

@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-live-copy-that-is-put-back-erases-the-next-photo`.
 
-Open.
-
 **Fix.** The mark is gone. [Litter is now told](store-that-is-put-back-erases-later-photos.md) by a file that lies beside it only during its commit.
 
 **Test.** `TestAnEarlierStoreErasesNoFileOfALaterOne`.

@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-one-unreadable-photo-stops-every-backup`.
 
-Open.
-
 **Fix.** A backup copies a bad sector of such a file as zeros. If the store had not known of it, the earlier backup is kept.
 
 **Test.** `TestAFileThatCannotBeReadForALongWhileKeepsItsRow`.

@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-passphrase-set-by-root-locks-the-service-out`.
 
-Open.
-
 **Fix.** `passphrase` refuses root in another user's folder, and names the `sudo` to use.
 
 **Test.** Only the script, since it needs root.

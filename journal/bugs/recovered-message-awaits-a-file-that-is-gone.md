@@ -1,7 +1,5 @@
 # A recovered message awaits a file that is gone
 
-Open.
-
 **Who found it.** An independent test of `recover`.
 
 **How it shows.** A lost phone had fetched one of the two files of a message. After `recover`, the other comes, and the first is still `pending` three minutes later. No relay has it, and its sender is gone.
@@ -9,3 +7,6 @@ Open.
 **Cause.** `addAwaited` in `endpoint/inbox/awaited.go` asks for all the files of the message, also those that the backup shows as fetched.
 
 **Script.** `cases/bug-mail-recovered-message-awaits-a-file-that-is-gone`.
+
+**Not changed.** A sender that still exists sends all of that message's files again to the new phone, so their absence proves nothing yet. The file is left to the usual rule, by which it shows as `lost` after 72 hours.
+[Calling one lost sooner](restored-phone-gave-up-files.md) has erased timed mail before.

@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-repair-erases-mail-whose-file-cannot-be-read`.
 
-Open.
-
 **Fix.** A repair keeps such a row too, and reports it as away.
 
 **Test.** `TestASalvageKeepsTheRowOfAFileThatItCannotRead`.

@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-restore-prefers-zeros-to-its-folders-sound-file`.
 
-Open.
-
 **Fix.** A restore takes each sector that is blank in the backup from the folder's own file.
 
 **Test.** `TestARestoreInPlaceFillsWhatTheBackupCouldNotRead`.

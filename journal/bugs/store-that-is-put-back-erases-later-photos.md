@@ -8,8 +8,6 @@
 
 **Script.** `cases/bug-ops-store-that-is-put-back-erases-later-photos`.
 
-Open.
-
 **Fix.** A store erases a file that no row names only on evidence that it is its own litter (`sqlitekv/litter.go`). Either this run has let go of it, or the commit that made it never ended,
 which an empty file beside it shows. Any other is set aside.
 

@@ -76,6 +76,7 @@ func (o lateAnswers) AnswerChanged(k mailbox.Kept) {
 		at := slices.IndexFunc(g.empty, func(leap wire.Leap) bool { return leap.Has(k.Answer.Serial) })
 		if at >= 0 && s.key == k.Answer.ToKey {
 			g.empty = slices.Concat(g.empty[:at], g.empty[at+1:])
+			o.in.mail.NoteForked(s.address())
 			s.contact.Send(&wire.Shown{Answers: []wire.Answer{k.Answer}})
 		}
 	}
