@@ -1,13 +1,22 @@
-# A photo crawls on a link with a long round trip
+# Photos crawled on long links and on thin ones
 
-**Open.** Found by an independent test of links and bridges. It came with [the ledger of unanswered bytes](mail-filled-a-link-that-had-slowed.md), whose stated cost is a round trip or two.
+**Found by** an independent test of links and bridges. It came with [the ledger of unanswered bytes](mail-filled-a-link-that-had-slowed.md), and was in no release.
 
-**How it shows.** Six phones each send a photo of 300 kB over a steady link of 256 kbit/s, with a round trip of 2 or 2.5 s. Five took from 70 to over 100 s. With 3.0.0 all took 22 to 29 s.
-Long texts are as slow. At half that round trip nothing is lost.
+**How it showed.** The links were steady, and nothing failed.
 
-**Cause.** A trace shows two steps.
+| Seconds to deliver a photo, in one run each | 3.0.0 | With the fault | Now |
+| --- | --- | --- | --- |
+| 300 kB at 256 kbit/s, with a round trip of 2 or 2.5 s | 22 to 29 | 70 or more for 5 of 6 | 24 to 31 |
+| 20 kB at 8 kbit/s, with a round trip of 2 s | 31 to 61 | over 90 for 16 of 24 | 31 to 75 |
 
-1. The second flight of chunks takes two round trips, most likely because it is more than the kernel's first window. `pass` in `budget/unanswered.go` gives no credit for an answer that takes over 4 s, so the room stays near 8 kB.
-2. `pace.Bulk` takes the rate to which it was held for the link's own. It then keeps to 8 kB a round trip even when the ledger has room.
+**Cause.** Traces showed three steps.
 
-**Script.** `cases/bug-link-photo-crawls-on-a-long-round-trip`.
+1. On a long link the second flight of chunks takes two round trips. `pass` in `budget/unanswered.go` gave no credit for an answer that took over 4 s, so the room stayed near 8 kB.
+2. `pace.Bulk` took the rate to which it was held for the link's own, and kept to it even when the ledger had room.
+3. A thin link counted as cramped from its start, and then sent one chunk at a time for three minutes.
+
+**Fix.** Credit allows for two round trips, and only a thin link's chunks wait for room. A round trip must be over 6 s, not 3, to make a link cramped.
+
+**Not traced.** While a link was cramped, its upload also stood still for about 7 s in every 15. And at a round trip of 3.5 s the larger photo still takes over 80 s.
+
+**Tests.** `TestALongLinkIsNotHeldToItsFirstBytes`, `cases/bug-link-photo-crawls-on-a-long-round-trip` and `cases/bug-link-photos-crawl-on-a-steady-thin-link`.
