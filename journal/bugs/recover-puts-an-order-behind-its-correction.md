@@ -9,3 +9,5 @@ Open.
 **Cause.** `advance` in `endpoint/recovery` takes letters while it is still asking for awaited files.
 
 **Script.** `cases/bug-mail-recover-puts-an-order-behind-its-correction`.
+
+**Test.** `TestKnownARecoveryKeepsAnAwaitedMessageInItsPlace`.

@@ -6,7 +6,7 @@
 
 **Cause.** `addAwaited` in `endpoint/inbox/awaited.go` asks for all the files of the message, also those that the backup shows as fetched.
 
-**Script.** `cases/bug-mail-recovered-message-awaits-a-file-that-is-gone`.
+**Script.** Withdrawn, since it allowed only 90 s where the rule below allows 72 hours.
 
 **Not changed.** A sender that still exists sends all of that message's files again to the new phone, so their absence proves nothing yet. The file is left to the usual rule, by which it shows as `lost` after 72 hours.
 [Calling one lost sooner](restored-phone-gave-up-files.md) has erased timed mail before.
