@@ -17,6 +17,6 @@
 
 **Fix.** Credit allows for two round trips, and only a thin link's chunks wait for room. A round trip must be over 6 s, not 3, to make a link cramped.
 
-**Not traced.** While a link was cramped, its upload also stood still for about 7 s in every 15. And at a round trip of 3.5 s the larger photo still takes over 80 s.
+**Not traced.** While a link was cramped, its upload also stood still for about 7 s in every 15. And at a round trip of 3.5 s the larger photo takes over 80 s, as it does with 3.0.0.
 
 **Tests.** `TestALongLinkIsNotHeldToItsFirstBytes`, `cases/bug-link-photo-crawls-on-a-long-round-trip` and `cases/bug-link-photos-crawl-on-a-steady-thin-link`.
