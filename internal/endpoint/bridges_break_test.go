@@ -8,7 +8,7 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-func TestBridgesAreLeftAloneForAThirdOfABreak(t *testing.T) {
+func TestBridgesAreLeftAloneForAQuarterOfABreak(t *testing.T) {
 	playBridged(t, 3, lte, func(s *stage) {
 		s.Confine(s.from)
 		s.Run(2 * minute)
@@ -18,7 +18,7 @@ func TestBridgesAreLeftAloneForAThirdOfABreak(t *testing.T) {
 			s.Run(4 * second)
 			busy += min(*calls, 1)
 		}
-		if busy == 0 || busy > 66 {
+		if busy == 0 || busy > 75 {
 			t.Errorf("bridges were called in %d of 100 spans", busy)
 		}
 	})

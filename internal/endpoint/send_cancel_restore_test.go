@@ -46,6 +46,21 @@ func TestARestoredSenderDoesNotSendWhatItsLostStoreCancelled(t *testing.T) {
 	}
 }
 
+func TestUnsureRelaysAreAskedAboutEveryCancel(t *testing.T) {
+	n, from, to, backup, order := cancelAfterBackup(t)
+	sim.Tally(n, func(_, dest *world.Node, f wire.Frame) int {
+		if reply, ok := f.(*wire.Reply); ok && dest == from.Node {
+			reply.Unsure = true
+		}
+		return 0
+	})
+	from.Restore(backup)
+	n.AwaitReceived(2*minute, from.Send(to, 100))
+	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
+		t.Errorf("it is %v, and was received: %v", state, order.Received)
+	}
+}
+
 func TestARestoredSenderThatHearsNothingOfCancelsSendsItsQueue(t *testing.T) {
 	n, from, to, backup, order := cancelAfterBackup(t)
 	to.Kill()

@@ -33,13 +33,15 @@ type markSearch struct {
 	question *wire.Ask     // about the first of those, or nil if there are none
 	askedAt  time.Duration // when that first left, or zero
 	replied  []roster.Key
+	unsure   bool // a relay has replied to that question without being sure
+	overdue  bool // the search has used up its patience, so such replies count too
 	found    []wire.ID
 	alarm    host.Alarm
 }
 
 // searchForMarks starts afresh.
 func (o *Outbox) searchForMarks() {
-	o.marks.left = nil
+	o.marks.left, o.marks.overdue = nil, false
 	for _, m := range o.waiting {
 		if m.mayBeCancelled {
 			o.marks.left = append(o.marks.left, m)
@@ -51,7 +53,7 @@ func (o *Outbox) searchForMarks() {
 
 func (o *Outbox) nextMarks() {
 	search, own := &o.marks, o.env.Identity.Name
-	search.question, search.askedAt, search.replied, search.found = nil, 0, nil, nil
+	search.question, search.askedAt, search.replied, search.found, search.unsure = nil, 0, nil, nil, false
 	if len(search.left) == 0 {
 		search.alarm.Stop()
 		heldForMarks.Take(o.env.Store)
@@ -73,7 +75,12 @@ func (o *Outbox) askForMarks() {
 	}
 	timeout := 2*o.parts.Links.Budget().RetryTimeout() + time.Second
 	if search.askedAt = cmp.Or(search.askedAt, now); now > search.askedAt+marksPatience+timeout {
-		o.settleMarks(len(search.left))
+		search.overdue = true
+		if search.unsure || len(search.replied) > 0 { // whoever has replied may have marks for the rest
+			o.settleMarks(len(search.question.IDs))
+		} else {
+			o.settleMarks(len(search.left))
+		}
 		return
 	}
 	for _, p := range o.parts.Links.Ranked() {
@@ -119,10 +126,13 @@ func (o *Outbox) takeMarks(p *links.Path, f *wire.Reply) {
 			search.found = append(search.found, a.Ref.ID)
 		}
 	}
-	if !f.Unsure && !f.Partial {
+	if search.overdue || !f.Unsure && !f.Partial {
 		search.replied = append(search.replied, p.Relay().Key)
+	} else {
+		search.unsure = true
 	}
-	if len(search.replied) == 2 {
+	isAwaited := func(p *links.Path) bool { return p.AtHome() && !slices.Contains(search.replied, p.Relay().Key) }
+	if len(search.replied) == 2 || search.overdue && !slices.ContainsFunc(o.parts.Links.Ranked(), isAwaited) {
 		o.settleMarks(len(search.question.IDs))
 	}
 }

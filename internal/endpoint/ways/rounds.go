@@ -54,13 +54,13 @@ func (s *Set) rest() {
 	})
 }
 
-// roundLength allows for a look-up of the bridge's name. Some rounds are long, since the link may be slower than when it was timed.
+// roundLength allows for a look-up of the last bridge's name. Some rounds are long, since the link may be slower than when it was timed.
 func (s *Set) roundLength() time.Duration {
 	const longEvery = 10
 	if s.roundsMade++; s.roundsMade%longEvery == 0 || s.roundTrip() == 0 {
 		return timers.LaterWayTrial + s.gap(linkTrips)
 	}
-	return timers.SlowLookUp + s.gap(linkTrips)
+	return timers.SlowLookUp + s.gap(linkTrips) + time.Duration(len(s.stored.Bridges)-1)*s.patience(calling)
 }
 
 // rests reports whether a way waits for the next round.
