@@ -80,6 +80,7 @@ func (in *Inbox) TakeAwaited(a *Awaited) Taking {
 // addAwaited marks the message as a possible repeat, since the owners may keep its file for another recipient.
 func (in *Inbox) addAwaited(a *Awaited) {
 	m := &a.message
+	m.Late = m.Late || in.ledger.correspondent(m.Peer).last != wire.ID{} // the lost phone had it before anything that came here
 	m.MayRepeat, m.OrderUnknown, m.Order, m.ExpiresMs = true, !m.Late, 0, 0
 	in.noteKnown(m.Peer, a.id())
 	for _, b := range m.Fields.Blobs() {
