@@ -10,4 +10,4 @@
 
 **Fix.** Such a message is marked `late` if any other from its sender has come.
 
-**Test.** Only the script.
+**Test.** `TestARecoveryKeepsAnAwaitedMessageInItsPlace`.

@@ -4,13 +4,10 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 // The simulation has no name servers, so a round trip of 5 s stands for a slow look-up and a slow connection.
-// With no bridge blocked it passes.
-func TestKnownTheLastBridgeIsReachedSlowlyAfterABreak(t *testing.T) {
-	known.Bug(t, "After a break, a slow phone can miss its last bridge", "in vain for a link through a bridge")
+func TestTheLastBridgeIsReachedSlowlyAfterABreak(t *testing.T) {
 	playBridged(t, 1, lte, func(s *stage) {
 		cut := s.Confine(s.from)
 		s.Run(minute)

@@ -3,13 +3,11 @@ package relay_test
 import (
 	"testing"
 
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
 // The lost phone had an order, and had put its file off. A correction was saved later.
-func TestKnownARecoveryKeepsAnAwaitedMessageInItsPlace(t *testing.T) {
-	known.Bug(t, "A recovery can put a message behind later ones", "behind its correction")
+func TestARecoveryKeepsAnAwaitedMessageInItsPlace(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.SetFetchLimit(10_000)
 	m := from.SendFile(to, sim.PhotoSize)
