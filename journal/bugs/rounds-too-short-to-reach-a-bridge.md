@@ -15,3 +15,5 @@ that was under way, and the next round began from nothing. Only every tenth roun
 **Fix.** A round lasts 10 s longer.
 
 **Tests.** `TestABridgeIsReachedIfTheLinkComesBackFarSlower`, `cases/bug-ways-slow-name-server-hides-the-bridges` and `cases/bug-ways-link-that-comes-back-slow-finds-no-bridge`.
+
+The rounds have since been [taken out](a-break-shows-the-bridges.md). The tests stay.

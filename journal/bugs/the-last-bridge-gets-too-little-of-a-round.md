@@ -10,3 +10,5 @@ None of five phones had a new roster after 80 s. With 3.0.0 all had it within 36
 **Fix.** A round is 3 s longer for each further bridge.
 
 **Tests.** `TestTheLastBridgeIsReachedSlowlyAfterABreak` and `cases/bug-ways-last-bridge-gets-too-little-of-a-round`.
+
+The rounds have since been [taken out](a-break-shows-the-bridges.md). The tests stay.

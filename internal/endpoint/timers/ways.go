@@ -13,10 +13,6 @@ const (
 	// WayTrial is how long a way that connects may leave the device short before it goes last. That leaves the next
 	// one time to bring a roster within P3's minute. Its later trials last LaterWayTrial longer.
 	WayTrial, LaterWayTrial = 20 * time.Second, 40 * time.Second
-	// BridgeRest is how long a device to which nothing answers leaves its bridges alone, between two rounds of calls.
-	BridgeRest = 16 * time.Second
-	// SlowLookUp is how long a host name takes if the first two name servers are silent.
-	SlowLookUp = 10 * time.Second
 	// WayReturn is how long another way keeps the first place from the direct one.
 	WayReturn = time.Hour
 )

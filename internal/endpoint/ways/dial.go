@@ -54,14 +54,12 @@ func (d *dial) call(t *try) {
 		if t.stage == calling {
 			d.move(t, reached)
 			s.trip, t.way.reachedAt, t.way.silent = t.trip, s.Now(), false
-			s.noteAnswer(t.way)
 			d.callDirectAfresh()
 			s.hastenLine(t)
 		}
 	}
 	route.Connected = func(proceed func()) {
 		t.way.fault, t.way.reachedAt, t.proceed = nil, s.Now(), proceed
-		s.noteAnswer(t.way)
 		s.tryOut(t.way)
 		d.move(t, connected)
 		d.shakeHands()

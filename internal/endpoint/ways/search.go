@@ -50,14 +50,7 @@ func (s *Set) Start(brief bool) {
 	}
 }
 
-func (s *Set) enter(next state) {
-	before := s.stateAt
-	s.state, s.stateAt = next, s.Now()
-	s.endRounds()
-	if next == exhausted {
-		s.nextRound.Set(s.Host, s.Now(), func() { s.beginRounds(before) })
-	}
-}
+func (s *Set) enter(next state) { s.state, s.stateAt = next, s.Now() }
 
 func (s *Set) hasChoice() bool { return s.state != stopped && (len(s.usual) > 1 || s.onlyIndirect()) }
 

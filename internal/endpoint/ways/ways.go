@@ -6,7 +6,6 @@
 //	trials.go  puts a way last that connects and does not help
 //	race.go    tries the ways one after another, for dial.go and poll.go
 //	line.go    paces the tries that can wait
-//	rounds.go  spares the bridges while nothing answers
 //	deals.go   takes and stores the deal that names the bridges
 //	early.go   keeps the deals that come ahead of their enroller's roster
 //	spare.go   keeps a copy of the deal outside the store
@@ -64,7 +63,6 @@ type Set struct {
 	last   *way   // that worked
 	search
 	line
-	rounds
 
 	returning host.Alarm
 	trip      time.Duration // in which a bridge or a lender last accepted a connection
@@ -145,7 +143,7 @@ func (s *Set) putFirst(first *way) {
 // inUse lists the ways that a dial may try now, in order.
 func (s *Set) inUse() []*way {
 	if s.state >= searching || len(s.order) == 1 {
-		return slices.DeleteFunc(slices.Clone(s.order), s.rests)
+		return s.order
 	}
 	return slices.DeleteFunc(slices.Clone(s.order), func(w *way) bool { return w != s.last && w != s.direct })
 }
@@ -189,7 +187,6 @@ func (s *Set) NetworkChanged() {
 		s.tryAgain()
 	}
 	s.trip, s.state = 0, min(s.state, settled)
-	s.endRounds()
 	s.endIndirectFetches()
 	s.restoreOrder()
 }
