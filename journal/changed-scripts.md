@@ -244,3 +244,7 @@ Two expected failures that tried seeds until one failed, for 300 relays and for 
 | `TestARestoredRecipientSaysWhichPhotoItMissed` | Relays now set that file aside. Two tests in `relay/standby_files_test.go` check that its room is given back. |
 | `TestAPhoneThatDeletesItsMailHasRoomForMore` | It pauses before it deletes, so that the simulation's reader has seen the mail. |
 - `TestBusySendersGoInOrderAfterABriefStallAndShareAfterALongOne` now wants the lone letter first, and not third. [A quiet sender has a longer head start](bugs/tests-that-failed-by-chance.md).
+
+## A missed file may be set aside
+
+In `TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage` the owners now say that they lack the file, since it is lost only then. What it asserts is unchanged. Nobody else has checked this.

@@ -90,6 +90,13 @@ func TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage(t *testin
 	r.goBack()
 	claim := letter.ClaimID(bilal.card.Key, first.Letter.ID, file)
 	r.b.says(&wire.Shown{Answers: []wire.Answer{answerBy(r.Identity, wire.FileMissed, "bilal", claim, r.a.greeting().Leaps[0].First+1)}})
+	owners := []*bodyHolder{{relay: r.a}, {relay: r.b}, {relay: r.c}}
+	for range 10 {
+		for _, o := range owners {
+			o.serve(0)
+		}
+		r.wait(second)
+	}
 	r.Expect(r.in.List(0, 1)[0].Attachments[0].State == report.Lost, "the first message's file is not lost")
 	said.Data = []byte("second")
 	r.a.says(bilal.seals(said))
