@@ -1,0 +1,33 @@
+# Open faults that have no expected-to-fail test
+
+| What goes wrong | Where |
+| --- | --- |
+| A manager who is offline across a whole cut of a team's history loses her additions. | [Checks of teams](checks-of-teams-and-roll-calls.md) |
+| A removed founder's farewell can erase a stale member's list, if she founded the team on a later phone. | The same |
+| An answer to a roll call overtakes a post that waits for its team's list. | [Its file](bugs/call-for-help-overtakes-an-earlier-text.md) |
+| Mail can lack its mark if it is from a folder with a wrong clock that was put back by hand, or from one of two running copies that reboots offline. | [Order](order.md) |
+| 64,000 files that never come cost a device 37 s of processor time, where the case for IN4 allows 30. | [Its file](bugs/awaited-files-wore-a-device-out.md) |
+| A recovered message's file that is gone stays `pending` for 72 hours. | `cases/bug-mail-recovered-message-awaits-a-file-that-is-gone` |
+| After a disk fault, a relay's search for short claims takes one turn. | By reading |
+
+## Runs that failed, and are not traced
+
+| Run | What happened |
+| --- | --- |
+| `Moving` 75000402 at 99860af5 | A new phone got a message that the phone before it had acknowledged. |
+| `load-and-check-3`, seed 58202, `FAULTS=ordinary,phones,copies` | A copied recipient never fetched a saved file. |
+| `load-and-check-3`, seed 4101 | CALL-4 and CALL-10. The checker may lack the rule that only her present phone ends a call for help. |
+| `TestJourneys` 7400104 | A text was once shown as late. |
+
+## Leads that nobody has followed
+
+- After several restores in an hour, posts fail with `old_list` until `team accept`.
+- In one upgrade of a team from 3.0.0, whose founder had been replaced, the lists never agreed.
+- Marks of cancels leave 16 at a time, and may stall.
+- A 3.0.0 sender's repeat shows twice with no mark, and so does a repeated `rollcall start` at a restored recipient.
+- Plain starts at 2 kbit/s earn `may_repeat`. Each post takes 20 s while the cell of a newcomer's signer is down.
+- Each `inbox` or `search` waits 2 s for each long text that cannot be read.
+- A text that was given up counts as waiting again once its recipient is restored.
+- `bridges` fails on an outdated, read-only copy of a desk.
+- On a cramped link, uploads stand still for about 7 s in every 15.
+- A sync of 35 s is reported as a lost store. A restored phone of 3.0.0 shows no gap for refused mail.
