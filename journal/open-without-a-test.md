@@ -7,7 +7,7 @@
 | An answer to a roll call overtakes a post that waits for its team's list. | [Its file](bugs/call-for-help-overtakes-an-earlier-text.md) |
 | Mail can lack its mark if it is from a folder with a wrong clock that was put back by hand, or from one of two running copies that reboots offline. | [Order](order.md) |
 | 64,000 files that never come cost a device 37 s of processor time, where the case for IN4 allows 30. | [Its file](bugs/awaited-files-wore-a-device-out.md) |
-| A recovered message's file that is gone stays `pending` for 72 hours. | `cases/bug-mail-recovered-message-awaits-a-file-that-is-gone` |
+| A recovered message's file that is gone stays `pending` for 72 hours. | An independent test of `recover` |
 | After a disk fault, a relay's search for short claims takes one turn. | By reading |
 
 ## Runs that failed, and are not traced
