@@ -13,4 +13,4 @@ which belongs to no deleted message and goes after four days.
 [the attempt to tell them apart](going-back-midway-lost-mail.md) hid a real loss. So the warning says only that mail may be lost. No folder of 3.0.0 or later can go back.
 
 **K72: lost messages are warned of, and not named.** A message that was only in a lost log has left nothing on the device to name it by. After such a loss the device asks its relays, as after a restore, and reports gaps.
-The other half, a desk's ledger, is [open](a-ledger-takes-an-old-page-for-new.md).
+The other half, a desk's ledger, is [fixed](a-ledger-takes-an-old-page-for-new.md).

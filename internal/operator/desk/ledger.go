@@ -29,7 +29,8 @@ const (
 )
 
 const (
-	ledgerFormat    = "3"
+	ledgerFormat    = "4"
+	agelessFormat   = "3" // its rows are the same, but its programs keep no list of the pages' ages
 	unindexedFormat = "2" // it has no rows under endPrefix
 )
 
@@ -54,6 +55,7 @@ func transact(folder Folder, b *roster.Bundle, work func(*ledger) error) error {
 		if err != nil || len(l.written) == 0 {
 			return err
 		}
+		l.set(formatKey, []byte(ledgerFormat)) // an earlier release's pages would now pass for old ones
 		var writes []kv.Write
 		for _, key := range slices.Sorted(maps.Keys(l.written)) { // so that each page is written once
 			writes = append(writes, kv.Write{Key: []byte(key), Value: l.written[key]})
@@ -87,7 +89,7 @@ func (l *ledger) claim(folder Folder, fingerprint string) error {
 	switch format, network := string(l.get(formatKey)), string(l.get(networkKey)); {
 	case format == "":
 		l.written[formatKey], l.written[networkKey] = []byte(ledgerFormat), []byte(fingerprint)
-	case format != ledgerFormat && format != unindexedFormat && format != firstFormat:
+	case !slices.Contains([]string{ledgerFormat, agelessFormat, unindexedFormat, firstFormat}, format):
 		return fmt.Errorf("a newer Driftwood wrote the ledger in %s: use that version", folder)
 	case network != fingerprint:
 		return fmt.Errorf("the enroller in %s serves the network %s, and this roster belongs to %s", folder, network, fingerprint)

@@ -28,7 +28,10 @@ func TestALedgerOutlivesTheLossOfAnyOnePage(t *testing.T) {
 		return all
 	}
 	want, file := rows(), string(must(os.ReadFile(path)))
+	agesPath := withAges(o.first.folder.String()).AgesPath
+	ages := must(os.ReadFile(agesPath))
 	for at := 0; at < len(file); at += 4096 {
+		must(0, os.WriteFile(agesPath, ages, 0o600)) // or the file would be older than the last repair
 		if err := os.WriteFile(path, []byte(file[:at]+strings.Repeat("\xff", 512)+file[at+512:]), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -34,11 +34,13 @@ func (dir Dir) HasLedger() bool {
 }
 
 // Use implements Folder.
-func (dir Dir) Use(work func(kv.Backend) error) error {
+func (dir Dir) Use(work func(kv.Backend) error) error { return dir.use(withAges(string(dir)), work) }
+
+func (dir Dir) use(options sqlitekv.Options, work func(kv.Backend) error) error {
 	if _, err := os.Stat(ledgerPath(string(dir))); err != nil {
 		return fmt.Errorf("%s is not an enroller's folder: %w", dir, err)
 	}
-	return withStore(string(dir), work)
+	return withStore(string(dir), options, work)
 }
 
 // A BackupDir is a Dir that must not change. A ledger of the first release is converted in a temporary copy.
@@ -48,7 +50,11 @@ type BackupDir struct{ Dir }
 func (backup BackupDir) Use(work func(kv.Backend) error) error {
 	path := ledgerPath(string(backup.Dir))
 	if firstRelease, _ := boltfile.Is(path); !firstRelease {
-		return backup.Dir.Use(work)
+		options := withAges(string(backup.Dir))
+		if _, err := os.Stat(options.AgesPath); errors.Is(err, fs.ErrNotExist) {
+			options.AgesPath = ""
+		}
+		return backup.use(options, work)
 	}
 	scratch, err := os.MkdirTemp("", "driftwood-ledger-")
 	if err != nil {
@@ -60,7 +66,7 @@ func (backup BackupDir) Use(work func(kv.Backend) error) error {
 		err = os.WriteFile(ledgerPath(scratch), data, 0o600)
 	}
 	if err == nil {
-		err = withStore(scratch, work)
+		err = withStore(scratch, sqlitekv.Options{}, work)
 	}
 	if err != nil {
 		return fmt.Errorf("reading a copy of %s: %w", path, err)
@@ -71,6 +77,11 @@ func (backup BackupDir) Use(work func(kv.Backend) error) error {
 const lockTimeout = time.Minute
 
 func ledgerPath(dir string) string { return filepath.Join(dir, "ledger.db") }
+
+// withAges is how a ledger is kept. It is checked, also for writes that its disk has lost, but it is not secret.
+func withAges(dir string) sqlitekv.Options {
+	return sqlitekv.Options{AgesPath: ledgerPath(dir) + "-ages"}
+}
 
 // LockFolder waits for other programs' transactions.
 func LockFolder(dir string) (io.Closer, error) {
@@ -84,33 +95,40 @@ func LockFolder(dir string) (io.Closer, error) {
 
 // withStore has the file open only while use runs, so that a desk that redeems invitations all
 // day does not lock out a revocation. It creates a file that is missing.
-func withStore(dir string, use func(kv.Backend) error) error {
+func withStore(dir string, options sqlitekv.Options, use func(kv.Backend) error) error {
 	lock, err := LockFolder(dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	store, err := openLedger(ledgerPath(dir))
+	store, err := openLedger(ledgerPath(dir), options)
 	if err == nil {
 		if err = use(store); errors.Is(err, kv.ErrDamaged) {
 			err = fmt.Errorf("%s: %w", ledgerPath(dir), err)
 		}
 		store.Close()
 	}
-	if errors.Is(err, kv.ErrDamaged) {
-		return fmt.Errorf("%w\nRestore it from a backup, or move it away: the relays have every card. "+
-			"Then revoke again any name whose revocation had failed here, since only the ledger had a note of it", err)
+	return adviseOnDamage(err)
+}
+
+func adviseOnDamage(err error) error {
+	const then = "Then revoke again any name whose revocation had failed here, since only the ledger had a note of it. Its newest invitations may be gone too"
+	switch {
+	case errors.Is(err, sqlitekv.ErrWentBack):
+		return fmt.Errorf("%w\nAn older copy was put back, or the disk has lost a write. To go on from that moment, delete ledger.db-ages and ledger.db-wal. %s", err, then)
+	case errors.Is(err, kv.ErrDamaged):
+		return fmt.Errorf("%w\nRestore it from a backup with the rest of its folder, or move it away: the relays have every card. %s", err, then)
 	}
 	return err
 }
 
-// openLedger also converts a file of the first release. A ledger is checked, but is not secret.
-func openLedger(path string) (*sqlitekv.DB, error) {
+// openLedger also converts a file of the first release.
+func openLedger(path string, options sqlitekv.Options) (*sqlitekv.DB, error) {
 	firstRelease, err := boltfile.Is(path)
 	if _, missing := os.Stat(path); errors.Is(missing, fs.ErrNotExist) {
-		err = sqlitekv.Create(path, sqlitekv.Options{}, nil)
+		err = sqlitekv.Create(path, options, nil)
 	} else if firstRelease {
-		err = sqlitekv.Create(path, sqlitekv.Options{}, func(converted *sqlitekv.DB) error {
+		err = sqlitekv.Create(path, options, func(converted *sqlitekv.DB) error {
 			losses, err := boltfile.Copy(path, converted)
 			if err == nil && (losses.Keys != nil || losses.Unnamed) {
 				return kv.Damaged(errors.New("some of its rows are lost"))
@@ -121,12 +139,12 @@ func openLedger(path string) (*sqlitekv.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sqlitekv.Open(path, sqlitekv.Options{})
+	return sqlitekv.Open(path, options)
 }
 
 func createLedger(dir string) error {
 	if Dir(dir).HasLedger() {
 		return nil
 	}
-	return withStore(dir, func(kv.Backend) error { return nil })
+	return withStore(dir, withAges(dir), func(kv.Backend) error { return nil })
 }

@@ -212,4 +212,6 @@ func (db *DB) set(r row) (oldFile []byte, err error) {
 		ON CONFLICT (id) DO UPDATE SET key = excluded.key, value = excluded.value, file = excluded.file`, id, r.key, value, r.file)
 }
 
-func (db *DB) expendable(key []byte) bool { return string(key) < string(ownKeys) && db.Expendable(key) }
+func (db *DB) expendable(key []byte) bool {
+	return string(key) < string(ownKeys) && db.Expendable != nil && db.Expendable(key)
+}

@@ -87,6 +87,9 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 			return false, err
 		}
 	}
+	if err := db.refuseGoingBack(); err != nil {
+		return false, err
+	}
 	if db.readOnly == nil {
 		changed, err = db.salvageSomehow(cause)
 		if !durable.Full(err) || db.main == nil {
@@ -201,6 +204,7 @@ type wreck struct {
 	store      *DB
 	leaves     []leaf
 	sound, bad int64
+	behind     int64 // of the sound pages, those that are older than the list of ages
 	count      int64
 	mixed      bool            // its pages are of different moments
 	torn       bool            // and do not make one database
@@ -238,6 +242,8 @@ func (w *wreck) survey() error {
 		if age > ages.of(number) {
 			ages.set(number, entry{Age: age}) // it is the list that has gone back
 			w.ahead[number] = true
+		} else if ages.check(number, age) != nil {
+			w.behind++
 		}
 	}
 	w.torn = (w.mixed || w.store.main.ages.stray != 0) && !w.store.main.coherent()
@@ -265,7 +271,8 @@ func (w *wreck) rescue(draft *DB) (repaired bool, err error) {
 	// If the index is damaged, it takes a second bad page to lose a row, and a third to lose a spare.
 	unnamed := !listed && w.bad != 1
 	repaired = (!listed && w.bad > 2) || slices.ContainsFunc(lost, func(key []byte) bool { return !draft.expendable(key) })
-	if repaired = repaired || w.mixed; repaired && draft.Repair == nil {
+	repaired = repaired || w.mixed && !w.isExact(listed)
+	if repaired && draft.Repair == nil || w.store.refuseGoingBack() != nil {
 		return false, errUnrepairable
 	}
 	repaired = repaired || w.store.wentBack && draft.Repair != nil
@@ -279,6 +286,18 @@ func (w *wreck) rescue(draft *DB) (repaired bool, err error) {
 		err = draft.Repair(draft)
 	}
 	return repaired, err
+}
+
+// isExact reports whether pages of different moments have still given the very rows of the last commit. That is so if only
+// the list has gone back. If one page has, each row has a current copy, and the index tells which others were deleted.
+func (w *wreck) isExact(listed bool) bool {
+	switch {
+	case !w.store.needsEveryRow() || w.bad > 0:
+		return false
+	case len(w.ahead) > 0:
+		return w.behind == 0 && !w.torn
+	}
+	return w.behind == 1 && (listed || len(w.older) == 0)
 }
 
 func (w *wreck) copyRows(draft *DB) error {

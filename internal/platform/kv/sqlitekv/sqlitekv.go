@@ -67,6 +67,9 @@ var settings = fmt.Sprintf(`
 	PRAGMA cache_size = 64;
 	PRAGMA max_page_count = %d;`, mostPages)
 
+// ErrWentBack reports a store that may lack its last commits. It opens as it once was if its log and its ages are removed.
+var ErrWentBack = errors.New("it has gone back to an earlier moment")
+
 var (
 	errNewerFormat = errors.New("it was written by a newer version: run that version")
 	errClosed      = errors.New("the store is closed")
@@ -133,10 +136,18 @@ func newDB(path string, options Options) *DB {
 	if db.Disk == nil {
 		db.Disk = durable.System{}
 	}
-	if db.Expendable == nil {
-		db.Expendable = func([]byte) bool { return false }
-	}
 	return db
+}
+
+// needsEveryRow is true if the caller can neither do without a row nor repair a loss. Every row is then kept twice.
+func (o *Options) needsEveryRow() bool { return o.Expendable == nil && o.Repair == nil }
+
+// refuseGoingBack comes before anything is written, so that the next start finds the same.
+func (db *DB) refuseGoingBack() error {
+	if db.wentBack && db.needsEveryRow() {
+		return kv.Damaged(ErrWentBack)
+	}
+	return nil
 }
 
 // Create makes a store, whole or not at all, in place of any that is there. If fill is not nil, it
@@ -222,6 +233,7 @@ func Open(path string, options Options) (*DB, error) {
 	if errors.Is(err, kv.ErrDamaged) && db.main != nil {
 		_, err = db.salvage(err)
 	}
+	err = cmp.Or(err, db.refuseGoingBack())
 	if err == nil && db.wentBack && db.Repair != nil && db.readOnly == nil {
 		db.wentBack = false
 		err = db.Repair(db)
