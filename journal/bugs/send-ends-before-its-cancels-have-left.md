@@ -1,0 +1,13 @@
+# `send` ends before its cancels have left
+
+**Who found it.** An independent test of the core.
+
+**Promise.** A restored device does not send what was cancelled, if the lost one connected after the cancel (`docs/devices.md`, Backups).
+
+**How it shows.** Out of reach, 40 messages are queued, backed up and cancelled. The phone then connects with one `send`, whose text is delivered. After a restore, 24 of the 40 arrive behind that text.
+
+**Cause.** `unreported.send` in `endpoint/inbox` gives the relays 16 marks at a time, at the pace of retries. The command does not wait for the rest.
+
+**Script.** `cases/bug-order-send-ends-before-its-cancels-have-left`.
+
+Open.
