@@ -99,3 +99,11 @@ func (f *Fetcher) Answered(id wire.ID, kind wire.AnswerKind) Claim {
 	f.save(w)
 	return claim
 }
+
+// AnsweredByFormer is Answered for a blob that a former phone's backup shows as fetched. A claim that is owed now outweighs that.
+func (f *Fetcher) AnsweredByFormer(b wire.Blob) {
+	if w := f.wants[b]; w != nil && len(w.claims) == 0 {
+		w.answered = true
+		f.save(w)
+	}
+}

@@ -59,7 +59,7 @@ type want struct {
 	blob      wire.Blob
 	claims    []Claim
 	waiters   uint64     // see waiters.go
-	positions []uint64   // the waiters, as releases up to 3.0.0 stored them
+	positions []uint64   // the waiter, if it is a lone one. Releases up to 3.0.0 kept all here
 	bodyFrom  roster.Key // the sender of a letter that waits for it as its body, or zero
 	bodyOf    wire.ID    // that letter's
 	since     time.Time  // for a body, about when some of it last came
@@ -90,7 +90,7 @@ const (
 	lost
 	crowdedOut
 	noLetter // a body's letter has not been delivered again since the start
-	unwanted
+	unwanted // as yet, or any longer
 )
 
 var waitReasons = map[wait]string{
@@ -146,11 +146,10 @@ func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Sched
 
 func (f *Fetcher) load(w *want) {
 	f.wants[w.blob] = w
-	if len(w.positions) > 0 {
+	if len(w.positions) > 0 && w.waiters == 0 {
 		for _, pos := range w.positions {
 			f.addWaiter(w, pos)
 		}
-		w.positions = nil
 		f.save(w)
 	}
 	if w.waiters == 0 {
@@ -220,7 +219,7 @@ func (f *Fetcher) lookForRoomLater() {
 func (f *Fetcher) wantFor(b wire.Blob, from string) *want {
 	w := f.wants[b]
 	if w == nil {
-		w = &want{blob: b, from: from, since: f.begin(), home: f.homeSum()}
+		w = &want{blob: b, from: from, since: f.begin(), home: f.homeSum(), wait: unwanted}
 		f.wants[b] = w
 	}
 	return w
@@ -334,8 +333,9 @@ func (f *Fetcher) setWait(w *want, why wait) {
 		f.downloads.Stop(w.blob)
 	}
 	f.seat(w, why)
-	if w.wait != why {
-		w.wait = why
+	// A want's first state is no change: its message is told with it.
+	changed := w.wait != why && w.wait != unwanted
+	if w.wait = why; changed {
 		f.show(w)
 	}
 }
@@ -439,7 +439,7 @@ func (f *Fetcher) Describe(b wire.Blob, a *report.Attachment) {
 	case w == nil:
 		a.State, a.Reason = report.Lost, "this device's disk has damaged it: ask its sender for it again"
 	case w.lapsed && w.answered:
-		a.State, a.Reason = report.Lost, "this device had fetched or declined it before it was restored, so "+waitReasons[lost]
+		a.State, a.Reason = report.Lost, "this device had fetched or declined it before it was restored or replaced, so "+waitReasons[lost]
 	case w.lapsed:
 		a.State, a.Reason = report.Lost, waitReasons[lost]
 	default:

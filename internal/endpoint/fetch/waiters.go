@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -8,7 +10,8 @@ import (
 )
 
 // A waiter is a message that has a wanted blob as an attachment. A sender can name one blob in any number of
-// messages, so each waiter is a row of its own, and they are told of a change a few at a time.
+// messages, so each waiter is a row of its own, and they are told of a change a few at a time. A lone one is in its
+// want's row, since each further row costs the store a page, and a short letter can name 16 blobs.
 
 const waitersATurn = 32
 
@@ -17,8 +20,11 @@ func waiterPrefix(b wire.Blob) []byte { return wire.Marshal([]byte{rows.FileWait
 func waiterKey(b wire.Blob, pos uint64) []byte { return record.Numbered(waiterPrefix(b), pos) }
 
 // timesNamed is the value of a waiter's row, since a message may have one blob more than once.
-func (f *Fetcher) timesNamed(key []byte) byte {
-	if value := f.env.Store.Get(key); value != nil {
+func (f *Fetcher) timesNamed(w *want, pos uint64) byte {
+	if slices.Contains(w.positions, pos) {
+		return 1
+	}
+	if value := f.env.Store.Get(waiterKey(w.blob, pos)); value != nil {
 		return value[0]
 	}
 	return 0
@@ -26,8 +32,16 @@ func (f *Fetcher) timesNamed(key []byte) byte {
 
 // addWaiter and removeWaiter leave it to the caller to save the want.
 func (f *Fetcher) addWaiter(w *want, pos uint64) {
+	if w.waiters == 0 {
+		w.positions, w.waiters = []uint64{pos}, 1
+		return
+	}
+	for _, lone := range w.positions {
+		f.env.Store.Put(waiterKey(w.blob, lone), []byte{1})
+	}
+	w.positions = nil
 	key := waiterKey(w.blob, pos)
-	times := f.timesNamed(key)
+	times := f.timesNamed(w, pos)
 	if times == 0 {
 		w.waiters++
 	}
@@ -36,16 +50,19 @@ func (f *Fetcher) addWaiter(w *want, pos uint64) {
 
 func (f *Fetcher) removeWaiter(w *want, pos uint64) {
 	key := waiterKey(w.blob, pos)
-	if times := f.timesNamed(key); times > 1 {
+	if times := f.timesNamed(w, pos); times > 1 {
 		f.env.Store.Put(key, []byte{times - 1})
 	} else if times == 1 {
 		f.env.Store.Delete(key)
-		w.waiters--
+		w.positions, w.waiters = nil, w.waiters-1
 	}
 }
 
 // someWaiters lists the first few from a position on.
 func (f *Fetcher) someWaiters(w *want, from uint64) (positions []uint64) {
+	if len(w.positions) > 0 && w.positions[0] >= from {
+		return w.positions
+	}
 	f.env.Store.Scan(waiterPrefix(w.blob), waiterKey(w.blob, from), func(key, _ []byte) bool {
 		positions = append(positions, record.Number(key))
 		return len(positions) < waitersATurn
@@ -85,7 +102,7 @@ func (f *Fetcher) dismissWaiters(w *want) {
 		f.env.Store.Delete(waiterKey(w.blob, pos))
 	}
 	if w.waiters -= min(w.waiters, waitersATurn); len(positions) < waitersATurn {
-		w.waiters = 0
+		w.positions, w.waiters = nil, 0
 	}
 	f.settle(w)
 	f.tell(positions)
@@ -98,7 +115,7 @@ func (f *Fetcher) dismissWaiters(w *want) {
 func (f *Fetcher) ReleaseLost(positions []uint64) {
 	for _, w := range f.wants {
 		for _, pos := range positions {
-			for range f.timesNamed(waiterKey(w.blob, pos)) {
+			for range f.timesNamed(w, pos) {
 				f.Release(w.blob, pos)
 			}
 		}
