@@ -52,6 +52,7 @@ func (db *DB) valueOf(r row) ([]byte, error) {
 		return r.value, nil
 	}
 	value, err := db.readBulk(r)
+	db.noteFurtherBadSector(r.key, err)
 	if db.isAway(err) {
 		db.damage.noteAway(bytes.Clone(r.key))
 		return nil, nil

@@ -53,11 +53,10 @@ func (db *DB) confirmUnread() error {
 	if len(places) == 0 {
 		return nil
 	}
-	first, last := unread{db.path, 0, pageSize}, unread{db.path, (db.main.count - 1) * pageSize, pageSize}
 	pause, worked := 100*time.Millisecond, false
 	for range outageLooks {
 		time.Sleep(pause)
-		works := (db.reads(first) || db.reads(last)) && db.logReads()
+		works := db.diskWorks()
 		if slices.ContainsFunc(places, db.reads) {
 			return errRecovered
 		}
@@ -67,6 +66,19 @@ func (db *DB) confirmUnread() error {
 		pause, worked = 2*time.Second, works
 	}
 	return &os.PathError{Op: "read", Path: db.path, Err: syscall.EIO}
+}
+
+func (db *DB) diskWorks() bool {
+	first, last := unread{db.path, 0, pageSize}, unread{db.path, (db.main.count - 1) * pageSize, pageSize}
+	return (db.reads(first) || db.reads(last)) && db.logReads()
+}
+
+// noteFurtherBadSector does not wait for a disk that has proved to have bad sectors, or each such file would stop the
+// device for seconds. That risks no mail: the row stays, and every later read tries its file.
+func (db *DB) noteFurtherBadSector(key []byte, err error) {
+	if errors.Is(err, syscall.EIO) && len(db.badSectors) > 0 && !db.badSectors[string(key)] && db.expendable(key) && db.diskWorks() {
+		db.noteBadSector(err)
+	}
 }
 
 // logReads reports whether either end of the log can be read. One of a single block may well be lost whole.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
@@ -149,5 +151,25 @@ func TestAFileThatCannotBeReadForALongWhileKeepsItsRow(t *testing.T) {
 	must(t, db.Close())
 	if got := contents(t, open(t, dir, durabletest.Hasty{})); got["itext"] != string(text.Value) {
 		t.Error("the row is gone")
+	}
+}
+
+func TestManyFilesThatCannotBeReadAreWaitedForOnce(t *testing.T) {
+	t.Parallel()
+	const files = 20
+	dir := create(t)
+	db := open(t, dir, durabletest.Hasty{})
+	for i := range files {
+		must(t, db.Commit([]kv.Write{noise(fmt.Sprint("itext", i), 40<<10)}))
+	}
+	must(t, db.Close())
+	synctest.Test(t, func(t *testing.T) {
+		db, began := open(t, dir, withoutBulkReads(dir)), time.Now()
+		if got := contents(t, db); len(got) > 0 || len(db.Damage().Lost) != files || time.Since(began) > 4*time.Second {
+			t.Errorf("after %v it lists %d rows, and reports %d", time.Since(began), len(got), len(db.Damage().Lost))
+		}
+	})
+	if got := contents(t, open(t, dir, durabletest.Hasty{})); len(got) != files {
+		t.Errorf("%d rows are left", len(got))
 	}
 }
