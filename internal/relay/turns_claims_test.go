@@ -16,7 +16,7 @@ import (
 )
 
 // A stepCounter finds a machine's longest turn, for work that touches no rows. A look at the clock is a step, and so
-// are 512 bytes that are allocated.
+// are 512 bytes that are allocated. A job for the disk is four.
 type stepCounter struct {
 	host.Host
 	host.Machine
@@ -39,6 +39,7 @@ func (c *stepCounter) After(wait time.Duration, f func()) host.Timer {
 }
 
 func (c *stepCounter) InLane(lane host.Lane, work, done func()) {
+	c.looks += 4
 	c.Host.InLane(lane, work, func() { c.count(done) })
 }
 
@@ -46,8 +47,8 @@ func (c *stepCounter) Received(l host.Link, f wire.Frame) {
 	c.count(func() { c.Machine.Received(l, f) })
 }
 
-// holdClaims has every owner of a mailbox hold so many claims, on so many files of one byte.
-func holdClaims(n *sim.Network, from, to *sim.Device, count, files int) {
+// holdClaims has every owner of a mailbox hold so many claims, on so many files of one byte. It returns their letter.
+func holdClaims(n *sim.Network, from, to *sim.Device, count, files int) *wire.Upload {
 	n.Lossy = true
 	to.Kill()
 	th := sim.Steal(n, from)
@@ -66,6 +67,24 @@ func holdClaims(n *sim.Network, from, to *sim.Device, count, files int) {
 			}
 		})
 	}
+	return first
+}
+
+// longestTurn starts some relays, and counts the steps of the first one during a script.
+func longestTurn(n *sim.Network, relays []*sim.Relay, script func()) int {
+	owner, steps := relays[0], new(stepCounter)
+	owner.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+		steps.Host = h
+		steps.Machine = start(steps)
+		return steps
+	}
+	for _, r := range relays {
+		r.Start()
+	}
+	owner.DearestTurn = 0
+	script()
+	n.Run(sim.Soon)
+	return max(steps.most, owner.DearestTurn)
 }
 
 func TestPassesOverClaimsAndFilesGoInShortTurns(t *testing.T) {
@@ -83,19 +102,7 @@ func TestPassesOverClaimsAndFilesGoInShortTurns(t *testing.T) {
 			relaytest.ExpectShortTurns(t, 1000, func(count int) int {
 				n, from, to := sim.Script(t, sim.Config{Cells: 1})
 				holdClaims(n, from, to, count, map[bool]int{true: 1, false: count}[script.oneFile])
-				owner, steps := to.Home()[0], new(stepCounter)
-				owner.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-					steps.Host = h
-					steps.Machine = start(steps)
-					return steps
-				}
-				for _, r := range to.Home() {
-					r.Start()
-				}
-				owner.DearestTurn = 0
-				script.run(n, owner, to)
-				n.Run(sim.Soon)
-				return max(steps.most, owner.DearestTurn)
+				return longestTurn(n, to.Home(), func() { script.run(n, to.Home()[0], to) })
 			})
 		})
 	}

@@ -29,9 +29,12 @@ An answer that a waiting letter names is now kept even while the answered letter
 
 **A second pass.** Some work still went through all claims or files in one turn: a courier's lists, `TellSenders`, `BlobFailed`, a pouch's reply, and the blob store's housekeeping and clearing of room.
 It now goes through `relay/sweep`, or looks at a stated number. With 1,000 and 10,000 claims on one file, its loss wrote 1,001 and 10,001 rows in a turn, and now writes 257.
-`TestPassesOverClaimsAndFilesGoInShortTurns` also counts allocations and looks at the clock. It does not reach `TellSenders`, a pouch's reply or the clearing.
+`TestPassesOverClaimsAndFilesGoInShortTurns` also counts allocations and looks at the clock.
+`turns_room_test.go` has `TellSenders`, a pouch's reply, the clearing, the weeding, `Purged`, `GiveUpRoom` and disputes. All but the last were seen to fail with their bounds lifted, and a dispute has no bound to lift.
 
-**What is left.** After a disk fault, a relay searches the claims whose files have failed in one turn. No peer can cause that. Made-up old acks that are already stored stay, and make replies about their own subject partial.
+After a disk fault, a relay also searched all the claims whose files had failed in one turn. It now keeps their counts by mailbox and sender. That search touched no rows and allocated nothing, so no test counts it.
+
+**What is left.** Made-up old acks that are already stored stay, and make replies about their own subject partial.
 
 **Read and left alone,** since each has a limit: `cards`, `adoption`, `census`, `pouches`, `answersync`, `keyring`, and the blob store's stages and readers.
 

@@ -99,7 +99,8 @@ func (t *Table) followLetter(q *mailbox.Queue, e mailbox.Entry) {
 
 func (t *Table) followMessage(c *claim) {
 	wasNeeded := c.isNeeded()
-	c.message, c.audited = t.findMessage(c), false
+	t.reviewMessage(c)
+	c.audited = false
 	switch {
 	case !c.short || c.isNeeded() == wasNeeded:
 	case wasNeeded:
@@ -139,7 +140,7 @@ func (t *Table) followRefused(id wire.ID) {
 	if !refused {
 		return
 	}
-	c.message = t.findMessage(c)
+	t.reviewMessage(c)
 	if acks := t.acksEnding(c); acks != nil {
 		t.refused.Delete(id)
 		t.followEnd(c, acks)
@@ -177,5 +178,5 @@ func (t *Table) signed(a *wire.Answer) bool {
 func (t *Table) takeAck(c *claim, a *wire.Answer, came mailbox.Arrival) {
 	came.Date, came.Named = c.Date, true
 	t.Mail.TakeAnswer(a, came)
-	c.message = t.findMessage(c)
+	t.reviewMessage(c)
 }

@@ -10,7 +10,6 @@ package claims
 
 import (
 	"crypto/ed25519"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -143,7 +142,7 @@ func Load(config Config) *Table {
 		claims:   make(map[wire.Ref]*claim),
 		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[string]*recipient), refused: recent.New[wire.ID, *claim](1 << 10),
 	}
-	t.short, t.sweeps = make(claimSet), sweep.New[*claim](t.Node.Host)
+	t.short, t.sweeps = make(map[*mailbox.Mailbox]*shortBox), sweep.New[*claim](t.Node.Host)
 	t.byHolding, t.byRoute = make(index[holding]), make(map[mailbox.Address]index[wire.Route])
 	t.bySubject, t.byBlob, t.byName, t.bySender = make(index[subject]), make(index[wire.Blob]), make(index[string]), make(index[roster.Key])
 	t.blobs = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
@@ -160,7 +159,7 @@ func Load(config Config) *Table {
 	}
 	for _, c := range promised {
 		if c.short {
-			t.short[c] = true
+			t.countShort(c, 1)
 		} else if !c.copy.Synced() {
 			t.fallShort(c)
 		}
@@ -190,15 +189,6 @@ func (t *Table) HasPromised() bool { return t.promised > 0 }
 
 // EverHeld implements stamps.Claims.
 func (t *Table) EverHeld() uint64 { return t.everHeld }
-
-func anyOf(claims iter.Seq[*claim], matches func(*claim) bool) bool {
-	for c := range claims {
-		if matches(c) {
-			return true
-		}
-	}
-	return false
-}
 
 func (t *Table) enter(c *claim) {
 	t.Mail.RetainSender(c.Route.From, c.Route.FromKey)
@@ -251,10 +241,14 @@ func (t *Table) drop(c *claim) {
 // cellOwed is the cell whose relays must be given a promised claim, or -1. None would take one that they can't check,
 // or whose message is absent.
 func (t *Table) cellOwed(c *claim) int {
-	if c.message == absent || t.Mail.SenderCard(c.Route.From, c.Route.FromKey) == nil || t.Mail.Unproven(c.Route.From, c.Route.FromKey) {
+	if c.message == absent || !t.isProven(c.Route) {
 		return -1
 	}
 	return c.box.OwedTo()
+}
+
+func (t *Table) isProven(r wire.Route) bool {
+	return t.Mail.SenderCard(r.From, r.FromKey) != nil && !t.Mail.Unproven(r.From, r.FromKey)
 }
 
 // tryToHold checks and holds in one turn of the loop, and so in one transaction.

@@ -1,11 +1,11 @@
 package claims
 
 import (
-	"maps"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
@@ -14,10 +14,43 @@ import (
 // or after a roster's longest life.
 
 type shortfall struct {
-	short    claimSet
+	short    map[*mailbox.Mailbox]*shortBox
 	worsened bool // since the last review
 	review   host.Alarm
 	reviewAt time.Duration // the earliest for the next
+}
+
+// A shortBox counts a mailbox's short claims whose messages are not absent. A failed disk makes every claim short,
+// so none is searched for (rule 26).
+type shortBox struct {
+	byRoute   map[wire.Route]int
+	unrefused int
+}
+
+// countShort adds a claim to those counts, or takes it out.
+func (s *shortfall) countShort(c *claim, sign int) {
+	if !c.short || c.message == absent {
+		return
+	}
+	counts := s.short[c.box]
+	if counts == nil {
+		counts = &shortBox{byRoute: make(map[wire.Route]int)}
+		s.short[c.box] = counts
+	}
+	addTo(counts.byRoute, c.Route, sign)
+	if c.message != unopened {
+		counts.unrefused += sign
+	}
+	if len(counts.byRoute) == 0 {
+		delete(s.short, c.box)
+	}
+}
+
+// reviewMessage is the only way in which a claim's message changes.
+func (t *Table) reviewMessage(c *claim) {
+	t.countShort(c, -1)
+	c.message = t.findMessage(c)
+	t.countShort(c, 1)
 }
 
 // BlobFailed implements blobstore.Observer.
@@ -35,7 +68,7 @@ func (t *Table) ListingChanged() { t.followShortfall() }
 
 func (t *Table) fallShort(c *claim) {
 	c.held, c.short, c.offeredAt = false, true, t.Node.Keeper.Now()
-	t.short[c] = true
+	t.countShort(c, 1)
 	t.save(c)
 	if c.isNeeded() {
 		t.worsen()
@@ -44,8 +77,8 @@ func (t *Table) fallShort(c *claim) {
 
 func (t *Table) endShort(c *claim) {
 	if c.short {
+		t.countShort(c, -1)
 		c.short = false
-		delete(t.short, c)
 		t.reviewSoon()
 	}
 }
@@ -64,7 +97,12 @@ func (c *claim) isNeeded() bool {
 }
 
 func (t *Table) lacksBlobs() bool {
-	return anyOf(maps.Keys(t.short), (*claim).isNeeded) || (t.blobs.Unlisted() && t.HasPromised())
+	for box, counts := range t.short {
+		if counts.unrefused > 0 && !box.SetAside() {
+			return true
+		}
+	}
+	return t.blobs.Unlisted() && t.HasPromised()
 }
 
 // followShortfall catches up with mailboxes that were set aside or came back.
@@ -89,5 +127,15 @@ func (t *Table) reviewSoon() {
 
 // ShortFor implements replicate.Custodian.
 func (t *Table) ShortFor(cell int) bool {
-	return anyOf(maps.Keys(t.short), func(c *claim) bool { return t.cellOwed(c) == cell && !c.box.Lost() })
+	for box, counts := range t.short {
+		if box.OwedTo() != cell || box.Lost() {
+			continue
+		}
+		for route := range counts.byRoute {
+			if t.isProven(route) {
+				return true
+			}
+		}
+	}
+	return false
 }
