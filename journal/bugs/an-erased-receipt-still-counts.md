@@ -1,0 +1,15 @@
+# An erased receipt still counts
+
+**Who found it.** An independent test of the core.
+
+**Promise.** B2, MAIL-2 and MAIL-3: `saved` means on two disks, by two receipts with no owner's restart between them.
+
+**How it shows.** Relay a starts while b is down, and takes a letter alone. It loses its disk, and is refilled, and `status --check` passes.
+Then b takes the letter alone, and the sender shows `saved`. The message is lost with the sender when b is burned.
+
+**Cause.** `Stamps.Agree` in `protocol/proof` lets a zero agree with anything, because a relay that gives one "is not settled, so nothing is burned".
+That holds only at the moment of the receipt. The sender keeps the receipt for as long as it runs. Claims use the same test.
+
+**Script.** `cases/bug-mail-an-erased-receipt-still-counts`.
+
+Open.
