@@ -11,7 +11,7 @@ import (
 )
 
 func TestKnownADeviceDeletesOnAFullDiskThatNeverWritesInPlace(t *testing.T) {
-	known.Bug(t, "A device on a full btrfs disk may be unable to delete", "it cannot delete")
+	known.Bug(t, "A device on a full copy-on-write disk may be unable to delete", "it cannot delete")
 	n, ctx := dt.Start(t, 1), dt.Context(t)
 	dir, amina := n.Folder("bilal"), n.Device("amina")
 	disk := durabletest.New(t, dir)

@@ -1,15 +1,24 @@
-# A device on a full copy-on-write disk cannot delete (K35)
+# A device on a full copy-on-write disk could not delete (K35)
 
-Open. `cases/bug-known-full-btrfs-disk-cannot-delete` shows it.
+Fixed for btrfs, unless a snapshot shares the store's blocks. **Open** for such a snapshot, and for ZFS.
 
-**Who found it.** The project's own [journal](small-disks-jam.md), and then that script.
+**Who found it.** The project's own [journal](small-disks-jam.md), and then `cases/bug-known-full-btrfs-disk-cannot-delete`.
 
-**How it shows.** Another program fills a btrfs disk, and keeps writing. All eight deletions fail, and say that the disk takes no writes. No mail is lost. If that program has stopped
-before the device meets the full disk, seven of eight worked, in one run on a very busy machine.
+**How it showed.** Another program filled a btrfs disk, and kept writing. All eight deletions failed, and said that the disk takes no writes. No mail was lost.
 
-**Cause.** On such a disk even a rename needs room, so the reserve cannot become the log. The store gives the reserve back, and the other program takes it.
+**Cause.** On such a disk even a rename needs room, so the reserve could not become the log. The store gave the reserve back, and the other program took it. Each of these was tried 16 times there:
 
-**Tried.** A build that marked the folder for writing in place, and kept 512 KiB of log and 64 spare pages written ahead. All eight still failed: the list of ages had to grow, the rename failed, and the reserve went as before.
-Writing that list ahead too might do for btrfs, but not for files that are there already, after a snapshot, or on ZFS. Where no write is in place and each freed byte is taken, no program can store a deletion.
+| Always worked | Always failed |
+| --- | --- |
+| Overwriting a file that is marked `chattr +C`, the first write to allocated blocks, and cutting a file | Overwriting any other file, or a marked one of 1 KiB, renaming, and making an empty file |
 
-**Test.** `TestKnownADeviceDeletesOnAFullDiskThatNeverWritesInPlace`.
+**Fix.** On btrfs the store marks its three files, and copies those that have data already. It has no reserve there, and keeps 1 MiB of log and 64 pages as zeros. All eight deletions now work.
+
+**Cost.** The first start copies `mail.db`, once there is room. Each log is overwritten with zeros. Btrfs keeps no checksums for a marked file, so a mirrored volume cannot mend it. The store has its own checks.
+
+**Failed attempts.** Marking the folder, and still renaming the reserve. And a list of ages that was cut to 1.5 KiB, which btrfs then kept among its own records.
+
+**Why the rest stays open.** Where every write needs a new block and another program takes each one, a program can only free whole blocks. A short text shares its block with other mail, so nothing can erase that text
+and keep the rest. A block for each message would not do either: the index has its words, and must be rewritten. The device says that it has not deleted, and does so once it can.
+
+**Tests.** `pinned_test.go` in `sqlitekv`, and `TestKnownADeviceDeletesOnAFullDiskThatNeverWritesInPlace` for the rest.

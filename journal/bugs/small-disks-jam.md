@@ -51,7 +51,7 @@ A program that takes each cut's room as it is freed can still leave the store to
 it changes, so that bound is gone. One whose log has under 16 spent frames needs room from elsewhere, and now gets the reserve's. With no spent frame, no reserve and no free block, nothing can be written
 safely, and the threat model lists that as a limit: 128 KiB is enough, with room for the list of ages.
 
-**Left.** A file system that never writes in place still gets the whole reserve back for a commit, where another program can take it.
+**Left.** A file system that [never writes in place](full-btrfs-disk-cannot-delete.md) still gets the whole reserve back for a commit, where another program can take it.
 
 **Tests.** `smalldisk_test.go` in `device` (seeded), `faults_test.go` beside it, `sqlitekv/room_test.go` and `unjam_test.go`,
 `TestAConversionLeavesADeviceThatWorksOrIsRefused`, `localapi/unreadable_test.go` and `expiry/start_test.go`.

@@ -305,6 +305,9 @@ func (f *file) Sync() error {
 // Hasty is the real disk without its syncs, for tests that cut no power.
 type Hasty struct{ durable.System }
 
+// Copies implements durable.Pinner, so that a test's files are the same on any file system.
+func (Hasty) Copies(string) bool { return false }
+
 // Open implements durable.Disk.
 func (h Hasty) Open(path string, flag int) (durable.File, error) {
 	file, err := h.System.Open(path, flag)

@@ -44,11 +44,12 @@ type agesHead struct {
 }
 
 type ages struct {
-	disk durable.Disk
-	path string // empty if no ages are kept, and all are zero
-	seed uint32 // of the checksums, so that the list of a store with another key counts as missing
-	file durable.File
-	size int64 // of the file, as far as is known
+	disk  durable.Disk
+	path  string // empty if no ages are kept, and all are zero
+	seed  uint32 // of the checksums, so that the list of a store with another key counts as missing
+	file  durable.File
+	size  int64 // of the file, as far as is known
+	least int64 // it is never cut shorter
 
 	now    uint32 // of the present log
 	used   bool   // a page has that age already, so the next log needs another
@@ -221,7 +222,7 @@ func (a *ages) savePages(count int64) error {
 	if err := a.writeUnsaved(sectors); err != nil || a.file == nil {
 		return err
 	}
-	a.size = int64(sectors+1) * sectorSize
+	a.size = max(int64(sectors+1)*sectorSize, a.least)
 	if err := errors.Join(a.file.Truncate(a.size), a.file.Sync()); err != nil {
 		return err
 	}

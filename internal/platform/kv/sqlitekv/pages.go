@@ -97,6 +97,7 @@ type mainFile struct {
 	ages   *ages
 	count  int64
 	length int64 // in pages, with the zeros
+	ahead  int64 // how many pages of zeros outlast a checkpoint
 	clean  [pageRoom]byte
 	frozen atomic.Pointer[frozenFile] // while a snapshot is read
 }
@@ -158,13 +159,17 @@ func (f *mainFile) writePage(number int64, page []byte) error {
 func (f *mainFile) pageCount() int64 { return f.count }
 
 func (f *mainFile) keepPages(count int64) error {
-	if count == f.count && count == f.length {
+	length := max(count, min(f.length, count+f.ahead))
+	if count == f.count && length == f.length {
 		return nil
 	}
 	f.frozen.Load().keep(count+1, mostPages)
-	err := f.Truncate(count * pageSize)
+	err := f.Truncate(length * pageSize)
+	if used := min(f.count, length); err == nil && used > count {
+		err = fillWithZeros(f, count*pageSize, used*pageSize)
+	}
 	if err == nil {
-		f.count, f.length = count, count
+		f.count, f.length = count, length
 	}
 	return err
 }
@@ -185,7 +190,7 @@ func (f *mainFile) sync() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	return f.ages.savePages(f.count)
+	return f.ages.savePages(min(f.length, f.count+f.ahead))
 }
 
 // What this package needs of SQLite's file format, which is fixed for good.

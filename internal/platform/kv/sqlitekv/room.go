@@ -46,8 +46,13 @@ func (db *DB) reserveOnDisk() int64 {
 	return info.Size()
 }
 
-// own is the room that the store holds beyond its rows: the reserve and the log.
-func (db *DB) own() int64 { return db.reserveOnDisk() + db.logLength.Load() }
+// own is the room that the store holds beyond its rows: the reserve and the log. A pinned log's is only for deleting.
+func (db *DB) own() int64 {
+	if db.pinned.Load() {
+		return 0
+	}
+	return db.reserveOnDisk() + db.logLength.Load()
+}
 
 // within is the room that the store could have.
 func (db *DB) within() int64 { return db.Disk.Free(db.dir()) + db.own() }
@@ -84,7 +89,7 @@ func (db *DB) Cost(w kv.Write) int64 {
 
 // Hold implements kv.Holder.
 func (db *DB) Hold(bytes int64) bool {
-	if _, gone := os.Stat(db.path); gone != nil || db.ReservePath == "" {
+	if _, gone := os.Stat(db.path); gone != nil || !db.hasReserve() {
 		return true // the commit finds out, where a refusal would pass for a full disk
 	}
 	db.reserve.mu.Lock()
@@ -103,7 +108,7 @@ func (db *DB) Hold(bytes int64) bool {
 
 // resizeReserve comes as near to a size as the disk allows. The caller holds db.reserve.mu.
 func (db *DB) resizeReserve(size int64) {
-	if db.ReservePath == "" {
+	if !db.hasReserve() {
 		return
 	}
 	have := db.reserveOnDisk()
@@ -169,6 +174,9 @@ func (db *DB) logToKeep() int64 {
 	if db.ReservePath == "" || db.log.copying || db.log.headed && db.log.age == 0 {
 		return 0
 	}
+	if db.pinned.Load() {
+		return reserveSize
+	}
 	return db.takeBack()
 }
 
@@ -180,7 +188,7 @@ func (db *DB) giveUpReserve(release bool) {
 
 // tightly runs f with the reserve's room in the log. The caller holds db.writing.
 func (db *DB) tightly(f func() error) error {
-	if db.ReservePath == "" || db.log.copying {
+	if !db.hasReserve() || db.log.copying {
 		return db.withReserve(f)
 	}
 	db.giveUpReserve(false)

@@ -104,6 +104,7 @@ type DB struct {
 	format, storedFormat int64 // the one that the next commit writes, and the one on disk
 
 	reserve     reserve
+	pinned      atomic.Bool // see pinned.go
 	backlogCost atomic.Int64
 
 	// mu is held to use the connection, and never over a sync.
@@ -253,8 +254,12 @@ func Open(path string, options Options) (*DB, error) {
 }
 
 func (db *DB) open() error {
+	db.pinFiles()
 	if err := db.openFiles(0); err != nil {
 		return err
+	}
+	if db.pinned.Load() {
+		db.main.ahead, db.main.ages.least = pagesAhead, leastPinned
 	}
 	if db.main.count == 0 {
 		return kv.Damaged(errors.New("the file is empty"))
@@ -455,6 +460,7 @@ func (db *DB) Close() error {
 			}
 			db.Hold(0)
 			db.restoreReserve()
+			db.writeAhead()
 		}
 	}
 	db.mu.Lock()

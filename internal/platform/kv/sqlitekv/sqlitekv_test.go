@@ -76,6 +76,10 @@ var histories = []kvtest.History{{Keys: 3, Size: 3000}, {Keys: 9, Size: 4000}}
 
 func TestAPowerCutAtAnyStepKeepsWhatWasConfirmed(t *testing.T) {
 	t.Parallel()
+	cutAtEachStep(t, func(dir string, disk *durabletest.Disk) *DB { return open(t, dir, disk) })
+}
+
+func cutAtEachStep(t *testing.T, start func(dir string, disk *durabletest.Disk) *DB) {
 	chance := rand.New(rand.NewPCG(1, 2))
 	for _, history := range histories {
 		dir := create(t)
@@ -96,7 +100,7 @@ func TestAPowerCutAtAnyStepKeepsWhatWasConfirmed(t *testing.T) {
 			}
 			return nil
 		})
-		db := open(t, dir, disk)
+		db := start(dir, disk)
 		for n := 1; n <= 5; n++ {
 			must(t, db.Commit(history.Commit(n)))
 			confirmed = n

@@ -42,6 +42,7 @@ func (db *DB) keepUp() {
 	}
 	db.sweep()
 	db.restoreReserve()
+	db.writeAhead()
 }
 
 // Erase returns once nothing that was deleted before can be had from the store's files.
@@ -87,7 +88,7 @@ func (db *DB) checkpoint() error {
 			if err := db.main.keepPages(db.main.count); err != nil {
 				return err
 			}
-			return db.main.ages.savePages(db.main.count)
+			return db.main.ages.savePages(db.main.length)
 		})
 		if err != nil {
 			return err
