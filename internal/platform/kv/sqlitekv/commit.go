@@ -106,6 +106,9 @@ func (db *DB) commit(rows []row, leaving int64) error {
 		}
 		return db.log.flush()
 	})
+	if len(unnamed) > 0 {
+		db.Disk.SyncDir(db.BulkDir) // for their marks
+	}
 	if err == nil {
 		err = db.log.Sync()
 	}
@@ -169,12 +172,16 @@ func (db *DB) apply(rows []row, leaving int64) (unnamed [][]byte, err error) {
 		}
 	}
 	for file := range left {
+		if err := db.lend(); err != nil {
+			return nil, err
+		}
 		named, err := db.names([]byte(file))
 		if err != nil {
 			return nil, err
 		}
 		if !named {
 			unnamed = append(unnamed, []byte(file))
+			db.markPending([]byte(file)) // which may fail, since a full disk must allow deleting
 		}
 	}
 	if err := db.takePages(leaving); err != nil {

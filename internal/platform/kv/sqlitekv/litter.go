@@ -8,7 +8,7 @@ import (
 )
 
 // A bulk file that no row names may be litter, or may belong to another main file that has had this one's place. The
-// store erases it only if this run has let go of it, or if the commit that made it never ended. An empty file
+// store erases it only if this run has let go of it, or if a commit that makes or deletes it never ended. An empty file
 // with this suffix lies beside it until then.
 const pendingSuffix = ".pending"
 
