@@ -4,6 +4,7 @@ package directory
 
 import (
 	"bytes"
+	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -87,6 +88,12 @@ func (d *Directory) Check(c *card.Card) *card.Card {
 		d.learn(good)
 	}
 	return good
+}
+
+// Had reports whether an enroller has given a card's key to a name. The card's own enroller may have left the roster,
+// but the one that adopted the name has then listed the key.
+func (d *Directory) Had(name string, c *card.Card) bool {
+	return c.Name == name && (slices.Contains(d.View(name).Keys(), c.KeyID()) || c.Verify(d.env.Roster()) == nil)
 }
 
 // verified returns the directory's own copy of a record that it has, to spare a signature.

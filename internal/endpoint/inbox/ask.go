@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -306,7 +307,8 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 		list = &listing{incomplete: f.Incomplete, refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
 	}
 	counted := make(map[wire.ID][]wire.Answer)
-	for _, a := range letter.CountedAcks(asked.frame, f) {
+	wasOurs := func(c *card.Card) bool { return in.cards.Had(in.env.Identity.Name, c) }
+	for _, a := range letter.CountedAcks(asked.frame, f, wasOurs) {
 		if a.ToKey != in.keyID {
 			counted[a.Ref.ID] = append(counted[a.Ref.ID], a)
 		}

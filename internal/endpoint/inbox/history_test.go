@@ -148,8 +148,9 @@ func TestAFormerPhonesAckNeedsTwoOwnersAndTheAcksOfItsFiles(t *testing.T) {
 	for name, c := range map[string]struct {
 		owners                int
 		counts, claim, forged bool
-		shown                 bool
+		madeUpKey, shown      bool
 	}{
+		"a made-up key":    {owners: 3, counts: true, claim: true, madeUpKey: true, shown: true},
 		"all of that":      {owners: 2, counts: true, claim: true},
 		"one owner":        {owners: 1, counts: true, claim: true, shown: true},
 		"not counted":      {owners: 3, claim: true, shown: true},
@@ -163,6 +164,9 @@ func TestAFormerPhonesAckNeedsTwoOwnersAndTheAcksOfItsFiles(t *testing.T) {
 			r.Expect(r.in.History().Breaks() == 0, "one owner's word made it a replacement")
 			r.b.says(&wire.Shown{Replaces: true})
 			former, formerCard := r.Enrol(r.Identity.Name, 1)
+			if c.madeUpKey {
+				formerCard.Sig[0]++
+			}
 			bilal := r.writer("bilal")
 			said, file := photo("look")
 			f := bilal.seals(said, again)

@@ -242,17 +242,23 @@ func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners i
 	if holder := x.outbox.parts.Cards.Usable(ask.To); q.conclude != nil && holder != nil { // owners send only former keys' cards
 		checkable.Cards = append(slices.Clip(f.Cards), holder.Bytes())
 	}
+	wasRecipients := func(c *card.Card) bool { return q.addressed(c.KeyID()) || x.outbox.parts.Cards.Had(ask.To, c) }
 	for _, v := range f.Vouches {
 		owner := x.env.CellOf(q.stream.to).Relays[v.Seat].Key
 		pair := x.env.Pairs.With(owner)
 		_, replied := q.replies[owner]
 		if !replied && pair != nil && pair.CheckReply(ask, f, v.Proof) {
-			q.replies[owner] = letter.CountedAcks(ask, &checkable)
+			q.replies[owner] = letter.CountedAcks(ask, &checkable, wasRecipients)
 			q.noteCards(f, x.env.Roster())
 			owners++
 		}
 	}
 	return owners
+}
+
+// addressed reports whether a message that the question is about was sealed to this former key.
+func (q *inquiry) addressed(key wire.KeyID) bool {
+	return key != q.next && slices.ContainsFunc(q.messages, func(m *message) bool { return m.toKey == key })
 }
 
 // isUnaware reports whether a reply has a former key's ack without its card. That owner has yet to hear of the key's end,
@@ -267,8 +273,7 @@ func (x *inquirer) isUnaware(q *inquiry, f *wire.Reply) bool {
 	}
 	view := x.outbox.parts.Cards.View(q.stream.to)
 	return slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool {
-		wasAddressed := slices.ContainsFunc(q.messages, func(m *message) bool { return m.toKey == k.Answer.ToKey && m.toKey != q.next })
-		return (view.Gone(k.Answer.ToKey) || wasAddressed) && !slices.Contains(checkable, k.Answer.ToKey)
+		return (view.Gone(k.Answer.ToKey) || q.addressed(k.Answer.ToKey)) && !slices.Contains(checkable, k.Answer.ToKey)
 	})
 }
 

@@ -1,16 +1,23 @@
 package outbox
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // reply has an owner say that it counts some of the first phone's answers.
 func (r *rig) reply(ask *wire.Ask, seat int, answers ...wire.Answer) {
-	f := &wire.Reply{Question: ask.Question, Cards: [][]byte{r.bilal.card.Bytes()}}
+	r.replyWith(r.bilal.card, ask, seat, answers...)
+}
+
+func (r *rig) replyWith(signer *card.Card, ask *wire.Ask, seat int, answers ...wire.Answer) {
+	f := &wire.Reply{Question: ask.Question, Cards: [][]byte{signer.Bytes()}}
 	for _, a := range answers {
 		f.Answers = append(f.Answers, wire.KeptAnswer{Answer: a, Counts: true})
 	}
@@ -77,6 +84,36 @@ func TestAFalseAckCountsOnNobodysWord(t *testing.T) {
 	r.reply(ask, 0, ack)
 	r.reply(ask, 1, ack)
 	r.wantChain(r.uploads(), 1)
+}
+
+func TestAWholeCellCannotDeliverMailWithAKeyThatTheRecipientNeverHad(t *testing.T) {
+	_, forger, _ := ed25519.GenerateKey(rand.Reader)
+	for name, c := range map[string]struct {
+		holder string
+		forged bool
+		want   report.State
+	}{
+		"a card of its own making":           {holder: "bilal", forged: true, want: queued},
+		"somebody else's phone":              {holder: "chidi", want: queued},
+		"a phone that the sender never knew": {holder: "bilal", want: delivered},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			ref, signer := refOf(r.saveMany(1)[0]), r.enroller
+			if c.forged {
+				signer = forger
+			}
+			other := r.issue(c.holder, 2, signer)
+			other.Name = "bilal"
+			ack := other.sign(wire.Acked, ref)
+			r.enrol(3)
+			ask := await[*wire.Ask](r, second)
+			for seat := range 3 {
+				r.replyWith(other.card, ask, seat, ack)
+			}
+			r.wantStates(c.want)
+		})
+	}
 }
 
 func TestAMessageGoesWholeToAReplacementUnlessItsClaimsWereAnsweredToo(t *testing.T) {

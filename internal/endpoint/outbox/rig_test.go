@@ -122,14 +122,19 @@ func (r *rig) tellTime(relays int, skew time.Duration) {
 func (r *rig) enrol(serial uint64) phone { return r.enrolAs("bilal", serial) }
 
 func (r *rig) enrolAs(name string, serial uint64) phone {
+	p := r.issue(name, serial, r.enroller)
+	r.parts.Cards.Check(p.card)
+	r.settle()
+	return p
+}
+
+// issue makes a phone of which the device has not heard.
+func (r *rig) issue(name string, serial uint64, enroller ed25519.PrivateKey) phone {
 	identity, err := card.NewIdentity(name, rand.Reader)
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	p := phone{identity, card.Issue("test", r.enroller, identity.Public(), serial)}
-	r.parts.Cards.Check(p.card)
-	r.settle()
-	return p
+	return phone{identity, card.Issue("test", enroller, identity.Public(), serial)}
 }
 
 // settle lets time pass until all is on disk, with whatever followed from that.

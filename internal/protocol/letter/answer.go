@@ -43,12 +43,12 @@ func ExtendRun(sum, next wire.ID) wire.ID {
 	return wire.ID(hash[:])
 }
 
-// CountedAcks lists the true acks that an owner counts in its reply to a question. Their cards need no enroller's
-// word, which may have been disowned: an ack is believed only if two owners list it, and one of those is honest.
-func CountedAcks(ask *wire.Ask, f *wire.Reply) (acks []wire.Answer) {
+// CountedAcks lists the true acks that an owner counts in its reply to a question. WasRecipients must know from elsewhere
+// that a card's key has been the recipient's, or a seized cell could acknowledge mail with a key of its own.
+func CountedAcks(ask *wire.Ask, f *wire.Reply, wasRecipients func(*card.Card) bool) (acks []wire.Answer) {
 	keys := make(map[wire.KeyID]roster.Key)
 	for _, data := range f.Cards {
-		if c, err := card.Parse(data); err == nil && c.HasKey() {
+		if c, err := card.Parse(data); err == nil && c.HasKey() && wasRecipients(c) {
 			keys[c.KeyID()] = c.Key
 		}
 	}
