@@ -88,8 +88,8 @@ func (in *Inbox) mayBeRepeat(h *held) bool {
 		return false
 	case len(history.greeted) < 2 && !h.wasCarried() && !history.isOfThisRun(h.letter):
 		return true
-	case history.rollbacks == 0: // only a former phone can have had it, and a sender asks about that before it hands a letter to a carrier
-		return h.letter.Again && history.wary() && (!h.wasOnlyCarried() || h.hasUnsureReply()) && !history.wasWrittenSince(h)
+	case history.rollbacks == 0: // a sender asks about the former phone's acks too, but its letter does not say what it was told
+		return h.letter.Again && history.wary() && !history.wasWrittenSince(h)
 	}
 	return in.lostStoreMayHave(h) && !in.history.canTellIsNew(h)
 }
