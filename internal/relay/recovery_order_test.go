@@ -2,7 +2,9 @@ package relay_test
 
 import (
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -27,4 +29,31 @@ func TestARecoveryKeepsAnAwaitedMessageInItsPlace(t *testing.T) {
 	if last := next.Endpoint.Inbox(0, 2)[1]; len(last.Attachments) > 0 && !last.Late {
 		t.Error("the order is behind its correction, and is not marked late")
 	}
+}
+
+func TestARecoveredMessageDoesNotAwaitAFileThatTheLostPhoneHadFetched(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.SetFetchLimit(10_000)
+	m := from.SendFiles([]int{5000, sim.PhotoSize}, to)[0]
+	n.AwaitSaved(minute, m)
+	n.Run(minute)
+	from.Kill()
+	to.Kill()
+	n.Run(2 * time.Hour) // for the relays to forget the upload
+	backup := to.Backup()
+	next := replaced(n, to)
+	next.Unwatched = true
+	next.Start()
+	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	shows := func(first report.AttachmentState) func() bool {
+		return func() bool {
+			files := next.Endpoint.Inbox(0, 1)[0].Attachments
+			return files[0].State == first && files[1].State == report.Complete
+		}
+	}
+	n.Await("the fetched file to show as lost", minute, shows(report.Lost))
+	from.Start()
+	n.Await("its sender to bring it again", 10*minute, shows(report.Complete))
 }

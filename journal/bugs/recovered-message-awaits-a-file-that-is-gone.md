@@ -1,12 +1,13 @@
-# A recovered message awaits a file that is gone
+# A recovered message awaited a file that was gone
 
 **Who found it.** An independent test of `recover`.
 
-**How it shows.** A lost phone had fetched one of the two files of a message. After `recover`, the other comes, and the first is still `pending` three minutes later. No relay has it, and its sender is gone.
+**How it showed.** A lost phone had fetched one of the two files of a message. After `recover`, the other came, and the first stayed `pending` for 72 hours. No relay had it, and its sender was gone.
 
-**Cause.** `addAwaited` in `endpoint/inbox/awaited.go` asks for all the files of the message, also those that the backup shows as fetched.
+**Cause.** `addAwaited` asked for all the files of the message alike, also those that the backup showed as fetched or declined.
 
-**Script.** Withdrawn, since it allowed only 90 s where the rule below allows 72 hours.
+**Fix.** A declined file is not asked for. A fetched one shows as `lost` as soon as two owners lack it, as [after a restore](a-restored-phone-waited-for-files-it-had-fetched.md). It still comes if its sender sends it again.
 
-**Not changed.** A sender that still exists sends all of that message's files again to the new phone, so their absence proves nothing yet. The file is left to the usual rule, by which it shows as `lost` after 72 hours.
-[Calling one lost sooner](restored-phone-gave-up-files.md) has erased timed mail before.
+**Left.** Of a file that was fetched after the backup, the backup shows nothing. It looks like an unfinished upload, and keeps the usual 72 hours. [Calling those lost sooner](restored-phone-gave-up-files.md) has erased timed mail.
+
+**Test.** `TestARecoveredMessageDoesNotAwaitAFileThatTheLostPhoneHadFetched`.

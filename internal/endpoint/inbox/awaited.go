@@ -18,6 +18,7 @@ type Awaited struct {
 	message rows.Message
 	sender  roster.Key
 	files   []blob.Secret // that the owners may have; the first is being asked for
+	fetched []wire.Blob   // the others
 	asked   bool
 }
 
@@ -31,6 +32,8 @@ func ReadAwaited(store host.Store, waiting map[uint64][]wire.Blob) (all []*Await
 		for _, file := range a.message.Fields.Attachments() {
 			if slices.Contains(waiting[pos], file.Blob) {
 				a.files = append(a.files, file.Secret)
+			} else {
+				a.fetched = append(a.fetched, file.Blob)
 			}
 		}
 		a.sender = ledger{store: store}.correspondent(a.message.Peer).phone
@@ -87,5 +90,8 @@ func (in *Inbox) addAwaited(a *Awaited) {
 		in.files.Named(a.sender, b)
 	}
 	in.Add(m)
+	for _, b := range a.fetched {
+		in.files.AnsweredByFormer(b)
+	}
 	in.Review(m.Peer)
 }

@@ -213,8 +213,10 @@ func (f *Files) answeredElsewhere(a *wire.Answer) {
 }
 
 func (f *Files) hold(pos uint64, m *rows.Message) {
-	for _, a := range m.Fields.Attachments() {
-		f.Hold(a.Blob, m.Peer, pos)
+	for i, a := range m.Fields.Attachments() {
+		if !m.Skips(i) {
+			f.Hold(a.Blob, m.Peer, pos)
+		}
 	}
 }
 

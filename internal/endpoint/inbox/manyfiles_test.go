@@ -169,3 +169,17 @@ func TestAFileIsLostOnceItsOwnersLackItAndHaveItsAnswer(t *testing.T) {
 	r.a.replies(wire.Reply{Answers: []wire.KeptAnswer{{Answer: answerBy(r.Identity, wire.FileCame, "bilal", claim, r.a.greeting().Leaps[0].First+1)}}})
 	r.Expect(r.in.List(0, 1)[0].Attachments[0].State == report.Lost, "the file is not lost")
 }
+
+func TestAMessageIsDescribedOnceHoweverManyOfItsFilesMustWait(t *testing.T) {
+	r := start(t)
+	r.do(func() { r.in.Files().SetLimit(1) })
+	var told []report.Event
+	r.in.env.Notify = func(e report.Event) {
+		if e.Kind == report.Received || e.Kind == report.Transferring {
+			told = append(told, e)
+		}
+	}
+	r.writer("bilal").sendAlbums(1)
+	r.wait(second)
+	r.Expect(len(told) == 1 && told[0].Incoming.Attachments[0].Reason != "", "it is described %d times, or without why its files wait", len(told))
+}
