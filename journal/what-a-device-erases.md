@@ -1,7 +1,7 @@
 # What a device erases, and on what evidence
 
 A device may erase or replace the only copy of anything only on evidence about that thing. This lists the places that do, from a search of the device's packages for each deletion, removal, rename and
-truncation. The folder, the store, files and keys were read in full. The last table goes by the place of each deletion, and by the manual.
+truncation. The folder, the store, files and keys were read in full. For the last table, the code around each deletion was read, except where a team drops a kept change.
 
 ## The folder
 
@@ -23,7 +23,7 @@ truncation. The folder, the store, files and keys were read in full. The last ta
 | What goes | Where | Evidence |
 | --- | --- | --- |
 | A bulk file | `commit.go` | The commit that deleted its last row is on disk. |
-| A bulk file without a row | `litter.go` | Its commit never ended. **Was a guess:** [any such file](bugs/a-restore-swept-the-earlier-stores-files.md). |
+| A bulk file without a row | `litter.go` | The commit that made or deleted it never ended. **Was a guess:** [any such file](bugs/a-restore-swept-the-earlier-stores-files.md). |
 | The row of a bulk file | `skippingLost`, a salvage | Its bytes were read twice, and are wrong. **Were guesses:** [a week's absence](bugs/a-week-gave-up-mail-that-was-away.md), and [a failed read](bugs/short-outage-of-a-card-erases-mail.md). |
 | A row that is kept twice, with both files missing | `missing.go` | The user's file `mail.bulk/lost`. |
 | A page of `mail.db`, or the end of its log | `salvage.go`, `log.go` | It fails its authentication or is of another moment. Or it cannot be read for two seconds, while the disk itself answers elsewhere. Only Linux can ask past the cache. |
@@ -51,8 +51,12 @@ truncation. The folder, the store, files and keys were read in full. The last ta
 | What goes | Evidence |
 | --- | --- |
 | A waiting message's letter and progress | Its ack, or the user's cancel. After damage, the loss of both copies of its row, which is reported. |
-| Rows of the index | They are made from the messages. |
-| Traces of keys, gists and files | 180 days that have surely passed. |
+| Rows of the index | They are made from the messages. A post's tally keeps those that are gone. |
+| Traces of keys, gists and files | 180 days that have surely passed. **A file's two traces went apart,** which [gave a wrong answer](bugs/a-declined-file-was-said-to-have-come.md). |
 | A grant that the device holds, an ask that it owes | The recipient's refusal; that it has left. Either is asked for again. |
 | A pouch that it carries | None is needed: its sender keeps the mail until the ack. |
-| A roll call; a camp's code | The user's call. |
+| What it keeps of a message that was delivered nearby | Two owners count its acks. Or those are too old for owners to keep, and two relays show that the key has not ended. |
+| The key to a pouch's reply | A later reply, or the bound on their number. None is needed: mail comes again until its ack. |
+| The parts of a long text of 2.1.0 or earlier | The whole text has come, and begins with them. |
+| A wish for a team's list; an ended team | The list has come; or the stated bounds on what one member or founder can make it keep. |
+| A roll call; a camp's code | The user's call. A call that others brought also goes by its life, or by the bound on their number. |

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -24,9 +25,12 @@ func (f *Fetcher) Named(from roster.Key, b wire.Blob) {
 	f.env.PutTrace(rows.BlobKey(from, b), rows.Trace{}, nil)
 }
 
-// WasNamed tells a blob that this store has dealt with from one whose message fell in a gap.
+// WasNamed tells a blob that this store has dealt with from one whose message fell in a gap. An old trace alone
+// shows nothing, since the one which said that the blob was given up may have been swept before it.
 func (f *Fetcher) WasNamed(from roster.Key, b wire.Blob) bool {
-	return f.env.Store.Get(rows.BlobKey(from, b)) != nil
+	var named rows.Trace
+	return record.Get(f.env.Store, rows.BlobKey(from, b), &named) &&
+		(!named.MayBeSwept(f.env.Keeper.Now()) || f.Wants(b) || f.gaveUp(b) || f.shelf.Whole(b))
 }
 
 // Outcome is the answer to a claim on a blob that is no longer wanted. A sender must not hear that one came if it never came whole.

@@ -45,6 +45,9 @@ func GistKey(from string, gist []byte) []byte { return traceKey(GistTable, appen
 
 func dayOf(t time.Time) uint64 { return uint64(max(t.Unix(), 0) / (24 * 60 * 60)) }
 
+// MayBeSwept reports whether a trace is old enough for that at some time.
+func (t *Trace) MayBeSwept(at time.Time) bool { return t.Day+traceDays < dayOf(at) }
+
 // Put stores a trace as made now. One in so many also drops those that follow it and were old at a time that has
 // surely passed, unless keep says otherwise.
 // Keys are hashes, so that sweeps the whole table, four times as fast as it grows. A sweep
@@ -61,7 +64,7 @@ func (t Trace) Put(store host.Store, key []byte, now, passed time.Time, keep fun
 	store.Scan(key[:1], key, func(key, value []byte) bool {
 		var t Trace
 		record.Read(value, &t)
-		if t.Day+traceDays < dayOf(passed) && (keep == nil || !keep(&t)) {
+		if t.MayBeSwept(passed) && (keep == nil || !keep(&t)) {
 			old = append(old, key)
 		}
 		looked++
