@@ -9,12 +9,14 @@ import (
 
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/relay/daemon"
+	"tideline.example/driftwood/internal/relay/storedir"
 )
 
 type mergeCommand struct {
 	folder
 	Paths []string `arg:"" optional:"" placeholder:"PATH" help:"A store, a data folder or a whole folder of this relay. With none, the other stores in its own folder."`
 	Whole bool     `help:"Confirm that each store was copied completely. A store of 2.0.0 or earlier cannot always show that."`
+	Own   bool     `help:"Confirm that this relay has used each store. A store of 3.0.0 or earlier cannot always show that."`
 }
 
 func (mergeCommand) Help() string {
@@ -26,7 +28,7 @@ func (c *mergeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := daemon.Config{Dir: c.Dir, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
-	outcomes, err := daemon.Merge(ctx, config, c.Paths, c.Whole)
+	outcomes, err := daemon.Merge(ctx, config, c.Paths, storedir.Assurance{Whole: c.Whole, Own: c.Own})
 	for _, outcome := range outcomes {
 		if outcome.Whole {
 			fmt.Println("merged", outcome.Store)

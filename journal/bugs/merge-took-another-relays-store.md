@@ -11,7 +11,10 @@ Covers COR6.
 **Fix.** A relay writes its key into its store at each first start. `merge` refuses a store with another key, and so does a relay that starts on one. An older store has no
 key until its relay has run again, so `merge` also refuses a folder that has another `relay.key`.
 
-**Cost.** One row. A burned relay's volume cannot be given to its replacement. The bare store of a relay that was stopped before the upgrade, and never met this one, still cannot be told.
-Its own stamps are stored without a key or a signature, so it looks like a stand-in of this relay. Refusing those could strand saved mail.
+The bare store of a relay that was stopped before the upgrade, and never met this one, has neither. It is now taken only if this relay's store or `store.stamp` knows one of its starts, or if the operator passes `--own`.
 
-**Test.** `TestTheStoreOfARelayThatWasNeverMetIsNotMerged`.
+**Cost.** One row. A burned relay's volume cannot be given to its replacement. A relay whose whole folder was made again from its key needs `--own` for an old `data/`.
+
+**Left.** A store of 1.0.0 has no stamps, so no disk of that release could show whose it is. Such a store is taken.
+
+**Tests.** `TestTheStoreOfARelayThatWasNeverMetIsNotMerged`, `TestTheBareStoreOfARelayThatWasNeverMetNeedsTheOperatorsWord`.

@@ -38,6 +38,14 @@ func (c Closed) Continues(other Closed) bool {
 	return continues
 }
 
+// SharesAStart reports whether two books stem from one store.
+func (c Closed) SharesAStart(other Closed) (shares bool) {
+	record.Each(other.Store, other.Table, func(start, _ []byte) {
+		shares = shares || len(start) > 0 && c.Store.Get(record.Key(c.Table, start)) != nil
+	})
+	return shares
+}
+
 // Absorb makes the book continue another one too, for a store that now holds all that the other did.
 func (c Closed) Absorb(other Closed) {
 	record.Each(other.Store, other.Table, func(start, value []byte) {

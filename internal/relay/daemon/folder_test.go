@@ -92,7 +92,7 @@ func (s *seat) files(pattern ...string) []string {
 
 func (s *seat) merge(paths ...string) {
 	s.t.Helper()
-	outcomes, err := Merge(s.t.Context(), s.config, paths, false)
+	outcomes, err := Merge(s.t.Context(), s.config, paths, storedir.Assurance{})
 	must(s.t, err)
 	stores := slices.DeleteFunc(slices.Clone(outcomes), func(o storedir.Outcome) bool { return filepath.Base(o.Store) == "blobs" })
 	if len(stores) != 1 || !stores[0].Whole {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/storedir"
 )
 
 func TestAStoreThatLacksFilesIsLeftAsItIsUntilTheyArePutBack(t *testing.T) {
@@ -98,7 +99,7 @@ func TestAStoreThatIsHalfCopiedBackDoesNotPassForTheMissingOne(t *testing.T) {
 			must(t, os.Rename(away, store))
 			finish := cutShort(t, filepath.Join(store, pattern))
 			before := describe(t, store)
-			if outcomes, err := Merge(t.Context(), s.config, nil, false); err == nil && outcomes[0].Whole {
+			if outcomes, err := Merge(t.Context(), s.config, nil, storedir.Assurance{}); err == nil && outcomes[0].Whole {
 				t.Error("half a copy passes for whole")
 			}
 			s.start(nil)

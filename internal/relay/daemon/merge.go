@@ -11,7 +11,7 @@ import (
 
 // Merge adds the mail under some paths to a relay that is stopped: see storedir.Folder.Merge. With no path, it takes
 // the other stores in the relay's own folder.
-func Merge(ctx context.Context, config Config, paths []string, trusted bool) (outcomes []storedir.Outcome, err error) {
+func Merge(ctx context.Context, config Config, paths []string, sure storedir.Assurance) (outcomes []storedir.Outcome, err error) {
 	config.setDefaults()
 	key, err := LoadKey(config.Dir)
 	if err != nil {
@@ -34,14 +34,15 @@ func Merge(ctx context.Context, config Config, paths []string, trusted bool) (ou
 		paths = []string{config.Dir}
 	}
 	for _, path := range paths {
-		if beside, missing := LoadKey(path); missing == nil && !beside.Equal(key) { // a store of 3.0.0 does not say whose it is
+		beside, missing := LoadKey(path) // a store of 3.0.0 does not say whose it is
+		if missing == nil && !beside.Equal(key) {
 			err = errors.Join(err, fmt.Errorf("%s is another relay's folder", path))
 			continue
 		}
-		more, failure := folder.Merge(ctx, path, trusted)
+		more, failure := folder.Merge(ctx, path, storedir.Assurance{Whole: sure.Whole, Own: sure.Own || missing == nil})
 		outcomes, err = append(outcomes, more...), errors.Join(err, failure)
 	}
-	if !trusted && len(outcomes) > 0 {
+	if !sure.Whole && len(outcomes) > 0 {
 		err = errors.Join(err, folder.CheckFiles())
 	}
 	return outcomes, err

@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/storedir"
 	"tideline.example/driftwood/roster"
 )
 
@@ -67,7 +68,7 @@ func TestAStoreThatIsCopiedBackOverwritesNothingAndWaitsForAMerge(t *testing.T) 
 
 	must(t, os.CopyFS(s.path(firstStore), os.DirFS(s.path("old", storeDir))))
 	s.awaitLost()
-	if _, err := Merge(t.Context(), s.config, nil, false); !errors.Is(err, durable.ErrLocked) {
+	if _, err := Merge(t.Context(), s.config, nil, storedir.Assurance{}); !errors.Is(err, durable.ErrLocked) {
 		t.Errorf("a merge into a running relay: %v", err)
 	}
 	s.stop()
@@ -89,7 +90,7 @@ func TestOnlyTheRelaysOwnStoresAreMerged(t *testing.T) {
 	for path, want := range map[string]string{
 		c.seats[1].config.Dir: "another relay's", foreign.path(dataDir): roster.ErrOtherNetwork.Error(), t.TempDir(): "holds no store",
 	} {
-		if _, err := Merge(t.Context(), s.config, []string{path}, false); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Merge(t.Context(), s.config, []string{path}, storedir.Assurance{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("the error is %v, and should say %q", err, want)
 		}
 	}
@@ -105,7 +106,7 @@ func TestAMergeNamesAFolderOfAttachmentsThatItHasTaken(t *testing.T) {
 			return
 		}
 		writeBlob(t, s.path("volume"), "photo")
-		outcomes, err := Merge(t.Context(), s.config, []string{s.path("volume")}, false)
+		outcomes, err := Merge(t.Context(), s.config, []string{s.path("volume")}, storedir.Assurance{})
 		if err != nil || len(outcomes) != 1 || outcomes[0].Store != s.path("volume") {
 			t.Errorf("merged: %+v, %v", outcomes, err)
 		}
@@ -121,7 +122,7 @@ func TestTheStoreOfARelayThatWasNeverMetIsNotMerged(t *testing.T) {
 		s.stop()
 	}
 	for _, path := range []string{c.seats[1].config.Dir, c.seats[1].path(dataDir)} {
-		if _, err := Merge(t.Context(), c.seats[0].config, []string{path}, false); err == nil || !strings.Contains(err.Error(), "another relay's") {
+		if _, err := Merge(t.Context(), c.seats[0].config, []string{path}, storedir.Assurance{}); err == nil || !strings.Contains(err.Error(), "another relay's") {
 			t.Errorf("merging %s: %v", path, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
 )
@@ -42,4 +43,12 @@ func IsAnotherRelays(store host.Store, relay roster.Key) bool {
 		return !bytes.Equal(marked, relay[:])
 	}
 	return store.Get(record.Key(node.PeerStampTable, relay[:])) != nil
+}
+
+// IsStrange reports whether a store that bears no key has stamps, of which neither this relay's store nor its note knows.
+// One from before there were stamps has nothing to tell by.
+func IsStrange(store, own host.Store, note Note) bool {
+	book := bookIn(store)
+	has := func(s wire.Stamp) bool { return s.Number > 0 && book.Has(s) }
+	return store.Get(relayRow) == nil && book.Number() > 0 && !has(note.Current) && !has(note.Missing) && !bookIn(own).SharesAStart(book)
 }

@@ -16,9 +16,8 @@ import (
 
 var errUnreadable = errors.New("it lacks a file, or is damaged")
 
-// mergeStore adds one closed store to another, and only reads the first. It may be repeated, also after a kill. If
-// the source is trusted, its log counts as whole although it may not be able to show that.
-func (f *Folder) mergeStore(ctx context.Context, into, from string, trusted bool) (m merged, err error) {
+// mergeStore adds one closed store to another, and only reads the first. It may be repeated, also after a kill.
+func (f *Folder) mergeStore(ctx context.Context, into, from string, sure Assurance) (m merged, err error) {
 	// The list comes first, so whatever is written during the merge counts as new.
 	files, err := f.filesOf(from)
 	if err != nil {
@@ -33,14 +32,14 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, trusted bool
 	if need, room := roomFor(files), f.room(into); need > room {
 		return m, fmt.Errorf("%w to copy %s: free %d MiB more, or give the relay a larger disk. That store has not been changed", errNoRoom, from, (need-room)>>20+1)
 	}
-	options.ReadOnly, options.TrustLog = true, trusted && condition != pebblekv.LacksLog
+	options.ReadOnly, options.TrustLog = true, sure.Whole && condition != pebblekv.LacksLog
 	source, err := pebblekv.Open(from, options)
 	if errors.Is(err, kv.ErrDamaged) {
 		return m, fmt.Errorf("%s cannot be read: %w: %w", from, errUnreadable, err)
 	} else if err != nil {
 		return m, fmt.Errorf("%s: %w", from, err)
 	}
-	m.Whole, err = f.copyRows(ctx, into, source)
+	m.Whole, err = f.copyRows(ctx, into, source, sure)
 	if err != nil && source.Damage() != nil {
 		return m, fmt.Errorf("%s cannot be read to its end: %w: %w", from, errUnreadable, err)
 	} else if err != nil {
@@ -50,7 +49,7 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, trusted bool
 }
 
 // copyRows closes the source.
-func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend) (whole bool, err error) {
+func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend, sure Assurance) (whole bool, err error) {
 	target, err := pebblekv.Open(into, f.storeOptions())
 	if err != nil {
 		source.Close()
@@ -72,6 +71,9 @@ func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend) (
 		}
 		if err == nil && stamps.IsAnotherRelays(theirs, f.Key) {
 			err = errors.New("it is another relay's store: move it away")
+		}
+		if err == nil && !sure.Own && stamps.IsStrange(theirs, ours, f.Stamp.Last()) {
+			err = errors.New("it may be another relay's store, since this one has no trace of it: if you know that this relay has used it, pass --own")
 		}
 	})
 	for done := false; !done && err == nil; {

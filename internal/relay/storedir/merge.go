@@ -23,10 +23,15 @@ type Outcome struct {
 	Whole bool // or its last commits are missing, or it cannot show that they are not
 }
 
+// An Assurance is what is known of some stores that they may be unable to show.
+type Assurance struct {
+	Whole bool // each was copied to its end
+	Own   bool // each is this relay's
+}
+
 // Merge adds to the relay's store all the mail that lies under a path, and only reads that. The path is a store, a
-// folder of attachments, a data folder or a relay's whole folder. It goes on past a store that fails. If the
-// operator trusts the stores to be whole, their logs need not show that.
-func (f *Folder) Merge(ctx context.Context, root string, trusted bool) (outcomes []Outcome, err error) {
+// folder of attachments, a data folder or a relay's whole folder. It goes on past a store that fails.
+func (f *Folder) Merge(ctx context.Context, root string, sure Assurance) (outcomes []Outcome, err error) {
 	if _, err := f.FS.Stat(root); err != nil {
 		return nil, err
 	}
@@ -42,7 +47,7 @@ func (f *Folder) Merge(ctx context.Context, root string, trusted bool) (outcomes
 		return nil, fmt.Errorf("%s holds no store and no attachments", root)
 	}
 	var failures []error
-	if !trusted && !isSame(root, f.Dir) && !slices.Contains(folders, root) && lacksItsStore(root, stores) {
+	if !sure.Whole && !isSame(root, f.Dir) && !slices.Contains(folders, root) && lacksItsStore(root, stores) {
 		failures = append(failures, fmt.Errorf("%s lacks the relay's store, and the rest is merged: finish copying it and merge it again or, if you know that it is whole, pass --whole", root))
 	}
 	for _, store := range stores {
@@ -50,7 +55,7 @@ func (f *Folder) Merge(ctx context.Context, root string, trusted bool) (outcomes
 		if isSame(from, f.path(f.note.Store)) {
 			continue
 		}
-		m, err := f.mergeStore(ctx, f.path(f.note.Store), from, trusted)
+		m, err := f.mergeStore(ctx, f.path(f.note.Store), from, sure)
 		if err == nil {
 			err = f.noteMerged(from, m)
 		}

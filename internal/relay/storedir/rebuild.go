@@ -89,7 +89,7 @@ func (f *Folder) fillDraft(ctx context.Context, draft string, p plan, held *rost
 func (f *Folder) mergePatiently(ctx context.Context, into, from string, trusted bool) (merged, error) {
 	var giveUpAt time.Time
 	for {
-		m, err := f.mergeStore(ctx, into, from, trusted)
+		m, err := f.mergeStore(ctx, into, from, Assurance{Whole: trusted, Own: true})
 		if giveUpAt.IsZero() {
 			giveUpAt = time.Now().Add(f.ReadRetryTime)
 		}

@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/relay/daemon"
+	"tideline.example/driftwood/internal/relay/storedir"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -79,7 +80,7 @@ func (s *site) putBackLate() {
 func (s *site) merge(trusted bool) (whole bool) {
 	whole = true
 	for _, relay := range relayNames {
-		outcomes := dt.Must(daemon.Merge(s.Context(), daemon.Config{Dir: s.path(relay), Clock: s.clock}, nil, trusted))
+		outcomes := dt.Must(daemon.Merge(s.Context(), daemon.Config{Dir: s.path(relay), Clock: s.clock}, nil, storedir.Assurance{Whole: trusted}))
 		whole = whole && outcomes[0].Whole
 	}
 	return whole

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tideline.example/driftwood/internal/relay/daemon"
@@ -22,7 +23,7 @@ func TestAMergeFailsUntilItHasTheFilesThatTheStorePromised(t *testing.T) {
 				dt.Check(os.Rename(s.path("c01-a/data"), s.path("old-disk")))
 				dt.Check(spoil(dt.Must(filepath.Glob(s.path("copy/blobs/*")))[0]))
 				merge := func(from string) error {
-					_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path(from)}, false)
+					_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path(from)}, storedir.Assurance{})
 					return err
 				}
 				if merge("copy") == nil {
@@ -40,7 +41,7 @@ func TestAMergeMendsNoRosterOnTheDiskThatItReads(t *testing.T) {
 	eachSiteWithATeam(t, func(s *site) {
 		lost := s.path("old-disk/trust/roster.copy")
 		dt.Check(errors.Join(os.Rename(s.path("c01-a/data"), s.path("old-disk")), os.Remove(lost)))
-		dt.Must(daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path("old-disk")}, false))
+		dt.Must(daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path("old-disk")}, storedir.Assurance{}))
 		if _, err := os.Stat(lost); err == nil {
 			s.Error("it has written to that disk")
 		}
@@ -54,7 +55,7 @@ func TestAnUpgradeWaitsAtAnEmptyFolderWhereItsAttachmentsShouldBe(t *testing.T) 
 		}
 		mountPoint := s.path("c01-a/data/blobs")
 		upgrade := func() error {
-			_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, nil, false)
+			_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, nil, storedir.Assurance{})
 			return err
 		}
 		dt.Check(errors.Join(os.Rename(mountPoint, s.path("volume")), os.Mkdir(mountPoint, 0o700)))
@@ -69,10 +70,29 @@ func TestAMergeFailsForACopyThatBrokeOffBeforeItsStore(t *testing.T) {
 	eachSiteWithATeam(t, func(s *site) {
 		dt.Check(errors.Join(os.CopyFS(s.path("copy"), os.DirFS(s.path("c01-a"))), os.RemoveAll(s.path("copy/data/store"))))
 		for path, whole := range map[string]bool{"copy": false, "copy/data": false, "copy/data/blobs": true} {
-			_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path(path)}, false)
+			_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path(path)}, storedir.Assurance{})
 			if (err == nil) != whole {
 				s.Errorf("%s gives %v", path, err)
 			}
 		}
+	})
+}
+
+func TestTheBareStoreOfARelayThatWasNeverMetNeedsTheOperatorsWord(t *testing.T) {
+	eachSiteWithATeam(t, func(s *site) {
+		if _, err := os.Stat(s.path("c01-a/store.stamp")); err != nil {
+			s.Skip("this release made no stamps")
+		}
+		config := daemon.Config{Dir: s.path("replacement"), Clock: s.clock}
+		dt.Must(daemon.Init(config.Dir, "c01-d", []string{"127.0.0.1:1"}))
+		dt.Check(os.CopyFS(s.path("replacement/data/trust"), os.DirFS(s.path("c01-a/data/trust"))))
+		merge := func(sure storedir.Assurance) error {
+			_, err := daemon.Merge(s.Context(), config, []string{s.path("c01-a/data")}, sure)
+			return err
+		}
+		if err := merge(storedir.Assurance{Whole: true}); err == nil || !strings.Contains(err.Error(), "--own") {
+			s.Errorf("it gives %v", err)
+		}
+		dt.Check(merge(storedir.Assurance{Own: true}))
 	})
 }
