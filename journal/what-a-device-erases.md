@@ -58,5 +58,5 @@ truncation. The folder, the store, files and keys were read in full. For the las
 | What it keeps of a message that was delivered nearby | Two owners count its acks. Or those are too old for owners to keep, and two relays show that the key has not ended. |
 | The key to a pouch's reply | A later reply, or the bound on their number. None is needed: mail comes again until its ack. |
 | The parts of a long text of 2.1.0 or earlier | The whole text has come, and begins with them. |
-| A wish for a team's list; an ended team | The list has come; or the stated bounds on what one member or founder can make it keep. |
-| A roll call; a camp's code | The user's call. A call that others brought also goes by its life, or by the bound on their number. |
+| A wish for a team's list; an ended team; an invitation | The list has come; or the stated bounds on what one member or founder can make it keep. |
+| A roll call; a camp's code | The user's call. A call that others brought also goes once their name has brought 256 later ones. |
