@@ -90,7 +90,7 @@ func (d *Device) SyncUntil(deadline int64) (bool, error) {
 func (d *Device) caughtUp(s device.Status) bool {
 	searched, _ := d.device.Searched()
 	saving, err := d.device.Saving()
-	return err == nil && searched && len(s.Connected) > 0 && s.Checked && !s.Holding && !(saving && s.CanSend)
+	return err == nil && searched && len(s.Connected) > 0 && s.Checked && !s.Holding && !s.TellingCancels && !(saving && s.CanSend)
 }
 
 // Send returns once a message is on this device's disk, or says why it is refused. A key that

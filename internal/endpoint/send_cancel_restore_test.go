@@ -46,6 +46,53 @@ func TestARestoredSenderDoesNotSendWhatItsLostStoreCancelled(t *testing.T) {
 	}
 }
 
+func TestACancelIsToldAgainUntilTwoRelaysHaveIt(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	_, _, heal := deliverOneAndQueueOne(n, from, to)
+	from.Start()
+	order := from.Send(to, 100)
+	backup := sim.BackUpAndRestart(from)
+	n.Must(cancel(from, order))
+	for _, r := range from.Home() {
+		r.Disk.Capacity = r.Disk.Used()
+	}
+	heal()
+	n.Run(minute)
+	if from.Status().TellingCancels {
+		t.Error("a command would wait for as long as the disks are full")
+	}
+	for _, r := range from.Home() {
+		r.Disk.Capacity = world.NewDisk().Capacity
+	}
+	n.Run(3 * minute)
+	from.Restore(backup)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
+		t.Errorf("it is %v, and was received: %v", state, order.Received)
+	}
+}
+
+func TestADeviceSaysThatItIsBusyUntilItsRelaysHaveEveryCancel(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	_, _, heal := deliverOneAndQueueOne(n, from, to)
+	from.Start()
+	orders := sim.SendSome(from, to, 100, 100)
+	backup := sim.BackUpAndRestart(from)
+	for _, order := range orders {
+		n.Must(cancel(from, order))
+	}
+	heal()
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Await("the cancels to be told", minute, func() bool { return !from.Status().TellingCancels })
+	from.Restore(backup)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	if at := slices.IndexFunc(orders, func(m *sim.Message) bool { return m.Received }); at >= 0 {
+		t.Errorf("cancelled text %d has arrived", at)
+	}
+}
+
 func TestUnsureRelaysAreAskedAboutEveryCancel(t *testing.T) {
 	n, from, to, backup, order := cancelAfterBackup(t)
 	sim.Tally(n, func(_, dest *world.Node, f wire.Frame) int {

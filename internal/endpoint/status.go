@@ -23,15 +23,17 @@ type Status struct {
 	ClockWrong bool
 	CutOff     bool // no relays have lately vouched for its roster, so it may be out of date
 	Revoked    bool
-	Wiped      bool   // an enroller has told it to erase itself
-	Alarm      bool   // it has seen two rosters under one version
-	Restored   bool   // it has found, within the last day, that its folder went back
-	Copied     bool   // its folder is in use on another machine too, or was within the last day
-	Checked    bool   // relays vouch for its roster, and no poll of a mirror or a recovery address is due
-	Searching  bool   // it has just started, and may be about to learn of a newer roster, or that its own has expired
-	Holding    bool   // a message waits, for up to a minute, for earlier ones from its sender
-	Mismatch   bool   // its relays run an older or a newer release, which it cannot talk to
-	Cause      string // what is wrong and the way back; empty if all is well
+	Wiped      bool // an enroller has told it to erase itself
+	Alarm      bool // it has seen two rosters under one version
+	Restored   bool // it has found, within the last day, that its folder went back
+	Copied     bool // its folder is in use on another machine too, or was within the last day
+	Checked    bool // relays vouch for its roster, and no poll of a mirror or a recovery address is due
+	Searching  bool // it has just started, and may be about to learn of a newer roster, or that its own has expired
+	Holding    bool // a message waits, for up to a minute, for earlier ones from its sender
+	// TellingCancels says that the home relays are being told of cancelled messages, so that no backup sends them.
+	TellingCancels bool
+	Mismatch       bool   // its relays run an older or a newer release, which it cannot talk to
+	Cause          string // what is wrong and the way back; empty if all is well
 
 	Connected            []string    // relays, the preferred one first
 	Ways                 report.Ways // how it reaches them
@@ -81,6 +83,7 @@ func (e *Endpoint) Status() Status {
 		Searching:        !e.offline && e.fresh.Searching(),
 		Mismatch:         e.versions.Advice() != "",
 		Holding:          e.inbox.Holding(),
+		TellingCancels:   e.inbox.TellingCancels(),
 		Ways:             e.ways.Status(e.links.LeadLink()),
 		Pouches:          e.pouches.Status(),
 		Unsaved:          unsaved,

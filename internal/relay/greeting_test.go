@@ -96,6 +96,41 @@ func TestNewOwnersClearNoLeapUntilTheyHaveTheirAnswers(t *testing.T) {
 	}
 }
 
+// A phone can have a roster before its new owner does. The owner then answers its greeting while it takes that roster.
+func TestAGreetingThatWaitedForARosterIsAnsweredUnderThatRoster(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	to.Kill()
+	for _, r := range to.Home() {
+		withhold[*wire.AnswersPage](r, nil)
+	}
+	n.Run(sim.Soon)
+	n.RetireCell(to.Home()[0].Cell)
+	phone := sim.Thief{Rogue: sim.DialAs(n, to.Key, to.Home()[0])}
+	used := wire.Leap{First: 1001, Last: wire.MaxSerial}
+	phone.Say(&wire.Hello{Card: to.Card.Bytes(), Greeting: &wire.Greeting{Serial: wire.MaxSerial, Leaps: []wire.Leap{used}}})
+	n.Publish()
+	n.Run(sim.Soon)
+	if cleared := heard[*wire.Shown](phone)[0].Cleared; len(cleared) > 0 {
+		t.Errorf("an owner without the answers cleared %v", cleared)
+	}
+}
+
+func TestAnOwnerShowsAPhoneItsAnswerOnlyFromDisk(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	phone := sim.Steal(n, to)
+	for _, r := range to.Home() {
+		r.Disk.Latency = 10 * second
+	}
+	phone.Link.Send(phone.Ack(from.Card.Name, wire.Ref{ID: wire.ID{1}}))
+	phone.Link.Send(&wire.Ask{From: from.Card.Name, To: to.Card.Name, IDs: []wire.ID{{1}}})
+	isShown := func() bool {
+		return slices.ContainsFunc(heard[*wire.Reply](phone), func(f *wire.Reply) bool { return len(f.Answers) > 0 })
+	}
+	n.Never("the answer was shown before it was stored", second, isShown)
+	n.Await("the answer to be shown", minute, isShown)
+}
+
 func TestAnOwnerListsTheFirstEightEarlierLettersThatThePhoneIsNotDoneWith(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sender, phone := sim.Steal(n, from), sim.Steal(n, to)

@@ -50,6 +50,25 @@ func TestALostStoreIsMadeGoodThoughAllWhoSawAnEarlierBurnMendedHaveLeft(t *testi
 	sim.AwaitSettled(n)
 }
 
+// Of the two that know that the first burn was mended, one is still seated and the other is burned.
+func TestALostStoreIsMadeGoodOnTheWordOfACellmateAndOfARelayThatHasHandedOver(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1})
+	n.Relays[0].Destroy()
+	n.Burn(n.Relays[0])
+	n.Publish()
+	sim.AwaitSettled(n)
+	n.Run(sim.Soon)
+	seated := n.Seated()
+	seated[1].Kill()
+	seated[0].LoseDisk()
+	n.Burn(seated[1])
+	seated[0].Start()
+	n.Publish(n.Seated()...)
+	n.Never("the loss was called made good before the hand-over", minute, n.Settled)
+	seated[1].Start()
+	sim.AwaitSettled(n)
+}
+
 // saveFileOnTwo leaves a photo on the first two owners of a device that is away, and the third switched off.
 func saveFileOnTwo(n *sim.Network, from, to *sim.Device) *sim.Message {
 	to.Kill()

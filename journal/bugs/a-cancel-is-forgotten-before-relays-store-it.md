@@ -12,4 +12,9 @@ But `serveAsk` replies before the sync, and also when `TakeAnswer` has refused t
 
 **Script.** `cases/bug-order-a-cancel-is-forgotten-before-relays-store-it`.
 
-Open.
+**Fix.** The device asks about every answer of a batch, and forgets each only once two owners have shown it. An owner shows answers only from disk.
+A relay of 3.0.0 still shows them a moment sooner. The first few key marks of a run go beside their messages' acks, and are not confirmed.
+
+**Tests.** `TestACancelIsToldAgainUntilTwoRelaysHaveIt`, `TestAnOwnerShowsAPhoneItsAnswerOnlyFromDisk`.
+
+**Cost.** Each such answer comes back from three owners, in about 100 bytes from each. A reply that shows one waits for a sync.

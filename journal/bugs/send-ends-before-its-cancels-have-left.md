@@ -10,4 +10,9 @@
 
 **Script.** `cases/bug-order-send-ends-before-its-cancels-have-left`.
 
-Open.
+**Fix.** A command that has connected, and the library's `SyncUntil`, stay until the home relays have every mark, or have stored none for 20 s.
+A first version waited only while a home relay was linked. A text can be delivered through another cell before that, so it did not wait at all then.
+
+**Test.** `TestADeviceSaysThatItIsBusyUntilItsRelaysHaveEveryCancel`.
+
+**Cost.** After a cancel, a `send` without `driftwood run` stays up to 20 s longer while its home cell is out of reach. It prints its result first.

@@ -234,8 +234,8 @@ func Use(ctx context.Context, need Need, options device.Options, work func(*loca
 			steady = time.Now()
 		}
 		if h != nil {
-			// A device that only ever runs short commands has no other time to find a newer roster.
-			h.Device.WaitStatus(ctx, func(s device.Status) bool { return !s.Searching })
+			// A device that only ever runs short commands has no other time to find a newer roster, or to tell its relays of cancels.
+			h.Device.WaitStatus(ctx, func(s device.Status) bool { return !s.Searching && !s.TellingCancels })
 			failure := h.Close()
 			// A repair stops the device, whose next start goes on from it. A command that sends must not repeat itself
 			// on a store that may have forgotten its first try.

@@ -26,15 +26,36 @@ type unreported struct {
 	in   *Inbox
 	none bool // the table is known to be empty
 
-	sent     []*wire.Acknowledge
-	sentAt   time.Duration
-	question uint64 // that followed them on each link, so that its reply shows them to have come
-	replied  []roster.Key
-	tries    int
-	alarm    host.Alarm
+	cancels cancelWait
+
+	batch telling
+	tries int
+	alarm host.Alarm
 
 	keyMarks pace.Ration // see leaveKeyMark
 	later    host.Alarm
+}
+
+// A telling is the batch of answers that were sent last. Questions about them followed on each link.
+type telling struct {
+	acks      []*wire.Acknowledge
+	sentAt    time.Duration
+	question  uint64
+	unreplied map[roster.Key]int                 // how many of those questions each owner has yet to answer
+	holders   map[*wire.Acknowledge][]roster.Key // for each answer that fewer than two owners have shown
+}
+
+// questions has one for each run of answers to the same sender.
+func (b *telling) questions() (asks []*wire.Ask) {
+	for i, ack := range b.acks {
+		a := &ack.Answer
+		if i == 0 || a.From != b.acks[i-1].Answer.From {
+			asks = append(asks, &wire.Ask{Question: b.question, From: a.From, To: a.To})
+		}
+		last := asks[len(asks)-1]
+		last.IDs = append(last.IDs, a.Ref.ID)
+	}
+	return asks
 }
 
 // An unreportedRow is all that is needed to answer again.
@@ -78,6 +99,9 @@ func (u *unreported) add(s subject, date wire.Date) {
 
 // resume follows a new row or path.
 func (u *unreported) resume() {
+	if !u.none {
+		u.reviewCancels(false)
+	}
 	if !u.none && !u.alarm.IsSet() {
 		u.in.env.After(&u.alarm, 0, u.send)
 	}
@@ -96,15 +120,20 @@ func (u *unreported) send() {
 		if len(acks) == 0 {
 			return
 		}
-		last := acks[len(acks)-1].Answer
-		ask := &wire.Ask{Question: in.env.Chance.Uint64(), From: last.From, To: last.To, IDs: []wire.ID{last.Ref.ID}}
-		u.sent, u.sentAt, u.question, u.replied = acks, in.env.Now(), ask.Question, nil
+		u.batch = telling{acks, in.env.Now(), in.env.Chance.Uint64(), make(map[roster.Key]int), make(map[*wire.Acknowledge][]roster.Key)}
+		for _, ack := range acks {
+			u.batch.holders[ack] = nil
+		}
 		for _, way := range in.owners.ways() {
 			for _, ack := range acks {
 				way.Send(ack)
 				link.Charge(budget.Retries, links.Cost(ack))
 			}
-			way.Send(ask)
+			owner, _ := way.Owner()
+			for _, ask := range u.batch.questions() {
+				way.Send(ask)
+				u.batch.unreplied[owner]++
+			}
 		}
 	})
 	if !u.none {
@@ -113,27 +142,49 @@ func (u *unreported) send() {
 	}
 }
 
-// takeReply reports whether a reply was awaited.
+// takeReply forgets each answer that two owners have shown. It reports whether the reply was awaited.
 func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
-	if u.question == 0 || f.Question != u.question || slices.Contains(u.replied, owner) {
+	b := &u.batch
+	if f.Question != b.question || b.unreplied[owner] == 0 {
 		return false
 	}
-	if isSecond(&u.replied, owner) {
-		u.in.Reported(u.sent)
+	b.unreplied[owner]--
+	var stored []*wire.Acknowledge
+	for _, ack := range b.acks {
+		holders, open := b.holders[ack]
+		switch {
+		case !open || !needsNoMore(f, &ack.Answer):
+		case isSecond(&holders, owner):
+			delete(b.holders, ack)
+			stored = append(stored, ack)
+		default:
+			b.holders[ack] = holders
+		}
+	}
+	u.in.Reported(stored)
+	if len(stored) > 0 && len(b.holders) == 0 {
 		u.tries = 0
 		u.in.env.After(&u.alarm, u.rest(), u.send)
 	}
 	return true
 }
 
+// needsNoMore reports whether a reply shows its owner to have an answer. Replies list no refusals, but an owner
+// that lacks one brings the letter again.
+func needsNoMore(f *wire.Reply, a *wire.Answer) bool {
+	return a.Kind == wire.Refused || slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool {
+		return k.Answer.ToKey == a.ToKey && k.Answer.From == a.From && k.Answer.Ref.ID == a.Ref.ID
+	})
+}
+
 // rest is the pause after a batch that two owners have confirmed. Acks wait in no relay's line, so key marks would
 // take a busy cell from its mail. They rest for many times as long as the batch was held up.
 func (u *unreported) rest() time.Duration {
 	const times = 16
-	if last := u.sent[len(u.sent)-1].Answer; !last.Ref.ID.IsMark() || last.RunSum == (wire.ID{}) {
+	if last := u.batch.acks[len(u.batch.acks)-1].Answer; !last.Ref.ID.IsMark() || last.RunSum == (wire.ID{}) {
 		return 0
 	}
-	heldUp := u.in.env.Now() - u.sentAt - 2*u.in.links.Budget().RoundTrip()
+	heldUp := u.in.env.Now() - u.batch.sentAt - 2*u.in.links.Budget().RoundTrip()
 	return min(times*max(heldUp, 0), keyMarkDelay)
 }
 
@@ -177,4 +228,5 @@ func (in *Inbox) Reported(acks []*wire.Acknowledge) {
 	for _, ack := range acks {
 		in.env.Store.Delete(subject{from: ack.Answer.From, ref: ack.Answer.Ref, sum: ack.Answer.RunSum}.unreportedKey())
 	}
+	in.unreported.reviewCancels(len(acks) > 0)
 }

@@ -86,11 +86,11 @@ func (s *session) serveAsk(f *wire.Ask) {
 	reply, from := s.in.owner.ReplyToRecipient(s.address(), f), f.From
 	reply.Partial = s.in.oldAcks.Show(s.contact, f)
 	if f.Lost == (wire.Leap{}) {
-		s.contact.Send(reply)
+		s.replyFromDisk(reply)
 		return
 	}
 	var patience host.Alarm
-	send := func() { patience.Stop(); s.contact.Send(reply) }
+	send := func() { patience.Stop(); s.replyFromDisk(reply) }
 	s.in.node.After(&patience, timers.SurveyWait, send)
 	surveys := s.withSurvey(f.Lost, func(v *survey) {
 		if !patience.IsSet() {
@@ -104,6 +104,15 @@ func (s *session) serveAsk(f *wire.Ask) {
 	if !surveys {
 		send()
 	}
+}
+
+// replyFromDisk shows answers only once they are stored, since the device then ceases to give them.
+func (s *session) replyFromDisk(reply *wire.Reply) {
+	if len(reply.Answers) == 0 {
+		s.contact.Send(reply)
+		return
+	}
+	s.in.node.Store.Sync(func() { s.contact.Send(reply) })
 }
 
 // serveSenders tells a device whose mail it may have missed. That is rationed, since it sorts all of a

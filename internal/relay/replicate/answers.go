@@ -80,7 +80,7 @@ func (r *Replicator) TakeCopied(p *mesh.Peer, f *wire.AnswersCopied) {
 // followRosterWithAnswers works out which cells must have this relay's answers before it is settled. Until it knows, all must.
 func (r *Replicator) followRosterWithAnswers() {
 	r.answers.FollowRoster()
-	r.hasAllAnswers, r.rosterAt = false, r.node.Host.Now()
+	r.hasAllAnswers, r.followed, r.rosterAt = false, r.node.Version(), r.node.Host.Now()
 	for _, c := range r.couriers {
 		c.answers.surveying = false
 		c.answers.patience.Stop()
@@ -126,6 +126,9 @@ func (r *Replicator) AwaitsAnswers(limit time.Duration) bool {
 // them or while it was down. Either cellmate may lie, so it needs both. A mailbox may have come from any other cell, so
 // it needs two relays of each. Of a removed cell it is enough that they have handed over, since two owners then have them.
 func (r *Replicator) HasAllAnswers() bool {
+	if r.followed != r.node.Version() { // other parts take a roster first, and all that is known here is of the last one
+		return false
+	}
 	if r.hasAllAnswers {
 		return true
 	}

@@ -127,10 +127,13 @@ func lastWordRow(removal wire.Removal, speaker roster.Key) []byte {
 	return append(mendedRow(removal), speaker[:]...)
 }
 
-// mendedByLastWords reports whether two such relays have said so. That is good only where their hand-overs are
-// believed too, since a false one of those would do the same harm.
+// mendedByLastWords reports whether two such relays have said so, or one and a cellmate. That is good only where their
+// hand-overs are believed too, since a false one of those would do the same harm.
 func (r *Replicator) mendedByLastWords(removal wire.Removal) bool {
 	speakers := 0
+	if slices.ContainsFunc(r.mates, func(c *courier) bool { return slices.Contains(r.saidMended[c.peer.Key()], removal) }) {
+		speakers++
+	}
 	r.node.Store.Scan(mendedRow(removal), nil, func(_, _ []byte) bool {
 		speakers++
 		return speakers < 2

@@ -52,6 +52,7 @@ type Replicator struct {
 
 	takeover      takeover
 	rosterAt      time.Duration // when it began to run under this roster
+	followed      uint64        // the version of the roster that it last followed
 	hasAllAnswers bool          // HasAllAnswers has been true under this roster
 	checked       bool          // both cellmates have seen this relay's stamp, and answered since
 	witnessed     bool          // and so has another cell
