@@ -21,8 +21,8 @@ Each relay draws a number as it starts, and cellmates exchange theirs before a l
 cellmate, two bytes made of both numbers. If B gave its receipt before it heard A's new number, its first round with A offers the
 letter. If it gave it afterwards, the stamps differ and the sender asks again.
 
-A relay that has not met a cellmate since it started gives a zero, which agrees with any stamp. It is not settled, so nothing
-is being burned, and two owners that cannot reach each other can still save mail.
+A relay that has not met a cellmate since it started gives a stamp that agrees with none.
+It first gave one that agreed with any, so that two owners that cannot reach each other could save mail. [That lost some](bugs/an-erased-receipt-still-counts.md).
 
 It costs 8 bytes a message, 1%. We first gave a stamp one byte, thinking the case rare enough. A scripted test met its first
 collision within half an hour, when another change shifted the random draws. With two bytes, one restart in 65,535 left a stamp as it was.

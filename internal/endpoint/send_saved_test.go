@@ -207,6 +207,40 @@ func loseADiskBetweenReceipts(t *testing.T, cells int) {
 	n.Settle()
 }
 
+// An owner that has not met the other since it started cannot say which of the other's disks it means.
+func TestNoReceiptPairsWithThatOfAnOwnerWhomItsRelayHasNotMet(t *testing.T) {
+	for _, restarted := range []string{"the first", "the second", "both"} {
+		t.Run(restarted, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 3})
+			a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
+			leaveAlone := func(r, other *sim.Relay, restarts bool) {
+				if other.Kill(); restarts {
+					r.Kill()
+					r.Start()
+					n.Run(sim.Soon)
+				}
+				c.Kill()
+			}
+			sim.AwaitDelivered(n, from.Send(to, 100))
+			to.Kill()
+			leaveAlone(a, b, restarted != "the second")
+			m := from.Send(to, 100)
+			n.Await("the first owner's copy", minute, func() bool { return a.Holds(m) })
+			n.Run(20 * second)
+			away := n.Confine(from)
+			a.LoseDisk()
+			for _, r := range to.Home() {
+				r.Start()
+			}
+			sim.AwaitSettled(n)
+			leaveAlone(b, a, restarted != "the first")
+			away.Heal()
+			n.Await("the second owner's copy", 5*minute, func() bool { return b.Holds(m) })
+			n.Never("a receipt from the lost disk counted", 2*minute, func() bool { return m.Saved })
+		})
+	}
+}
+
 // Rule 7: the user hears "saved" after the sender's own sync, and a burn may come in between.
 func TestSavedIsNotShownOnTheReceiptOfARelayKnownToBeBurned(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 3})

@@ -12,4 +12,9 @@ That holds only at the moment of the receipt. The sender keeps the receipt for a
 
 **Script.** `cases/bug-mail-an-erased-receipt-still-counts`.
 
-Open.
+**Fix.** A zero agrees with nothing. Neither side's zero is safe, and nor are two: each has a history with a lost disk in between.
+A relay now gives a stamp that equals none in place of a zero, which protects devices of 3.0.0 too.
+
+**Cost.** Two owners that have not met since one of them started cannot save mail between them. If the third is down too, mail stays `queued` until they meet, and is still delivered.
+
+**Test.** `TestNoReceiptPairsWithThatOfAnOwnerWhomItsRelayHasNotMet`. The lab's liar signed zeros, so it now works out true stamps, or its false receipts would have ceased to count.

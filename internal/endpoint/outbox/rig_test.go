@@ -217,7 +217,7 @@ func (r *rig) pair(seat int) *proof.Pair { return r.PairOf(r.Home().Relays[seat]
 
 func (r *rig) receipt(ref wire.Ref, seat int) wire.Vouch {
 	version := r.Roster().Version
-	return wire.Vouch{Seat: seat, Version: version, Proof: r.pair(seat).Receipt(ref, version, proof.Stamps{})}
+	return wire.Vouch{Seat: seat, Version: version, Proof: r.pair(seat).Receipt(ref, version, proof.Stamps{1, 1})}
 }
 
 // vouchFor has the owners in some seats give receipts.

@@ -76,7 +76,11 @@ func (a *liar) confirmForAll(l *tapped, upload *wire.Upload) {
 
 func (a *liar) vouch(pair *proof.Pair, seat int, ref wire.Ref) wire.Vouch {
 	version := a.version.Version
-	return wire.Vouch{Seat: seat, Version: version, Proof: pair.Receipt(ref, version, proof.Stamps{})}
+	var stamps proof.Stamps
+	for i := range stamps {
+		stamps[i] = proof.Stamp(a.incarnations[a.seat], a.incarnations[(a.seat+1+i)%3])
+	}
+	return wire.Vouch{Seat: seat, Version: version, Proof: pair.Receipt(ref, version, stamps)}
 }
 
 func (a *liar) claimDelivered(l *tapped, of *wire.Upload) {

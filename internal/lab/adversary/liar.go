@@ -94,6 +94,8 @@ type liar struct {
 	modes  mode
 	tap    *tap
 
+	incarnations [3]int // of its cell, by seat, without which its receipts would count for nothing
+
 	version   wire.Version                     // what the relay inside holds
 	newest    *roster.Bundle                   // of those that the liar has seen
 	older     ring[[]byte]                     // rosters for rollback
@@ -122,6 +124,8 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 		return nil
 	}
 	switch f := f.(type) {
+	case *wire.Incarnation:
+		a.meet(l.Peer(), f.Number)
 	case *wire.Version:
 		l.version = f.Version
 		if a.has(freeze) && f.Version > a.version.Version {
@@ -164,8 +168,11 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 
 // speak sends what the liar makes of a frame from the relay.
 func (a *liar) speak(l *tapped, f wire.Frame) {
-	if version, ok := f.(*wire.Version); ok {
-		a.version = *version
+	switch f := f.(type) {
+	case *wire.Version:
+		a.version = *f
+	case *wire.Incarnation:
+		a.incarnations[a.seat] = f.Number
 	}
 	f = clone(f) // the relay may use its own again
 	if a.has(replay) {

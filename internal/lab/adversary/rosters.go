@@ -3,6 +3,7 @@ package adversary
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -71,5 +72,18 @@ func (a *liar) offerForged(l *tapped) {
 			l.Link.Send(&wire.Version{Version: a.newest.Rank() + 1})
 		}
 		l.Link.Send(&wire.Roster{Data: data})
+	}
+}
+
+// meet notes a cellmate's incarnation.
+func (a *liar) meet(peer roster.Key, incarnation int) {
+	for _, b := range append(slices.Clone(a.Known), a.newest) {
+		if b == nil {
+			continue
+		}
+		own, _, seated := b.Roster.Find(roster.KeyOf(a.key))
+		if cell, seat, found := b.Roster.Find(peer); seated && found && cell == own {
+			a.incarnations[seat] = incarnation
+		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 // other before that had the letter.
 type Stamps [2]uint32
 
-// Stamp is the same at both cellmates until one of them restarts. It is zero, and agrees with any,
-// at a relay that has not met the other since it started: it is not settled, so nothing is burned.
+// Stamp is the same at both cellmates until one of them restarts. It is zero at a relay that has not met the other
+// since it started. That agrees with none, since a receipt may be counted long after it was given.
 func Stamp(incarnation, mateIncarnation int) uint32 {
 	if mateIncarnation == 0 {
 		return 0
@@ -22,7 +22,7 @@ func Stamp(incarnation, mateIncarnation int) uint32 {
 }
 
 // Agree compares an owner's stamps with those of the owner in the next seat.
-func (s Stamps) Agree(next Stamps) bool { return s[0] == next[1] || s[0] == 0 || next[1] == 0 }
+func (s Stamps) Agree(next Stamps) bool { return s[0] == next[1] && s[0] != 0 }
 
 const stampsSize = 8
 

@@ -51,7 +51,7 @@ func (m *Mesh) Stamps() (stamps proof.Stamps) {
 	for i := range stamps {
 		mate := m.cells[m.node.Cell()][(m.node.Seat()+1+i)%3]
 		stamps[i] = proof.Stamp(m.incarnation.Number, mate.incarnation)
-		if mate.reusesTag {
+		if mate.reusesTag || stamps[i] == 0 { // devices of 3.0.0 let a zero agree with any
 			// No pair of incarnations gives this, and nor does the cellmate's own refusal.
 			stamps[i] = wire.MaxIncarnation + 1 + uint32(i)
 		}
