@@ -2,15 +2,22 @@ package device
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/lists"
 )
+
+// errPassed is why a post stays unsent. It could neither go ahead of an answer, nor follow it and still be in order.
+var errPassed = errors.New("your answer to a roll call left while this waited for the team's list: send it again if it still holds")
 
 // A startedSend is an unsent message that has its place in line, and that the device is moving to the outbox by itself.
 type startedSend struct {
 	id, key string // of its conversation, and its own
 	check   bool
+	stop    context.CancelFunc // ends its waits
+	over    bool               // it is in the outbox, or has been refused for good
 }
 
 // Start is Send for an app that must not wait. It returns once the message has its place among the device's sends, and the device
@@ -26,9 +33,10 @@ func (u Unsent) Start(conversation, key string, check bool) error {
 	found, err := read(u.d, func() bool {
 		_, found := u.d.core.Unsent().Find(id, key)
 		if found && !u.isStarted(id, key) {
-			s := &startedSend{id, key, check}
+			ctx, stop := context.WithCancel(context.Background())
+			s := &startedSend{id: id, key: key, check: check, stop: stop}
 			u.d.line.started = append(u.d.line.started, s)
-			go u.finish(s, u.join(id))
+			go u.finish(ctx, s, u.join(id))
 		}
 		return found
 	})
@@ -43,18 +51,23 @@ func (u Unsent) isStarted(id, key string) bool {
 }
 
 // finish has no caller to tell of an error. The message stays unsent, and says why.
-func (u Unsent) finish(s *startedSend, p *place) {
-	ctx := context.Background()
+func (u Unsent) finish(ctx context.Context, s *startedSend, p *place) {
 	if s.check {
 		u.d.Conversations().Check(ctx, s.id)
 	}
 	u.sendAt(ctx, p, s)
-	u.d.turn(func() { u.d.line.started = lists.Without(u.d.line.started, s) })
+	u.d.turn(func() { u.end(s) })
+}
+
+// end runs on the loop, and may be repeated.
+func (u Unsent) end(s *startedSend) {
+	s.stop()
+	s.over, u.d.line.started = true, lists.Without(u.d.line.started, s)
 }
 
 // hurry runs on the loop, before an answer to a roll call is stored. An answer waits for nothing, and must not overtake what its
-// user has sent to the caller. So those messages cease to wait for word of new keys, as do all before them, which they must not
-// overtake in turn. A post still needs its team's list.
+// user has sent to the caller. So each of those messages enters the outbox now or stays unsent, as do all before them, which they
+// must not overtake in turn.
 func (u Unsent) hurry(caller string) {
 	core, ahead := u.d.core, u.d.line.started
 	reachesCaller := func(s *startedSend) bool {
@@ -63,10 +76,19 @@ func (u Unsent) hurry(caller string) {
 	for len(ahead) > 0 && !reachesCaller(ahead[len(ahead)-1]) {
 		ahead = ahead[:len(ahead)-1]
 	}
-	for _, s := range ahead {
-		if isTeam(s.id) && (core.AwaitsWord() || len(core.Status().Connected) < 2 || !core.Teams().HasJudgedAll(s.id)) {
-			return
+	for _, s := range slices.Clone(ahead) {
+		if isTeam(s.id) && u.awaitsList(s.id) {
+			core.Unsent().NoteRefusal(s.id, s.key, errPassed.Error())
+		} else {
+			u.move(s, func(Outgoing, error) {})
 		}
-		u.move(s, func(Outgoing, error) {})
+		u.end(s)
 	}
+}
+
+// awaitsList reports whether the relays may be about to show that a team's list has someone who was removed. With no link, a post goes by the list as it is.
+func (u Unsent) awaitsList(id string) bool {
+	links := len(u.d.core.Status().Connected)
+	awaitsHome := links < 2 && time.Since(u.d.opened) < listWait
+	return links > 0 && (awaitsHome || !u.d.core.Teams().HasJudgedAll(id))
 }

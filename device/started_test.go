@@ -84,3 +84,39 @@ func TestAnAnswerDoesNotOvertakeAPostAtAManagerWhoIsNotListed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPostThatWaitsForItsListDoesNotFollowAnAnswer(t *testing.T) {
+	t.Parallel()
+	n, ctx, silent := dt.New(t, 1), dt.Context(t), new(atomic.Bool)
+	n.RelayLayer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+		return lookupDropper{start(h), silent}
+	}
+	n.StartRelays()
+	amina, bilal := n.Device("amina"), n.Device("bilal")
+	n.Absent("chen")
+	dt.Must(bilal.Teams().Set(ctx, "north", []device.Member{{Name: "amina"}}))
+	call := dt.Must(bilal.RollCalls().Start(ctx, device.Question{Text: "Safe?", To: []string{"amina"}}))
+	asked := dt.Next(t, amina, 0)
+	dt.Must(amina.Teams().Post(ctx, "north", []byte("Hello"), device.Terms{}))
+	got := dt.Next(t, bilal, 0)
+	silent.Store(true) // so her device cannot judge the next change
+	dt.Must(bilal.Teams().Update(ctx, "north", device.TeamUpdate{Add: []device.Member{{Name: "chen"}}}))
+	dt.Must(bilal.Send(ctx, "amina", []byte("Chen has joined"), ""))
+	dt.Next(t, amina, asked.Pos)
+	for _, m := range [][2]string{{"north@bilal", "All is well"}, {"bilal", "Do not come"}} {
+		dt.Check(amina.Unsent().Keep(ctx, m[0], device.UnsentMessage{Text: m[1], Terms: device.Terms{Key: m[1]}}))
+		dt.Check(amina.Unsent().Start(m[0], m[1], false))
+	}
+	dt.Must(amina.RollCalls().Answer(ctx, call.ID, device.Answer{State: device.Help}))
+	if post, err := amina.Unsent().Find("north@bilal", "All is well"); err != nil || post.Started || post.Refusal == "" {
+		t.Fatalf("the post is %+v, %v", post, err)
+	}
+	silent.Store(false)
+	dt.Must(amina.Send(ctx, "bilal", []byte("It is over"), ""))
+	dt.Check(amina.Unsent().Start("north@bilal", "All is well", false))
+	for _, want := range []string{"Do not come", "HELP", "It is over", "All is well"} {
+		if got = dt.Next(t, bilal, got.Pos); string(got.Body) != want {
+			t.Fatalf("%q came in place of %q", got.Body, want)
+		}
+	}
+}

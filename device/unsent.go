@@ -153,7 +153,7 @@ func (u Unsent) move(s *startedSend, done func(Outgoing, error)) {
 	}
 	m, found := store.Find(id, key)
 	switch {
-	case !found:
+	case !found || s.over:
 		u.d.core.Sync(func() { done(Outgoing{}, ErrNoUnsent) }) // an earlier try may not be on disk yet
 		return
 	case m.TextLost:

@@ -8,7 +8,7 @@
 
 **Fix.** It moves all that is ahead, and a post that is hurried does not wait for the look-up of a newcomer's signer.
 
-**Cost.** That one post goes as it would with no link. An answer still passes a post that waits for its team's list, since an answer waits for nothing.
+**Cost.** That one post goes as it would with no link. A post that waits for its team's list [stays unsent](call-for-help-overtakes-an-earlier-text.md).
 
 **Tests.** `TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys`, `TestAnAnswerDoesNotOvertakeAPostAtAManagerWhoIsNotListed`.
 

@@ -10,6 +10,13 @@
 
 **Fix.** `Unsent.Start` gives a message its place in line before the look for keys. An answer still waits for nothing: in the same transaction it first stores what was started for its caller.
 
-**Cost.** Such a message goes by the keys that the device knows. A post whose team's list is still being read can be overtaken, since it could otherwise reach someone who was removed.
+**Cost.** Such a message goes by the keys that the device knows.
 
-**Test.** `TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys`.
+**A post that waits for its team's list** was still overtaken. It now stays unsent, and says why. With no link it goes first, by the list that the device has.
+
+| Also designed | Why not |
+| --- | --- |
+| The post goes at once. | It could reach someone whose removal is in the mailbox. |
+| The post keeps a place in each recipient's order. | A call for help would wait behind it for up to 20 s, while the table shows her last answer. |
+
+**Tests.** `TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys`, `TestAPostThatWaitsForItsListDoesNotFollowAnAnswer`.
