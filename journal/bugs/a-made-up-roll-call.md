@@ -7,7 +7,7 @@ its words to a whole team in her name, and her device sent them by itself to the
 
 **Cause.** An answer had no proof that the caller had asked.
 
-**Fix.** The caller signs each call, and every answer brings that warrant back, with the signer's card if the name has a new phone.
+**Fix.** The caller signs each call, and every answer brings that warrant back, with [the signer's card](a-warrant-lacked-its-card.md).
 Phones of 3.0.0 keep none, and their calls for help must not be lost. So a table without one is kept as `unconfirmed`. It is listed only for a second phone or a call
 for help, and its words go to no other phone until the user gives the question herself.
 

@@ -82,3 +82,20 @@ func TestAWarrantOutlastsTwoOfTheCallersPhones(t *testing.T) {
 		}
 	}
 }
+
+func TestAWarrantCountsThoughItsSignerWasReplacedBeforeTheQuestionCame(t *testing.T) {
+	s := newScene(t)
+	s.her.Kill()
+	s.On(s.caller, func() {
+		s.id, _ = s.caller.RollCalls.Start(rollcall.Question{Text: "Are you safe?", To: []string{s.her.Identity.Name}})
+	})
+	s.Run(10 * time.Second)
+	s.replaceCaller()
+	s.her.Start()
+	s.awaitOwed()
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	if calls := s.caller.RollCalls.List(); len(calls) != 1 || calls[0].Unconfirmed {
+		t.Errorf("the caller has %+v", calls)
+	}
+}

@@ -39,7 +39,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		news = len(m.Body) > 0 // it is shown as an ordinary message
 	case n.fromCaller():
 		isRepeat = s.callWith(m.Peer, n.salt).hasShown(n, string(m.Body))
-		news = s.takeFromCaller(m, n, by)
+		news = s.takeFromCaller(m, n)
 	default:
 		news, isRepeat = s.takeFromAnswerer(m, n, by)
 	}
@@ -66,7 +66,7 @@ func (s *Set) makeRoom(source string) bool {
 	return len(brought) > 0
 }
 
-func (s *Set) takeFromCaller(m *rows.Message, n *note, by wire.KeyID) (news bool) {
+func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	text, c := shorten(string(m.Body), MaxText), s.callWith(m.Peer, n.salt)
 	isStartedAgain := c != nil && n.opens
 	if isStartedAgain && c.deleted { // a trace cannot tell this from another question under the same key
@@ -95,7 +95,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note, by wire.KeyID) (news bool
 		}
 		s.add(c)
 	}
-	s.keepWarrant(c, n, by)
+	c.keepWarrant(n)
 	c.noteReminder(n.tag)
 	c.takeCensus(n)
 	if news || !m.Late {

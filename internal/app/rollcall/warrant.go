@@ -18,7 +18,7 @@ var errUnconfirmed = fmt.Errorf("%w: only other phones say that you started it, 
 // A warrant shows that a name has started a call. It signs the salt, which is bound to the topic and the team.
 type warrant struct {
 	signature []byte // may be empty
-	card      []byte // of the phone that signed; a note has it only if another phone now has the name
+	card      []byte // of the phone that signed, which may be replaced and forgotten before the note is read
 }
 
 func (w *warrant) Code(c *wire.Coder) {
@@ -33,25 +33,18 @@ func (s *Set) warranted(salt [16]byte) []byte {
 
 // warrantFor returns what a note of a call carries.
 func (s *Set) warrantFor(c *call) warrant {
-	if c.mine && !c.unconfirmed && len(c.warrant.signature) == 0 {
+	if c.mine && !c.unconfirmed && len(c.warrant.card) == 0 {
 		signature := curve.Sign(s.Env.Identity.Key, s.warranted(c.salt))
-		c.warrant.signature = signature[:]
-	}
-	if signer, err := card.Parse(c.warrant.card); err != nil || s.Cards.View(c.caller).Holds(signer.KeyID()) {
-		return warrant{signature: c.warrant.signature}
+		c.warrant = warrant{signature[:], s.Cards.Own().Bytes()}
 	}
 	return c.warrant
 }
 
-// keepWarrant follows a note from one of the caller's phones.
-func (s *Set) keepWarrant(c *call, n *note, by wire.KeyID) {
-	if len(n.warrant.signature) != len(wire.Signature{}) {
-		return
-	}
-	for _, signer := range s.Cards.View(c.caller).Records() {
-		if signer.HasKey() && signer.KeyID() == by {
-			c.warrant = warrant{n.warrant.signature, signer.Bytes()}
-		}
+// keepWarrant follows a note from one of the caller's phones. Every answer repeats it, so it must be short.
+func (c *call) keepWarrant(n *note) {
+	const largestCard = 1024
+	if len(n.warrant.signature) == len(wire.Signature{}) && len(n.warrant.card) <= largestCard {
+		c.warrant = n.warrant
 	}
 }
 
