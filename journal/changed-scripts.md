@@ -230,7 +230,7 @@ So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCa
 `TestABreakVoidsTheTriesThatAreUnderWay` required any new roster to begin a dead relay's 13 s again, which is [the bug](bugs/rosters-in-a-row-kept-mail-from-saved.md). Its roster now adds a silent relay, under the same limit.
 Two expected failures that tried seeds until one failed, for 300 relays and for wakes at 8 kbit/s, passed all their 8 and 60 seeds. They keep those, though seven of the eight need the tag `long`.
 `TestAPostIsNotRepeatedIntoALinkThatFell` is gone, since the same scenario now passes under the stricter limit of a minute.
-- `cases/lib/record3_check.py` no longer misses the rest of an outbox whose listing broke off. It also lets a `help` stand whose row has the later `safe` of a phone that was then replaced, [as the manual says](bugs/new-phone-ends-a-call-for-help.md). It still catches all 30 planted faults that apply.
+- `cases/lib/record3_check.py` lets a `help` stand whose row has the later `safe` of a phone that was then replaced, [as the manual says](bugs/new-phone-ends-a-call-for-help.md). It still catches all 30 planted faults that apply.
 - `cases/bug-client-text-given-up-is-awaited-for-ever` required that the phone has no warning at all. One that is alone in a camp for long enough rightly says that it may be cut off. The script now reads the warning about pouches.
 - `TestJourneys` allowed one trip more than it stated, and passed over a text that relays no longer held, or that had also been sealed for a former phone. It no longer does. It also gives texts up now. The simulation does not wait for such a text unless it was saved, and lets it be refused unless two relays hold it.
 

@@ -35,9 +35,21 @@ Seeds 532, 535 and 543 pass all 20 runs. In 3.0.0 each failed because a device d
 | --- | --- | --- |
 | 58102 to 58105 | ab861dc0 | Nothing is broken. |
 | 58203; 58201 and 58204 | 3dd4f141; 28bc8081 | Nothing is broken. The last two had first failed to start their relays. |
-| 58101 | ab861dc0 | The checker took a listing that broke off for a whole outbox. It also wanted a replaced phone's `safe` to end a `help`, which the manual rules out. |
+| 58101 | ab861dc0 | The rig sent mail to a folder that it was listing. The checker also wanted a replaced phone's `safe` to end a `help`, which the manual rules out. |
 | 58205 | 3dd4f141 | The second of those. |
 | 58202 | 3dd4f141 | The same. **And one saved message's file was never fetched**, by a recipient that was copied 5 s after the send. That was not traced. |
+
+### Faults of the rig
+
+| Seed | What was reported | What had happened | Change |
+| --- | --- | --- | --- |
+| 58101 | Messages left an outbox. | The command that lists a buried folder serves the API meanwhile, and stored the load's requests behind its listing. That repeated 3 times of 3, and a second listing had every row. | A buried folder gets no request. The checker's excuse for a short listing is gone. |
+| 59102 | A cell never settled. | A power cut undid the deletion of the file that had filled a disk. | The file is deleted again. |
+| 59002 | Lists differed. | Two managers had demoted each other, and no user answered the doubt. | A user confirms a doubt after 20 s. A doubt with no dismissal or lost phone behind it fails the run. |
+| 59012 | Messages left an inbox. | They came after the last listing. | The record of reading ends at that listing. |
+| 59114 | A device that lacked nothing had a gap. | It did lack a long text, whose sender was destroyed during the upload. | The checker knows that gap as true. |
+
+The record of 58101 had not been kept, and that seed passed when it was run again. A listing that truly breaks off does not look whole: the API's answer lacks its end, and `outbox` goes on from its last row.
 
 ## The page's rows
 

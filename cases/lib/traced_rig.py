@@ -42,12 +42,6 @@ class Recovering(Run):
         within(lambda: not any(life.files for life in living), 30)
         super().last_posts(living)
 
-    def team_of(self, life, team):
-        code, lines = ask(life.folder, "GET", f"teams/{team}", limit=5)
-        t = lines[0] if code == 200 else {}
-        return {"state": t.get("state"), "version": t.get("version"), "managers": t.get("managers") or [], "members": sorted(m["name"] for m in t.get("members") or []),
-                **({"doubts": t["doubts"]} if t.get("doubts") else {})}
-
 
 class Upgrading(Recovering):
     """Starts on PROGRAMS_3_0_0, and upgrades under load in the changelog's order: relays one at a time, the desk, and then devices, managers first."""
