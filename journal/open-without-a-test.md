@@ -2,9 +2,6 @@
 
 | What goes wrong | Where |
 | --- | --- |
-| A manager who is offline across a whole cut of a team's history loses her additions. | [Checks of teams](checks-of-teams-and-roll-calls.md) |
-| A removed founder's farewell can erase a stale member's list, if she founded the team on a later phone. | The same |
-| An answer to a roll call overtakes a post that waits for its team's list. | [Its file](bugs/call-for-help-overtakes-an-earlier-text.md) |
 | Mail can lack its mark if it is from a folder with a wrong clock that was put back by hand, or from one of two running copies that reboots offline. | [Order](order.md) |
 | 64,000 files that never come cost a device 37 s of processor time, where the case for IN4 allows 30. | [Its file](bugs/awaited-files-wore-a-device-out.md) |
 | A recovered message's file that is gone stays `pending` for 72 hours. | An independent test of `recover` |
@@ -21,7 +18,6 @@
 
 ## Leads that nobody has followed
 
-- After several restores in an hour, posts fail with `old_list` until `team accept`.
 - In one upgrade of a team from 3.0.0, whose founder had been replaced, the lists never agreed.
 - Marks of cancels leave 16 at a time, and may stall.
 - A 3.0.0 sender's repeat shows twice with no mark, and so does a repeated `rollcall start` at a restored recipient.

@@ -14,7 +14,7 @@ import (
 // remarkDoubts tells the user of the changes that wait for her word.
 func remarkDoubts(t localapi.Team) {
 	for _, d := range t.Doubts {
-		cli.Remarkf("%[1]s has sent a change to %[2]s that may have been made after its signer lost her place or her phone. It would %[3]s. "+
+		cli.Remarkf("%[1]s has sent a change to %[2]s that may have been made after its signer lost her place or her phone, or undone since. It would %[3]s. "+
 			"Ask a manager, then run 'driftwood team confirm %[2]s %[4]d' or 'driftwood team decline %[2]s %[4]d'.", d.From, text.Safe(t.ID), effectOf(d), d.ID)
 	}
 }

@@ -12,6 +12,7 @@ func (e *Endpoint) assemblePouches() {
 		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Index: e.index, Links: e.links, Fresh: e.fresh,
 		Ways:    func() report.Ways { return e.Status().Ways },
 		OldAcks: e.legacy.TakeAcks, Changed: e.reportStatus, Dated: e.rollCalls.CarriedTime,
+		Signers: func() []string { return e.teams.Signers() }, Vouched: func() { e.teams.Vouched() },
 	})
 }
 

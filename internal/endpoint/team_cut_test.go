@@ -58,40 +58,99 @@ func TestATeamAgreesAcrossACutOfItsHistory(t *testing.T) {
 	}
 }
 
-func TestAManagerWhoWasAwayAcrossACutRepeatsHerOwnRemoval(t *testing.T) {
-	for _, how := range []string{"step by step", "all at once"} {
-		t.Run(how, func(t *testing.T) {
-			w := startCrewOfTwoManagers(t)
-			w.lengthen(70, w.manager, w.a)
-			list := w.list(w.manager)
-			for _, d := range []*sim.Device{w.manager, w.b, w.c} {
-				d.Kill()
-			}
-			w.Must(w.update(w.a, team.Update{Remove: just(w.c)}))
-			give := func(batch team.Batch) {
-				w.On(w.a, func() { w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.Ref, batch.Bytes()) })
-			}
-			for turn := 0; !team.IsCutVersion(list.Version); turn++ {
-				var u team.Update
-				for i := range 500 {
-					u.Add = append(u.Add, team.Member{Name: fmt.Sprint("staff", i), DisplayName: fmt.Sprintf("%0120d", turn)})
-				}
-				changes, err := list.Plan(u, w.manager.Card, 1, 0)
-				w.Must(err)
-				for _, c := range changes {
-					c.Sign(sim.NetworkName, w.manager.Identity)
-				}
-				if list = list.With(changes...); how == "step by step" {
-					give(team.Batch{Changes: changes, Partial: true})
-				}
-			}
-			if how == "all at once" {
-				give(team.Batch{Changes: list.Changes})
-			}
-			w.Await("the cut", minute, func() bool { return team.IsCutVersion(w.team(w.a).Version) })
-			if w.includes(w.a, w.c) {
-				t.Error("she lists someone whom she has removed")
-			}
-		})
+// aloneAcrossACut has the second manager make a change that nobody gets, while the founder makes some others and then cuts the history.
+func (w *crew) aloneAcrossACut(how string, hers team.Update, founders ...team.Update) {
+	w.lengthen(70, w.manager, w.a)
+	if how == "after a gap" {
+		w.lengthen(3, w.manager)
 	}
+	list := w.list(w.manager)
+	for _, d := range []*sim.Device{w.manager, w.b, w.c, w.outsider} {
+		d.Kill()
+	}
+	w.Must(w.update(w.a, hers))
+	give := func(batch team.Batch) {
+		w.On(w.a, func() { w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.Ref, batch.Bytes()) })
+	}
+	for turn := 0; !team.IsCutVersion(list.Version); turn++ {
+		var u team.Update
+		for i := range 500 {
+			u.Add = append(u.Add, team.Member{Name: fmt.Sprint("staff", i), DisplayName: fmt.Sprintf("%0120d", turn)})
+		}
+		if turn < len(founders) {
+			u = founders[turn]
+		}
+		changes, err := list.Plan(u, w.manager.Card, 1, 0)
+		w.Must(err)
+		for _, c := range changes {
+			c.Sign(sim.NetworkName, w.manager.Identity)
+		}
+		if list = list.With(changes...); how == "step by step" {
+			give(team.Batch{Changes: changes, Partial: true})
+		}
+	}
+	if how != "step by step" {
+		give(team.Batch{Changes: list.Changes})
+	}
+	w.Await("the cut", minute, func() bool { return team.IsCutVersion(w.team(w.a).Version) })
+}
+
+func eachWayOfHearing(t *testing.T, test func(w *crew, how string)) {
+	for _, how := range []string{"step by step", "all at once", "after a gap"} {
+		t.Run(how, func(t *testing.T) { test(startCrewOfTwoManagers(t), how) })
+	}
+}
+
+func TestAManagerWhoWasAwayAcrossACutRepeatsHerOwnRemoval(t *testing.T) {
+	eachWayOfHearing(t, func(w *crew, how string) {
+		if w.aloneAcrossACut(how, team.Update{Remove: just(w.c)}); w.list(w.a).Has(w.c.Identity.Name) {
+			w.Failf("she lists someone whom she has removed")
+		}
+	})
+}
+
+func TestACutLosesNoAdditionThatItHasNotSeen(t *testing.T) {
+	eachWayOfHearing(t, func(w *crew, how string) {
+		w.aloneAcrossACut(how, team.Update{Add: membersOf(w.outsider), Appoint: just(w.b)})
+		if how == "after a gap" { // a removal may have been cut too, so she is asked
+			w.Run(second)
+			restartDevice(w.a)
+			if w.includes(w.a, w.outsider) {
+				w.Failf("her device has added someone who may have been removed")
+			}
+			w.settleDoubt(w.a, w.awaitDoubt(w.a), true)
+		}
+		if got := w.team(w.a); !w.includes(w.a, w.outsider) || len(got.Managers) != 3 || got.Doubts != nil {
+			w.Failf("her change is lost: the managers are %v, and the doubts %v", got.Managers, got.Doubts)
+		}
+	})
+}
+
+func TestAnAdditionThatMissedACutUndoesNoRemoval(t *testing.T) {
+	eachWayOfHearing(t, func(w *crew, how string) {
+		adding := team.Update{Add: membersOf(w.outsider)}
+		if w.aloneAcrossACut(how, adding, adding, team.Update{Remove: just(w.outsider)}); w.includes(w.a, w.outsider) || w.team(w.a).Doubts != nil {
+			w.Failf("someone who was removed is back, or she is asked about him")
+		}
+	})
+}
+
+func TestAMemberPostsToNobodyWhoseRemovalMissedACut(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	late := w.signAfter(w.list(w.a).Heads(), w.a, team.Remove, w.c)
+	w.a.Kill()
+	w.lengthen(70, w.manager, w.b)
+	w.save(w.manager, team.Update{Add: membersOf(w.outsider)})
+	w.awaitList(w.manager, w.b)
+	w.lengthen(10, w.manager, w.b)
+	w.save(w.manager, team.Update{Remove: just(w.outsider)})
+	w.awaitList(w.manager, w.b)
+	w.manager.Kill()
+	w.On(w.b, func() {
+		w.b.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, team.Ref{ID: late.Team, Version: 1}, team.Batch{Changes: []*team.Change{late}, Partial: true}.Bytes())
+	})
+	w.Run(minute)
+	restartDevice(w.b)
+	w.post(w.b, "We leave at six")
+	w.neverPosted("We leave at six", w.c)
 }

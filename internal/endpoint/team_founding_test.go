@@ -90,3 +90,30 @@ func TestTheFarewellOfAFoundersFirstPhoneWithdrawsNoList(t *testing.T) {
 	w.inject(w.manager, w.b, team.Batch{Changes: []*team.Change{farewell}}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: farewell.Team}))
 	w.Never("the member to forget the team", minute, func() bool { return w.team(w.b).State != report.Accepted })
 }
+
+func TestAFoundersFarewellErasesNoListThatHerLaterPhoneFounded(t *testing.T) {
+	w := startCrew(t)
+	w.manager.Destroy()
+	w.manager = w.replace(w.manager)
+	w.id = "south@" + w.manager.Identity.Name
+	w.save(w.manager, only(w.a, w.b, w.c))
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	// The member misses these three changes.
+	appointed := w.signAfter(w.list(w.b).Heads(), w.manager, team.Appoint, w.a)
+	farewell := w.signAfter([]*team.Change{appointed}, w.a, team.Remove, w.manager)
+	missed := []*team.Change{appointed, farewell, w.signAfter([]*team.Change{farewell}, w.a, team.Remove, w.c)}
+	w.On(w.a, func() { w.a.Endpoint.PutTeamRow(report.Accepted, append(missed, w.list(w.a).Changes...)) })
+	w.Run(second)
+	w.a.Kill()
+	had := w.team(w.b).Version
+	w.inject(w.manager, w.b, team.Batch{Changes: []*team.Change{farewell}}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: farewell.Team}))
+	w.Never("the member to forget the team", minute, func() bool { return w.team(w.b).Version != had })
+	w.On(w.b, func() {
+		if _, _, err := w.b.Endpoint.Teams().Audience(w.id); !errors.Is(err, report.ErrOldList) {
+			t.Errorf("a post by the old list gives %v", err)
+		}
+	})
+	w.a.Start()
+	w.awaitList(w.a, w.b)
+	w.On(w.b, func() { _, _, err := w.b.Endpoint.Teams().Audience(w.id); w.Must(err) })
+}

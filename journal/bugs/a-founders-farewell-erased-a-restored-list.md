@@ -10,6 +10,9 @@ Found by the random test of teams, on seed 862612.
 
 **A wrong guess.** We first spared lists that wait to be confirmed after a restore. This one was not waiting, and the seed still failed.
 
-**Left.** If the team was founded on a later phone, the two messages are the same bytes, also from 3.0.0. That member then gets the list again as an invitation.
+**The second fix.** If the team was founded on a later phone, the two messages were the same bytes. A withdrawal is now a signed change that names each change to forget.
+A bare farewell erases nothing. Posts then wait, and the device asks some members for a newer list.
 
-**Test.** `TestTheFarewellOfAFoundersFirstPhoneWithdrawsNoList`.
+**Cost.** A founder on 3.0.0 withdraws nothing. Someone who had only her false list keeps it, and his posts wait.
+
+**Tests.** `TestTheFarewellOfAFoundersFirstPhoneWithdrawsNoList`, `TestAFoundersFarewellErasesNoListThatHerLaterPhoneFounded`.

@@ -16,7 +16,7 @@ A merge then ignores all that does not follow the restatement, so a replay does 
 | A higher limit | It only puts the fault off. |
 
 **Cost.** Nothing changes below the old limit, but that a change of managers names the last one, in 16 bytes. Above it, each member gets the whole list once for each 2 MiB.
-A manager who is offline across a whole cut has her removals repeated by another's phone, and loses her additions. If she has dismissed the very manager who restated the list, the team falls back on the history that she has, and lacks the changes between that and the restatement.
+A manager who is offline across a whole cut has [her changes repeated](a-cut-dropped-what-it-had-not-seen.md). If she has dismissed the very manager who restated the list, the team falls back on the history that she has, and lacks the changes between that and the restatement.
 Phones of 3.0.0 ask for a cut list again after posts, and stop following at twice the old limit. Changes of managers still have a limit, of 7,000, and a team has 1,500 cuts.
 
 **Tests.** `TestATeamWithALongHistoryTakesANewMember`, `cut_test.go` beside it, and `TestATeamAgreesAcrossACutOfItsHistory`.

@@ -9,4 +9,8 @@ The manual tells every team to have two managers.
 
 **Cause.** A first list waits for a look-up of each signer but its sender. `Set.lookUp` uses `Cards.Refresh`, which no reply to a pouch answers.
 
-Open.
+**Fix.** A pouch asks about the signers of waiting changes. Two relays' replies to a pouch that was made after the news came count as its look-up. Both times are stored, so a restart loses neither.
+
+**Cost.** Such a list takes one more trip than other mail.
+
+**Test.** `TestAListOfTwoManagersComesByStick`.

@@ -10,4 +10,6 @@ Her phone acknowledged that. Two trips later it still listed that person, showed
 **Cause.** By reading: his post made her phone ask him for the list. That had the founder's change, so it waits for `lookUp`, which only a live link answers. It goes on waiting after the founder's own copy has come,
 since `waits` goes by the `needs` of its first judging. `nextNews` keeps all his later news of that team behind it.
 
-Open.
+**Fix.** Later news keeps its place behind a look-up only while the relays may soon answer it. Each new list also works out afresh whose keys must be looked up.
+
+**Test.** `TestAListThatWaitsForTheRelaysHidesNoLaterRemoval`.

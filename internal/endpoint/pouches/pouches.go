@@ -42,6 +42,8 @@ type Parts struct {
 	OldAcks func(inbox.Way, *wire.LegacyAcks)
 	Changed func()          // the device's status may have changed
 	Dated   func(time.Time) // two relays' replies show that this time has come
+	Signers func() []string // whose changes to teams wait for word of their keys
+	Vouched func()          // two relays have said who holds a name
 }
 
 // A Service is all that a device does with pouches. It is a members.Part.

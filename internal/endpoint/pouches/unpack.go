@@ -131,6 +131,7 @@ func (x *Service) takeCards(s *stub, replies []reply) {
 			}
 			if asked[name] && r.Serves && shown.isSecond(name, r.relay) {
 				x.Cards.Confirm(name, s.madeAt)
+				x.Vouched()
 			}
 		})
 		each(r, func(f *wire.Unknown) {

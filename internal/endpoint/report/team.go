@@ -83,7 +83,7 @@ func (t Team) Everyone() []string {
 	return names
 }
 
-// A Doubt is a change that may be true, or may have been made after its signer lost her place or her phone. It counts
+// A Doubt is a change that may be true, or may have been made after its signer lost her place or her phone, or undone since. It counts
 // once a manager or the user has confirmed it.
 type Doubt struct {
 	ID          uint64 // it changes with the list

@@ -141,6 +141,9 @@ func (s *Set) describeDoubts(h *held) (doubts []report.Doubt) {
 		doubt, _ := s.newcomersInDoubt(h)
 		doubts = append(doubts, doubt)
 	}
+	if doubt, found := s.missesInDoubt(h); found {
+		doubts = append(doubts, doubt)
+	}
 	for _, n := range s.doubtsOf(h.ref.ID) {
 		if !slices.ContainsFunc(doubts, func(d report.Doubt) bool { return d.ID == n.id }) {
 			doubts = append(doubts, report.Doubt{ID: n.id, From: n.from, Update: team.UpdateOf(n.effect)})
@@ -159,13 +162,17 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 		err := s.settleNewcomers(h, take)
 		return s.describe(h), err
 	}
+	if missed, found := s.missesInDoubt(h); found && doubt == missed.ID {
+		err := s.settleMisses(h, missed.Update, take)
+		return s.describe(h), err
+	}
 	same := slices.DeleteFunc(s.doubtsOf(h.ref.ID), func(n *news) bool { return n.id != doubt })
 	if len(same) == 0 {
 		return report.Team{}, report.ErrTeamChanged
 	}
 	before, merged := h.list, h.list.With(same[0].changes()...)
 	same[0].confirmed = take
-	switch manages := h.state == report.Accepted && before.Manages(s.self()); {
+	switch manages := s.manages(h); {
 	case merged.Version != doubt:
 		err = report.ErrTeamChanged
 	case take && manages:
@@ -188,6 +195,7 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 			n.judgedBy = 0
 		}
 	}
+	s.repeatMissed(h)
 	s.review()
 	return s.describe(h), err
 }
@@ -219,6 +227,7 @@ func (s *Set) stopWaiting(h *held) {
 			s.believe(h, n, h.list.With(n.changes()...))
 		}
 	}
+	s.repeatMissed(h)
 	s.review()
 }
 

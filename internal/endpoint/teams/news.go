@@ -41,6 +41,7 @@ type news struct {
 	patient     bool       // it came from a relay, so relays can say more of it; see waits
 	ref         team.Ref
 	packed      []byte
+	came        time.Time // to the second, as a pouch has its time
 
 	standing  standing
 	judgedBy  uint64      // the version of the list that gave it that standing
@@ -84,6 +85,9 @@ func (n *news) Code(c *wire.Coder) {
 	c.Uint(&n.judgedBy)
 	c.Uint(&n.id)
 	team.CodeEdits(c, &n.effect)
+	if c.More() {
+		c.Time(&n.came)
+	}
 }
 
 func (n *news) row() []byte { return rows.PositionKey(rows.TeamNewsTable, n.number) }
@@ -107,6 +111,9 @@ func newNewsroom() newsroom {
 func (s *Set) loadNews() {
 	for key, n := range record.Values[news](s.env.Store, []byte{rows.TeamNewsTable}, nil) {
 		n.number, n.cameAt, n.packed = record.Number(key), s.env.Now(), slices.Clone(n.packed)
+		if now := s.env.Keeper.Now(); n.came.IsZero() || n.came.After(now) { // the clock has been put back
+			n.came = now.Truncate(time.Second)
+		}
 		s.kept = append(s.kept, n)
 	}
 }
@@ -129,6 +136,7 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 	case len(packed) > 0:
 		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), cameAt: s.env.Now()}
 		n.patient, n.inTime = s.links.Connected(), s.links.Connected() && slices.Contains(h.dismissed, from)
+		n.came = s.env.Keeper.Now().Truncate(time.Second)
 		n.backlog = n.patient && !s.reading.caughtUp && h.isShared()
 		if phone := s.cards.Usable(from); phone != nil {
 			n.key = phone.KeyID()
@@ -241,7 +249,7 @@ func (s *Set) judgeAllBut(skip func(*news) bool, steps int) {
 	}
 }
 
-// nextNews keeps the order of one sender's news of a team.
+// nextNews keeps the order of one sender's news of a team. But none waits behind a look-up that may take days, since it may be a removal.
 func (s *Set) nextNews(skip func(*news) bool) *news {
 	type stream struct {
 		from string
@@ -251,8 +259,10 @@ func (s *Set) nextNews(skip func(*news) bool) *news {
 	for _, n := range s.kept {
 		switch hers := (stream{n.from, n.ref.ID}); {
 		case waiting[hers] || !s.isDue(n):
-		case skip(n) || s.waits(n):
+		case skip(n):
 			waiting[hers] = n.standing == unjudged
+		case s.waits(n):
+			waiting[hers] = n.standing == unjudged && s.isPatient(n)
 		default:
 			return n
 		}
@@ -276,15 +286,14 @@ func (s *Set) isDue(n *news) bool {
 func (s *Set) waits(n *news) bool {
 	isStale := func(name string) bool {
 		at, found := s.lookedUpAt.Get(name)
-		return !found || at < n.cameAt
+		return (!found || at < n.cameAt) && !s.isVouchedFor(name, n.came)
 	}
 	if at := slices.IndexFunc(n.needs.signers, isStale); at >= 0 {
 		s.lookUp(n.needs.signers[at], n.from)
 		return true
 	}
-	waited := s.env.Now() - n.cameAt
 	switch {
-	case !n.patient || waited >= longestReading || (waited >= linkWait && !s.links.Connected()):
+	case !s.isPatient(n):
 		return false
 	case n.needs.sender && isStale(n.from):
 		s.lookUp(n.from, n.from)
@@ -294,6 +303,46 @@ func (s *Set) waits(n *news) bool {
 	s.reviewAt(s.env.Now() + time.Second)
 	return true
 }
+
+// isPatient reports whether the relays may yet say more of some news, and soon.
+func (s *Set) isPatient(n *news) bool {
+	waited := s.env.Now() - n.cameAt
+	return n.patient && waited < longestReading && (waited < linkWait || s.links.Connected())
+}
+
+// isVouchedFor is for a device with no link. It reports whether two relays have said who holds a name, in reply to a pouch that was
+// made since some time. A name that has been revoked needs no more word.
+func (s *Set) isVouchedFor(name string, since time.Time) bool {
+	if s.links.Connected() {
+		return false
+	}
+	if holder := s.cards.Usable(name); holder != nil {
+		return !s.cards.Confirmed(holder).Before(since)
+	}
+	view := s.cards.View(name)
+	return view.Holder == nil && len(view.EndedKeys()) > 0
+}
+
+// Signers lists those about whom a pouch must ask, for the oldest news that waits.
+func (s *Set) Signers() (names []string) {
+	s.load()
+	work := 0
+	for _, n := range s.kept {
+		if work < stepsATurn && s.isDue(n) {
+			changes := n.changes()
+			work += team.Work(changes)
+			for _, c := range s.get(n.ref.ID).list.Unknown(changes) {
+				if !slices.Contains(names, c.Signer()) {
+					names = append(names, c.Signer())
+				}
+			}
+		}
+	}
+	return names
+}
+
+// Vouched follows the relays' replies to a pouch.
+func (s *Set) Vouched() { s.reviewAt(s.env.Now()) }
 
 // lookUp asks who holds a name. If the relays do not answer, the review that follows asks again.
 func (s *Set) lookUp(name, sender string) {

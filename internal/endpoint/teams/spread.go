@@ -28,6 +28,8 @@ const (
 	// A device supplies this many bytes of lists at once, and as many in each period. Those that it leaves
 	// out ask again.
 	mostSupplied = 4 << 20
+	// A member needs an answer after each restore. So she gets a short list more often, within her share of that supply.
+	mostAnswers, sharesOfSupply = 30, 16
 	// See mayHint.
 	hinters = 3
 
@@ -115,28 +117,27 @@ func (s *Set) answer(h *held, to string) {
 	byAnother := func(c *team.Change) bool { return c.Signer() != to || s.hasEndedKey(c) }
 	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.self()) || !slices.ContainsFunc(h.list.Heads(), byAnother))
 	switch {
-	case h.packed == nil || (h.has(to) && !vouches) || !s.maySay(saying{to, h.ref, true}):
+	case h.packed == nil || (h.has(to) && !vouches) || !s.maySayOften(saying{to, h.ref, true}, min(max(share/sharesOfSupply, mostRepeats), mostAnswers)):
 	case !h.hasFarewell() && !h.has(to):
 		if h.list.Manages(s.self()) || h.list.Managers == nil {
-			s.sayFarewell(h.list, to)
+			s.sayFarewell(h.list, to, h.list.Credentials(to)...) // her list may be from before those appointments
 		}
 	case s.supplied.Take(s.env.Now(), period/time.Duration(share), share):
 		s.tell(h.ref, h.packed, to)
 	}
 }
 
-func (s *Set) sayFarewell(list *team.List, name string) {
-	if packed := farewell(list, name); packed != nil {
+func (s *Set) sayFarewell(list *team.List, name string, credentials ...*team.Change) {
+	if packed := farewell(list, name, credentials...); packed != nil {
 		s.tell(team.Ref{ID: list.ID}, packed, name)
 	}
 }
 
-func farewell(list *team.List, name string) []byte {
-	changes := list.Farewell(name)
+func farewell(list *team.List, name string, credentials ...*team.Change) []byte {
 	if name == list.Founder { // her new phone would take herself for the only manager
-		changes = append(list.AppointmentsBefore(name), changes...)
+		credentials = append(list.AppointmentsBefore(name), credentials...)
 	}
-	return team.Batch{Changes: changes}.Bytes()
+	return team.Batch{Changes: append(credentials, list.Farewell(name)...)}.Bytes()
 }
 
 // tell says which list this device holds, and may send changes too.
@@ -146,9 +147,11 @@ func (s *Set) tell(ref team.Ref, packed []byte, to ...string) {
 	}
 }
 
-func (s *Set) maySay(what saying) bool {
+func (s *Set) maySay(what saying) bool { return s.maySayOften(what, mostRepeats) }
+
+func (s *Set) maySayOften(what saying, times int) bool {
 	ration, _ := s.said.Get(what)
-	may := ration.Take(s.env.Now(), period/mostRepeats, mostRepeats)
+	may := ration.Take(s.env.Now(), period/time.Duration(times), times)
 	s.said.Put(what, ration)
 	return may
 }

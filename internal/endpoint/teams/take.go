@@ -30,49 +30,35 @@ func (s *Set) judge(n *news) (work int) {
 		return work
 	}
 	fresh = slices.DeleteFunc(fresh, s.unproven(h))
-	var justSent []*team.Change
-	if n.standing == unjudged && !s.sourceOf(n).Ended {
-		justSent = fresh
+	// A whole list may be an old one, of a restored manager. Only a device that can put the team right again acts on that.
+	if n.standing == unjudged && (batch.Partial || s.manages(h)) && team.IsCutVersion(h.ref.Version) && !s.isContested(h, n, fresh) {
+		s.noteLateRemovals(h, n.from, fresh)
 	}
 	// A farewell may come ahead of its signer's appointment.
 	byUnknownManager := func(c *team.Change) bool { return !h.list.Holds(c.Hash()) && c.Takes() }
 	switch lacked := h.list.Lacked(slices.Concat(fresh, batch.Changes)); {
 	case batch.Partial && lacked != nil:
 		s.awaitParents(h, n, fresh)
-		s.repeatMissed(h, n, h.list, justSent)
 		n.needs.parent = lacked
 	case h.list.Changes == nil:
 		work += s.takeFirst(h, n, fresh, batch.Changes)
-	case n.withdraws(h.list, batch.Changes, s.sourceOf(n)) && s.isByLaterPhone(h.list.Changes[0]):
-		s.save(report.UnknownTeam, team.Merge(n.ref.ID))
-		s.drop(n)
+	case len(fresh) > 0 && s.withdraws(h, n, fresh[len(fresh)-1]):
+		s.takeWithdrawal(h, n, h.list.Without(fresh[len(fresh)-1]))
 	case n.ref.Version == 0 && len(fresh) == 0 && slices.ContainsFunc(batch.Changes, byUnknownManager):
-		s.setAside(h, n, early)
+		s.awaitAppointment(h, n, batch.Changes)
 	case slices.ContainsFunc(fresh, (*team.Change).IsLegacyFarewell):
 		if h.list.Manages(n.from) && !slices.ContainsFunc(h.list.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
 			s.save(report.Removed, team.Merge(n.ref.ID))
 		}
 		s.drop(n)
 	default:
-		before := h.list
 		work += s.merge(h, n, fresh)
-		s.repeatMissed(h, n, before, justSent)
 	}
+	s.repeatMissed(h)
 	if len(fresh) > 0 {
 		work += h.list.Work()
 	}
 	return work
-}
-
-// repeatMissed has a manager sign again the removals that came too late for a cut of the history.
-func (s *Set) repeatMissed(h *held, n *news, before *team.List, fresh []*team.Change) {
-	if !team.IsCutVersion(h.ref.Version) || h.state != report.Accepted || !h.list.Manages(s.self()) {
-		return
-	}
-	u := h.list.With(fresh...).Missed(before, s.self(), n.from, fresh)
-	if u.Remove = slices.DeleteFunc(u.Remove, func(name string) bool { return !h.has(name) }); len(u.Remove) > 0 {
-		s.publishOrLog(h, h.list, u, 0)
-	}
 }
 
 // needsOf says what must be known before some changes are judged.
@@ -211,6 +197,8 @@ func (s *Set) merge(h *held, n *news, fresh []*team.Change) (work int) {
 	}
 	// A manager stays one here until all that her dismissal follows has come, since it may take her word to believe that.
 	dismissesEarly := func(c *team.Change) bool { return before.Dismisses(c) && !c.Removes(s.self()) && !merged.Precedes(c) }
+	// But nobody sends that to a device which a manager has shown to be out.
+	isShownOut := before.Manages(n.from) && merged.Manages(n.from) && !from.Ended && !merged.Has(s.self())
 	takenByAnother := func(c *team.Change) bool {
 		return c.Takes() && (c.Signer() != n.from || (s.hasEndedKey(c) && !from.Ended))
 	}
@@ -221,7 +209,7 @@ func (s *Set) merge(h *held, n *news, fresh []*team.Change) (work int) {
 	case !merged.Fits() || !s.mayCarry(merged, h.state):
 		s.env.Log.Warn("ignored changes to a team, as they are too large", "from", n.from)
 		s.drop(n)
-	case n.ref.Version == 0 && slices.ContainsFunc(fresh, dismissesEarly):
+	case n.ref.Version == 0 && !isShownOut && slices.ContainsFunc(fresh, dismissesEarly):
 		s.setAside(h, n, early)
 		s.askManagers(before, merged.Ref)
 	case n.inTime && !merged.Exceeds(before) && !slices.ContainsFunc(fresh, takenByAnother):

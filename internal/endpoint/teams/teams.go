@@ -2,7 +2,7 @@
 // how lists spread between members (spread.go) and are asked for (ask.go), the posts that come (posts.go), and the contacts that
 // they give (people.go). Changes that come are stored (news.go), wait for the rest of the mail (mailbox.go), and are then taken
 // (take.go) or shown to the user (doubts.go). Some newcomers wait for a witness (newcomers.go), and some new teams
-// for a member's word (founding.go). Package protocol/team has the rule that merges two lists.
+// for a member's word (founding.go). What a cut of the history drops unseen is kept (missed.go). Package protocol/team has the rule that merges two lists.
 package teams
 
 import (
@@ -74,6 +74,7 @@ type held struct {
 	guides      []string // whom to ask for the list of a team that was left
 	suspects    []span
 	unwitnessed unwitnessed
+	missed      misses
 }
 
 func (h *held) Code(c *wire.Coder) {
@@ -92,6 +93,9 @@ func (h *held) Code(c *wire.Coder) {
 	if c.More() {
 		h.unwitnessed.Code(c)
 	}
+	if c.More() {
+		h.missed.Code(c)
+	}
 }
 
 func (h *held) changes() []*team.Change {
@@ -107,13 +111,18 @@ func (h *held) open() bool { return h.list.Changes != nil && h.state != report.R
 
 func (h *held) has(name string) bool { return h.open() && h.list.Has(name) }
 
+// leavesOut reports whether this device takes someone for out of the team, though the list has her.
+func (h *held) leavesOut(name string) bool {
+	return slices.Contains(h.unwitnessed.shunned, name) || h.missed.has(team.Remove, name)
+}
+
 func (s *Set) describe(h *held) report.Team {
 	t := report.Team{ID: h.ref.String(), Name: h.ref.Name, Manager: h.ref.Founder, State: h.state, Version: h.ref.Version}
 	if h.open() {
 		t.Members, t.Managers, t.Announcements = h.list.Members, h.list.Managers, h.list.Announcements
 		t.AddedBy, t.Doubts = h.list.AddedBy(s.self()), s.describeDoubts(h)
-		if shunned := h.unwitnessed.shunned; len(shunned) > 0 {
-			t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m team.Member) bool { return slices.Contains(shunned, m.Name) })
+		if len(h.unwitnessed.shunned)+len(h.missed) > 0 {
+			t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m team.Member) bool { return h.leavesOut(m.Name) })
 		}
 	}
 	return t
@@ -135,6 +144,9 @@ func (s *Set) Start() {
 	s.prefetch()
 	s.askIfDue()
 	s.review()
+	for _, h := range s.all() {
+		s.repeatMissed(h)
+	}
 }
 
 func (s *Set) self() string { return s.env.Identity.Name }
@@ -202,10 +214,11 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 		kept, list = list.Keepsake(s.self()), team.Merge(list.ID)
 	}
 	wasOpen := h.open()
+	s.followMisses(h, list)
 	h.ref, h.state, h.list, h.packed = list.Ref, state, list, team.Batch{Changes: kept}.Bytes()
 	h.weights = weightsOf(list)
 	if !h.open() {
-		h.unsure, h.forgetful, h.justSet, h.suspects, h.unwitnessed = false, false, false, nil, unwitnessed{}
+		h.unsure, h.forgetful, h.justSet, h.suspects, h.unwitnessed, h.missed = false, false, false, nil, unwitnessed{}, nil
 	} else {
 		h.guides = nil
 	}
@@ -222,6 +235,9 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	}
 	s.prefetch()
 	s.notify(list.ID)
+	for _, n := range s.newsOf(list.ID) {
+		n.needs.signers = nil // the new list may have their changes, or its sender as a manager
+	}
 	if len(s.kept) > 0 {
 		s.reviewAt(s.env.Now())
 	}

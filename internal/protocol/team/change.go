@@ -138,12 +138,15 @@ func (s *statement) Code(c *wire.Coder) {
 
 // CodeEdits codes as many as one change can have.
 func CodeEdits(c *wire.Coder, edits *[]Edit) {
-	wire.List(c, edits, MaxManagers*MaxMembers, func(e *Edit, c *wire.Coder) {
-		wire.Int(c, &e.Verb, Open)
-		if e.Verb != Restrict && e.Verb != Open {
-			e.code(c)
-		}
-	})
+	wire.List(c, edits, MaxManagers*MaxMembers, (*Edit).Code)
+}
+
+// Code lists the fields.
+func (e *Edit) Code(c *wire.Coder) {
+	wire.Int(c, &e.Verb, Open)
+	if e.Verb != Restrict && e.Verb != Open {
+		e.code(c)
+	}
 }
 
 // codeLegacy reads a whole list as a change that adds its members, and cancels those of its manager's earlier lists.

@@ -117,6 +117,7 @@ func (l *List) WithLatestPhone(phone *card.Card) *List {
 }
 
 // PlainRemovals picks the changes that only take rights away by name, and of which none of the others gives anything back.
+// Those of a restatement are not among them.
 func PlainRemovals(changes []*Change) (removals []*Change) {
 	given := make(map[string]bool)
 	for _, c := range changes {
@@ -124,8 +125,9 @@ func PlainRemovals(changes []*Change) (removals []*Change) {
 			given[e.Name] = given[e.Name] || e.Verb >= Add
 		}
 	}
+	repeated := repeatedRemovals(changes)
 	for _, c := range changes {
-		if c.Cutoff == 0 && c.Takes() && !slices.ContainsFunc(c.Edits, func(e Edit) bool { return given[e.Name] }) {
+		if !repeated[c.Hash()] && c.Cutoff == 0 && c.Takes() && !slices.ContainsFunc(c.Edits, func(e Edit) bool { return given[e.Name] }) {
 			removals = append(removals, c)
 		}
 	}

@@ -164,7 +164,7 @@ func (l *List) isLate(at int) bool {
 // It is planned behind some others.
 func (l *List) landmarks(c *Change, planned []*Change) (parents []*Change) {
 	if l.steps = 0; c.restates() {
-		return l.picked(l.frame(l.governs))
+		return append(l.picked(l.frame(l.governs)), planned...)
 	}
 	if all := l.restatements(); len(all) > 0 && !slices.ContainsFunc(planned, (*Change).restates) {
 		parents = append(parents, l.Changes[all[0]])
@@ -211,7 +211,8 @@ func (l *List) upkeep() [][]Edit {
 	return l.restatement(generation)
 }
 
-// restatement first removes again those who are out, and whom a change that outlasts the cut has added.
+// restatement first removes again those who are out, and whom a change that outlasts the cut has added. The rest of those who are
+// out get a change too, which the next cut drops. Release 3.0.0 cuts nothing, and would otherwise keep them from an old list.
 func (l *List) restatement(generation int) [][]Edit {
 	l.steps = 0
 	var given []Edit
@@ -222,46 +223,41 @@ func (l *List) restatement(generation int) [][]Edit {
 	for _, m := range l.Members {
 		everyone = append(everyone, Edit{Add, m})
 	}
-	return [][]Edit{slices.DeleteFunc(l.denials(given), func(e Edit) bool { return e.Verb != Remove }), everyone}
+	lasting := slices.DeleteFunc(l.denials(given), func(e Edit) bool { return e.Verb != Remove })
+	return [][]Edit{l.latestOut(lasting), lasting, everyone}
 }
 
-// Missed returns the update that repeats the removals which a cut has passed by, since it did not know of them. They are those of an earlier
-// list that had the restatement too, and the latest of some changes that their signer has just sent. If the earlier list lacked the
-// restatement, nothing shows which of its changes the cut knew of. The manager self then repeats those of hers that no other has followed.
-func (l *List) Missed(earlier *List, self, sender string, sent []*Change) (u Update) {
-	if l.base == nil {
-		return u
+// latestOut returns the latest removals of plain members that still stand, but for some.
+func (l *List) latestOut(but []Edit) (removals []Edit) {
+	named := make(map[string]bool)
+	for _, e := range but {
+		named[e.Name] = true
 	}
-	var crossed []*Change
-	if base, held := earlier.places[l.base.Hash()]; held {
-		crossed = slices.DeleteFunc(earlier.Beyond(l), func(c *Change) bool { return earlier.follows(base, earlier.places[c.Hash()]) })
-	} else {
-		crossed = slices.DeleteFunc(earlier.unfollowed(self), func(c *Change) bool { return l.Holds(c.Hash()) })
-	}
-	for _, c := range sent {
-		if c.Signer() == sender && c.Made == sent[len(sent)-1].Made && l.Manages(sender) && !l.Holds(c.Hash()) && !earlier.Holds(c.Hash()) {
-			crossed = append(crossed, c)
+	for _, c := range slices.Backward(l.Changes) {
+		for _, e := range c.Edits {
+			if len(removals) < maxListed && !named[e.Name] && l.did[action{Add, e.Name}] != nil && !l.Has(e.Name) && !l.hasAppointed(e.Name) {
+				removals = append(removals, Edit{Remove, Member{Name: e.Name}})
+			}
+			named[e.Name] = true
 		}
 	}
-	for _, c := range crossed {
-		for _, e := range c.Edits {
-			if e.Verb == Remove && l.Has(e.Name) && !l.Manages(e.Name) && (!earlier.Holds(c.Hash()) || !earlier.Has(e.Name)) {
-				u.Remove = append(u.Remove, e.Name)
+	return removals
+}
+
+// repeatedRemovals finds the changes by which restatements have removed people again. No user chose those.
+func repeatedRemovals(changes []*Change) map[Hash]bool {
+	restatementAfter, repeated := make(map[Hash]*Change), make(map[Hash]bool)
+	for _, c := range changes {
+		if c.restates() {
+			for _, parent := range c.Parents {
+				restatementAfter[parent] = c
 			}
 		}
 	}
-	return u
-}
-
-// unfollowed returns a manager's changes that no other manager's follows.
-func (l *List) unfollowed(manager string) (changes []*Change) {
-	var followed big.Int
-	for at, c := range slices.Backward(l.Changes) {
-		if c.Signer() != manager {
-			followed.Or(&followed, &l.ancestors[at])
-		} else if followed.Bit(at) == 0 {
-			changes = append(changes, c)
+	for _, c := range changes {
+		if r := restatementAfter[c.Hash()]; r != nil && r.Made == c.Made && r.Signer() == c.Signer() && !c.Gives() {
+			repeated[c.Hash()] = true
 		}
 	}
-	return changes
+	return repeated
 }

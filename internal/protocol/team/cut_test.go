@@ -131,3 +131,28 @@ func TestACutLetsNoWithheldChangeCount(t *testing.T) {
 		t.Error("a removed manager has added someone")
 	}
 }
+
+func TestRelease3BringsNobodyBackByMergingAnOldListWithACutOne(t *testing.T) {
+	c := newChronicle(t)
+	c.do("amina", Update{Add: []Member{{Name: "elif"}}})
+	old := c.list
+	c.do("amina", Update{Remove: []string{"chen", "elif"}})
+	c.renameUntil("amina", c.isCut)
+	if uncut := placed(old.ID, nil, slices.Concat(old.Changes, c.list.Changes), 1).finished(); uncut.EditsTo(c.list) != nil {
+		t.Errorf("it differs by %v", uncut.EditsTo(c.list))
+	}
+}
+
+func TestARestatementLosesNobodyWhoWasAddedAgainMeanwhile(t *testing.T) {
+	c := newChronicle(t)
+	c.do("amina", Update{Remove: []string{"chen"}})
+	hers := c.list.With(c.plan("bilal", Update{Add: []Member{{Name: "chen"}}})...)
+	for hers.Has("chen") {
+		c.rename("amina")
+		before := hers
+		hers = hers.With(c.list.Beyond(hers)...)
+		if missed := hers.Missed(before, &card.Card{Name: "bilal"}); !hers.Has("chen") && (len(missed) != 1 || !missed[0].Sure) {
+			t.Errorf("the addition is gone, and what was missed is %v", missed)
+		}
+	}
+}

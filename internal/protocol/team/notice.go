@@ -82,6 +82,27 @@ func (l *List) AppointmentsBefore(name string) (changes []*Change) {
 	return changes
 }
 
+// Credentials returns the changes by which those who removed a member had become managers. Each was made before such a removal.
+func (l *List) Credentials(name string) (changes []*Change) {
+	var before big.Int
+	signers := make(map[string]bool)
+	for _, at := range l.did[action{Remove, name}] {
+		before.Or(&before, &l.ancestors[at])
+		signers[l.Changes[at].Signer()] = true
+		if !slices.ContainsFunc(l.did[action{Add, name}], func(added int) bool { return l.follows(added, at) }) {
+			break // she has been out since, and is told of no later change
+		}
+	}
+	room := maxFarewell
+	for at, c := range slices.Backward(l.Changes) {
+		if before.Bit(at) == 1 && c.size <= room && slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb == Appoint && signers[e.Name] }) {
+			changes, room, signers[c.Signer()] = append(changes, c), room-c.size, true
+		}
+	}
+	slices.Reverse(changes)
+	return changes
+}
+
 // Overlooked names those whom a manager added while another change was being made, if an earlier list did
 // not have both. That change's signer did not know of them, so it was not sent to them.
 func (l *List) Overlooked(manager string, earlier *List) (names []string) {

@@ -249,7 +249,7 @@ export default {
   willRemove: "Saving removes: {name}",
   doubt: "A change to this team could not be checked.",
   review: "Look at the change",
-  doubtNote: "{name} has sent this change. It may have been made after its author lost her place or her phone. Ask a manager if you are not sure.",
+  doubtNote: "{name} has sent this change. It may have been made after its author lost her place or her phone, or undone since. Ask a manager if you are not sure.",
   doubtRemove: "It removes: {name}",
   doubtDemote: "These stop being managers: {name}",
   doubtAdd: "It adds or renames: {name}",

@@ -1,0 +1,54 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func TestARestoredMemberLearnsThatANewManagerHasRemovedHer(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.b)
+	w.save(w.manager, team.Update{Appoint: just(w.a)})
+	w.awaitList(w.manager, w.a, w.b)
+	w.save(w.a, team.Update{Remove: just(w.b)})
+	w.expectOut(w.b, w.manager, w.a)
+	w.save(w.manager, team.Update{Demote: just(w.a)})
+	w.Run(minute)
+	w.b.Restore(backup)
+	w.Await("her to be out", spread, func() bool { return w.team(w.b).State == report.Removed })
+}
+
+func TestAMemberWhoIsRestoredOftenStillGetsTheList(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.b)
+	for range 8 {
+		w.b.Restore(backup)
+		w.Run(20 * second)
+		w.Must(w.tryPost(w.b))
+		w.Run(minute)
+	}
+}
+
+func TestANewcomerLearnsThatHerManagerHadBeenDismissed(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	away := w.Confine(w.a)
+	w.save(w.manager, team.Update{Add: membersOf(w.Devices[5])})
+	w.save(w.manager, team.Update{Demote: just(w.a)})
+	hers := w.list(w.a)
+	hers = hers.With(w.signAfter(hers.Heads(), w.a, team.Add, w.outsider))
+	w.a.Kill()
+	away.Heal()
+	for _, d := range []*sim.Device{w.manager, w.outsider} {
+		w.On(d, func() {
+			d.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, hers.Ref, team.Batch{Changes: hers.Changes}.Bytes())
+		})
+	}
+	w.Run(minute)
+	w.post(w.outsider, "Hello")
+	w.Await("her to be out", spread, func() bool { return w.team(w.outsider).State == report.Removed })
+}
