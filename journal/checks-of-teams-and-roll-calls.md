@@ -48,6 +48,7 @@ Seeds 532, 535 and 543 pass all 20 runs. In 3.0.0 each failed because a device d
 | 59002 | Lists differed. | Two managers had demoted each other, and no user answered the doubt. | A user confirms a doubt after 20 s. A doubt with no dismissal or lost phone behind it fails the run. |
 | 59012 | Messages left an inbox. | They came after the last listing. | The record of reading ends at that listing. |
 | 59114 | A device that lacked nothing had a gap. | It did lack a long text, whose sender was destroyed during the upload. | The checker knows that gap as true. |
+| 59115 | A phone lacked a question. | Its copy had taken that, and was stopped 54 s before the last look. The manual gives the other about a minute. | The run waits 75 s after a copy's end. |
 
 The record of 58101 had not been kept, and that seed passed when it was run again. A listing that truly breaks off does not look whole: the API's answer lacks its end, and `outbox` goes on from its last row.
 
