@@ -276,7 +276,12 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		Deal:     e.ways.TakeMessage,
 		Annotate: e.teams.Annotate,
 		Taking:   e.rollCalls.Take,
-		Gap:      e.rollCalls.Gap,
+		Gap: func(from string) {
+			e.rollCalls.Gap(from)
+			if counts.Gaps() < mostListedGaps {
+				e.index.Raise(from)
+			}
+		},
 		RollCall: e.rollCalls.Mark,
 	})
 	e.legacy = legacy.NewReader(e.env, legacy.Hooks{
@@ -395,3 +400,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.cards.TakeUnknown(p, f)
 	}
 }
+
+// mostListedGaps is how many gaps put their senders among the conversations, where the user will see them.
+// A restored dispatcher may have one for everybody, and those must not bury his other mail.
+const mostListedGaps = 100

@@ -9,4 +9,9 @@ Only the general banner of a restored phone was there, and that ends after a day
 
 **Cause.** `timeline.js` reads no gaps for a team. It shows them only in the private conversation with the sender, and a gap does not put that in the list.
 
-Open.
+**Fix.** Nothing says which conversation a missing message was in. So a team shows the gaps of all who may post to it, and a gap puts its sender's own conversation in the list.
+That second part ends after a device's first 100 gaps, since a restored dispatcher can have 40,000.
+
+**Test.** `TestAGapShowsAmongItsSendersPostsAndInHisOwnConversation`.
+
+**Cost.** A team may say that posts may be missing where only private mail is.

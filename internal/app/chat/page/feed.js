@@ -17,8 +17,8 @@ const retryMs = 1000;
  */
 function digest(events) {
   const news = { status: false, rollCalls: false, all: false, changed: new Set(), arrived: new Set(), removed: new Set() };
-  for (const { status, incoming, outgoing, conversation, team, gap, rollcall, event, removed = [] } of events) {
-    const id = (incoming ?? outgoing)?.conversation ?? (conversation ?? team)?.id ?? gap?.from;
+  for (const { status, incoming, outgoing, conversation, team, rollcall, event, removed = [] } of events) {
+    const id = (incoming ?? outgoing)?.conversation ?? (conversation ?? team)?.id;
     if (status) news.status = true;
     else if (rollcall) news.rollCalls = true;
     else if (id) news.changed.add(id);

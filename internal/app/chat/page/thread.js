@@ -1,6 +1,6 @@
 // The messages of the open conversation: scrolling through them, and marking them as read.
 
-import { address, conversationPath, post } from "./api.js";
+import { address, conversationPath, isTeam, post } from "./api.js";
 import { unfold } from "./content.js";
 import { arrange, box, element, iconButton } from "./dom.js";
 import { count, day, fill, followZone, timeOf } from "./format.js";
@@ -183,35 +183,42 @@ export class Thread {
       const newDay = !previous || day(timeOf(previous)) !== today;
       return [
         newDay && note("day", today, message.order),
-        gapNote(gapsBefore.get(message), message.order),
+        gapNote(id, gapsBefore.get(message), message.order),
         message === firstUnread && (i > 0 || !hasOlder) && note("divider", count(words.unread, unread), 0),
         message.incoming?.key_changed && note("new-key", fill(words.newKey, { name: nameOf(message.incoming.from, message.display_name) }), message.order),
         messagePart(message, !newDay && previous.incoming?.from === message.incoming?.from, this.context),
       ];
     });
     if (hasNewer) return parts;
-    parts.push(gapNote(gapsBefore.get(undefined), 0));
+    parts.push(gapNote(id, gapsBefore.get(undefined), 0));
     parts.push(...this.context.sender.waiting(id, unsent, readAt).map((waiting) => unsentPart(waiting, this.context)));
     if (parts.some(Boolean)) return parts;
     return [this.#problem ? note("failed", this.#problem, 0) : conversation && note("empty", words.emptyConversation, 0)];
   }
 
-  /** @returns {Map<Message | undefined, Gap>} the gaps, by the message that follows each, or undefined for the end */
+  /** @returns {Map<Message | undefined, Gap[]>} the gaps, by the message that follows each, or undefined for the end */
   #placeGaps() {
     const { gaps, messages, hasOlder } = this.timeline;
     const received = messages.filter((message) => message.incoming);
-    const places = new Map(gaps.map((gap) => [received.find(({ incoming }) => incoming && incoming.pos > gap.after), gap]));
+    const places = new Map();
+    for (const gap of gaps) {
+      const next = received.find(({ incoming }) => incoming && incoming.pos > gap.after);
+      places.set(next, [...(places.get(next) ?? []), gap]);
+    }
     if (hasOlder) places.delete(received[0]); // it may lie further back
     return places;
   }
 }
 
 /**
- * @param {Gap | undefined} gap
+ * @param {string} id of the conversation
+ * @param {Gap[] | undefined} gaps
  * @param {number} order
  */
-function gapNote(gap, order) {
-  return gap && note("gap", gap.unsure ? words.unsureGap : words.gap, order);
+function gapNote(id, gaps, order) {
+  if (!gaps) return undefined;
+  if (isTeam(id)) return note("gap", fill(words.teamGap, { name: [...new Set(gaps.map((gap) => gap.from))].join(", ") }), order);
+  return note("gap", gaps.every((gap) => gap.unsure) ? words.unsureGap : words.gap, order);
 }
 
 /**

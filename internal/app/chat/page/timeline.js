@@ -1,8 +1,8 @@
 // The stretch of a conversation that is on the page. It slides, so its cost does not grow with the mail.
 
-import { address, call, conversationPath, isTeam, maxBody } from "./api.js";
+import { address, call, conversationPath, isTeam, maxBody, teamPath } from "./api.js";
 
-/** @import {Conversation, Gap, Message, Query, Unsent} from "./api.js" */
+/** @import {Conversation, Gap, Message, Query, Team, Unsent} from "./api.js" */
 
 const pageSize = 40;
 const mostShown = 4 * pageSize;
@@ -54,14 +54,25 @@ export class Timeline {
     const [size, readAt] = [this.#size, performance.now()];
     const [messages, gaps, unsent] = await Promise.all([
       this.#fetch({ before: this.#before, limit: size + 1, max_body: maxBody }),
-      isTeam(this.id) ? [] : call("v1/gaps"),
+      call("v1/gaps"),
       call(`${conversationPath(this.id)}/unsent`),
       this.readConversation(),
     ]);
+    const senders = isTeam(this.id) && gaps.length > 0 ? await this.#posters(messages) : [this.id];
     this.hasOlder = messages.length > size;
     this.messages = messages.slice(0, size).reverse();
-    this.gaps = gaps.filter((gap) => gap.from === this.id);
+    this.gaps = gaps.filter((gap) => senders.includes(gap.from));
     [this.unsent, this.readAt] = [unsent, readAt];
+  }
+
+  /**
+   * Nothing shows which conversation a missing message was in. So a team shows the gaps of all who post to it.
+   * @param {Message[]} messages
+   */
+  async #posters(messages) {
+    const known = this.conversation?.team;
+    const [team] = known?.size && !known.announcements ? /** @type {Team[]} */ (await call(teamPath(this.id))) : [];
+    return [...(known?.managers ?? []), ...(team?.members ?? []).map(({ name }) => name), ...messages.map(({ incoming }) => incoming?.from)];
   }
 
   /** Forgets the mail until it is read again. */

@@ -191,6 +191,7 @@ export default {
   mayRepeat: "Possible repeat: you may have had this message before",
   unlisted: "The sender is not on this team's list",
   gap: "Messages are missing here: they reached this device before it was restored from a backup. Ask for them again.",
+  teamGap: "Posts may be missing here, from {name}. Ask for them again.",
   unsureGap: "Messages may be missing here: this device was restored or replaced, and the sender's has been too, or is away. Ask them.",
   unreadable: {
     kept: "This version of Driftwood cannot read this message. It is kept, and comes again after an upgrade.",
