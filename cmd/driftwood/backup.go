@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/durable"
 )
 
 type backupCommand struct {
@@ -47,17 +51,19 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		}
 	}
 	ctx = cli.UntilStopped(ctx) // so that the draft is removed
-	kept, err := devicedir.SaveBackup(c.Out, next, func(draft *os.File) error {
-		err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
+	kept, err := devicedir.SaveVouchedBackup(c.Out, next, func(draft *os.File) (whole time.Time, err error) {
+		err = c.use(ctx, share.Disk, func(client *localapi.Client) error {
 			if err := draft.Truncate(0); err != nil {
 				return err
 			}
-			return client.Backup(ctx, localapi.SecretsOf(present, next), io.NewOffsetWriter(draft, 0))
+			err := client.Backup(ctx, localapi.SecretsOf(present, next), io.NewOffsetWriter(draft, 0))
+			whole = wholeSince(ctx, client, draft)
+			return err
 		})
 		if err != nil {
-			return err
+			return whole, err
 		}
-		return c.checkEarlier(draft.Name(), present, next)
+		return whole, c.checkEarlier(draft.Name(), present, next)
 	})
 	if kept != "" {
 		cli.Remarkf("The earlier backup may hold mail that this device has lost since, so it is kept as %s. Delete that once you need nothing from it.", kept)
@@ -66,6 +72,21 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		cli.Remarkf("This backup has no passphrase, so whoever has it can be this device. --new-passphrase-file gives it one.")
 	}
 	return err
+}
+
+// wholeSince is from when one program has had the device's store open and found no damage, or zero if that is not known.
+// Its socket is as old as its run, and it reports damage for a week. It looks for damage only if it has room for a repair.
+func wholeSince(ctx context.Context, client *localapi.Client, draft *os.File) time.Time {
+	const slack = 2 << 20
+	if copied, err := draft.Stat(); err != nil || (durable.System{}).Free(".") < copied.Size()+slack {
+		return time.Time{}
+	}
+	status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+	socket, missing := os.Stat(share.Socket)
+	if err != nil || missing != nil || !status.Damage.IsZero() {
+		return time.Time{}
+	}
+	return slices.MaxFunc([]time.Time{socket.ModTime(), time.Now().AddDate(0, 0, -6)}, time.Time.Compare)
 }
 
 // checkEarlier refuses to replace what may be the only backup of another device.

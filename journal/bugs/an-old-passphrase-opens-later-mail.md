@@ -12,8 +12,8 @@ Every later write uses the new key, and a read tries each. The device then write
 A restore in place must keep the folder's roster and passphrase without knowing that passphrase. So the roster and the card stay under the device's first key, and a key that only the backup has is
 added to the key file under the first one, until the next start.
 
-**Cost.** A change copies `mail.db` once, and waits for a backup that is under way. Release 3.0.0 refuses the key file afterwards. If both key files are lost, an older backup no longer opens the folder's
-bridges or a `mail.db` that was moved aside. That is the point of the fix.
+**Cost.** A change copies `mail.db` once, and waits for a backup that is under way. Release 3.0.0 refuses the key file afterwards. If both key files are lost, an older backup no longer opens
+a `mail.db` that was moved aside. That is the point of the fix.
 
 An old *backup* also has the device's private keys, with which its holder can fetch and open new mail as the device. No change of passphrase can end that, only a replacement.
 

@@ -11,4 +11,10 @@ passphrase still open all later mail, also what this release stores after the re
 
 **Script.** `cases/bug-ops-new-passphrase-keeps-the-key-beside-a-running-3.0.0`.
 
-Open.
+**Fix.** The command refuses while an earlier release runs the device, which it tells by the status's new field `format`.
+
+**Cost.** The change waits for the upgrade.
+
+**Failed attempt.** Going by `protocol`, which 3.0.0 gives too.
+
+**Test.** Only the script, since it takes the real 3.0.0.

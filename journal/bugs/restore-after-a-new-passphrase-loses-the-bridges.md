@@ -12,4 +12,10 @@ If the backup is from before her first deal, the device does not start, and call
 
 **Script.** `cases/bug-ops-restore-after-a-new-passphrase-loses-the-bridges`, also with `EARLY=1`.
 
-Open.
+**Fix.** `deal` is sealed under a key that is derived from the device's private key, which every backup has.
+
+**Cost.** Whoever has an old backup or folder, its passphrase, and a later copy of `deal`, can read the later bridges. With those private keys he could already open any deal for the device. An old key file alone still opens nothing.
+
+**Weighed.** Starting with no bridges when `deal` does not open. That would cut off a phone whose bridges had never changed.
+
+**Test.** `TestARestoreWithoutTheLaterKeyFileKeepsTheFoldersBridges`.

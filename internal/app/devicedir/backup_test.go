@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/devicedir"
@@ -190,5 +191,34 @@ func TestAWipeIsNotFinishedWhileAProgramHasTheFolder(t *testing.T) {
 	dt.Check(errors.Join(lock.Close(), folder.FinishWipe(ended)))
 	if left := dt.Must(os.ReadDir(dir)); len(left) != 1 {
 		t.Errorf("it has left %v", left)
+	}
+}
+
+func TestABackupWithoutALineageReplacesOnlyOneSinceWhichNothingWasLost(t *testing.T) {
+	t.Parallel()
+	dir, _ := withMail(t)
+	d := dt.Must(open(hasty(dir, first)))
+	defer d.Close()
+	asLastRelease := func(since time.Time) func(*os.File) (time.Time, error) {
+		return func(draft *os.File) (time.Time, error) {
+			var whole bytes.Buffer
+			dt.Must(d.Send(t.Context(), "chen", []byte("news"), ""))
+			dt.Check(d.Folder().Backup(&whole, first, device.Secret{}))
+			to := zip.NewWriter(draft)
+			from := dt.Must(zip.NewReader(bytes.NewReader(whole.Bytes()), int64(whole.Len())))
+			for _, entry := range from.File {
+				if !strings.HasPrefix(entry.Name, "lineage") {
+					dt.Check(to.Copy(entry))
+				}
+			}
+			return since, errors.Join(to.SetComment(from.Comment), to.Close())
+		}
+	}
+	for since, replaces := range map[time.Time]bool{{}: false, time.Now().Add(time.Hour): false, time.Now().Add(-time.Hour): true} {
+		path := filepath.Join(t.TempDir(), "backup")
+		dt.Must(devicedir.SaveVouchedBackup(path, first, asLastRelease(since)))
+		if kept := dt.Must(devicedir.SaveVouchedBackup(path, first, asLastRelease(since))); (kept == "") != replaces {
+			t.Errorf("a device that is whole since %v has kept %q", since, kept)
+		}
 	}
 }

@@ -49,3 +49,6 @@ func (f Folder) LoseRow(key []byte) error {
 	mail.NoteLost([][]byte{key}, false)
 	return errors.Join(mail.Commit([]kv.Write{{Key: key}}), mail.Close())
 }
+
+// Close frees a folder whose store was never handed to a device.
+func (f *Files) Close() error { return lockedBackend{f.mail, f.held.lock}.Close() }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/sparekv"
@@ -64,7 +65,7 @@ func (h *held) open() (_ *Parts, err error) {
 		return nil, h.notJoined()
 	}
 	h.Secret = Secret{}
-	files := &Files{held: h, deal: h.vaultIn(dealFile), identity: p.Identity.Marshal(), card: p.Card.Bytes()}
+	files := &Files{held: h, deal: h.dealVault(p.Identity), identity: p.Identity.Marshal(), card: p.Card.Bytes()}
 	if files.vault, err = h.pinnedVault(); err != nil {
 		return nil, err
 	}
@@ -92,6 +93,7 @@ func (b lockedBackend) Close() error { return errors.Join(b.Store.Close(), b.loc
 type sealedVault struct {
 	folder *held
 	name   string
+	own    *box.Key // if set, it takes the place of the folder's present key
 
 	mu   sync.Mutex // a backup reads it while the device runs
 	file host.Vault
@@ -101,6 +103,22 @@ func (h *held) vault() *sealedVault { return h.vaultIn(trustFile) }
 
 func (h *held) vaultIn(name string) *sealedVault {
 	return &sealedVault{folder: h, name: name, file: trust.OpenFileOn(h.disk(), h.path(name))}
+}
+
+// dealVault is under the device's private key, so that a restore can read it with any backup. Whoever has that key
+// can open the device's deals anyway, and an old key file does not give it.
+func (h *held) dealVault(identity *card.Identity) *sealedVault {
+	v := h.vaultIn(dealFile)
+	v.own = new(box.Derive(identity.Key.Seed(), "spare deal"))
+	return v
+}
+
+func (v *sealedVault) keys() *keyring {
+	keys := v.folder.keys.Load()
+	if v.own == nil {
+		return keys
+	}
+	return &keyring{present: *v.own, former: keys.all()}
 }
 
 // A spareDeal is the vault with a copy of the device's bridges.
@@ -140,7 +158,7 @@ func (v *sealedVault) Load() ([]byte, error) {
 	if sealed == nil {
 		return nil, err
 	}
-	value, err := v.folder.unseal(v.name, sealed)
+	value, _, err := v.keys().unseal(v.name, sealed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", trust.ErrDamaged, err)
 	}
@@ -150,7 +168,7 @@ func (v *sealedVault) Load() ([]byte, error) {
 func (v *sealedVault) Save(value []byte) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.file.Save(v.folder.seal(v.name, value))
+	return v.file.Save(v.keys().seal(v.name, value))
 }
 
 // Files are the folder of a device that is open. They are safe for concurrent use.

@@ -77,7 +77,7 @@ func (v *sealedVault) reseal() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	sealed, _ := v.file.Load()
-	if value, current, err := v.folder.keys.Load().unseal(v.name, sealed); err == nil && !current {
-		v.file.Save(v.folder.seal(v.name, value))
+	if value, current, err := v.keys().unseal(v.name, sealed); err == nil && !current {
+		v.file.Save(v.keys().seal(v.name, value))
 	}
 }

@@ -1,6 +1,7 @@
 package devicedir_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
+	"tideline.example/driftwood/internal/protocol/host"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -135,5 +137,32 @@ func TestKeysAndMailThatWereMovedAwayForARestoreOpenWhenTheyArePutBack(t *testin
 	copyOver(earlier, dir)
 	if got, err := listing(hasty(dir, second)); got != want {
 		t.Errorf("the device has %.200q, %v", got, err)
+	}
+}
+
+func TestARestoreWithoutTheLaterKeyFileKeepsTheFoldersBridges(t *testing.T) {
+	t.Parallel()
+	withDeal := func(folder devicedir.Folder, use func(host.Vault)) {
+		parts := dt.Must(folder.Open())
+		use(parts.SpareDeal)
+		dt.Check(parts.Files.Close())
+	}
+	for _, dealtUnder := range []devicedir.Secret{first, second} {
+		dir, _ := withMail(t)
+		path := backUp(t, dir)
+		if !bytes.Equal(dealtUnder.Key, first.Key) {
+			dt.Check(hasty(dir, first).Protect(dealtUnder))
+		}
+		withDeal(hasty(dir, dealtUnder), func(deal host.Vault) { dt.Check(deal.Save([]byte("a later deal"))) })
+		dt.Check(hasty(dir, dealtUnder).Protect(third))
+		for _, file := range dt.Must(filepath.Glob(filepath.Join(dir, "[km]*"))) {
+			dt.Check(os.RemoveAll(file))
+		}
+		dt.Check(restore(path, dir))
+		withDeal(hasty(dir, first), func(deal host.Vault) {
+			if got, err := deal.Load(); string(got) != "a later deal" {
+				t.Errorf("it has %q, %v", got, err)
+			}
+		})
 	}
 }

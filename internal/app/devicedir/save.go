@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
@@ -51,6 +52,12 @@ func (b *Backup) mailSums() map[string]uint32 {
 // secret is the backup's, if the caller knows it. A link at path is followed. An earlier backup there
 // that may hold mail which this one lacks gets another name, which is returned.
 func SaveBackup(path string, secret Secret, write func(draft *os.File) error) (kept string, err error) {
+	return SaveVouchedBackup(path, secret, func(draft *os.File) (time.Time, error) { return time.Time{}, write(draft) })
+}
+
+// SaveVouchedBackup is SaveBackup for a device that may run an earlier release, whose backups have no lineage. Write
+// also returns a time since which the device is known to have lost nothing, or zero.
+func SaveVouchedBackup(path string, secret Secret, write func(draft *os.File) (wholeSince time.Time, err error)) (kept string, err error) {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
@@ -67,7 +74,8 @@ func SaveBackup(path string, secret Secret, write func(draft *os.File) error) (k
 		return "", err
 	}
 	defer os.Remove(draft.Name())
-	if err = write(draft); err == nil {
+	wholeSince, err := write(draft)
+	if err == nil {
 		err = draft.Sync()
 	}
 	if err = errors.Join(err, draft.Close()); err != nil {
@@ -75,7 +83,7 @@ func SaveBackup(path string, secret Secret, write func(draft *os.File) error) (k
 	}
 	err = WithBackup(draft.Name(), func(b *Backup) (err error) {
 		if err = b.readBack(secret); err == nil {
-			kept, err = b.keepEarlier(path)
+			kept, err = b.keepEarlier(path, wholeSince)
 		}
 		return err
 	})
@@ -95,12 +103,18 @@ func (b *Backup) readBack(secret Secret) error {
 }
 
 // keepEarlier renames the file at a path, unless this backup covers it.
-func (b *Backup) keepEarlier(path string) (kept string, err error) {
-	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
+func (b *Backup) keepEarlier(path string, wholeSince time.Time) (kept string, err error) {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 {
 		return "", unlessAbsent(err)
 	}
-	covered := false
-	WithBackup(path, func(earlier *Backup) error { covered = b.covers(earlier); return nil }) // one that cannot be read is kept
+	covered := false // one that cannot be read is kept
+	WithBackup(path, func(earlier *Backup) error {
+		_, listed := b.lineage()
+		_, named := earlier.lineage()
+		covered = b.covers(earlier) || !listed && !named && !wholeSince.IsZero() && info.ModTime().After(wholeSince)
+		return nil
+	})
 	if covered {
 		return "", nil
 	}
