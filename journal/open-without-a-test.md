@@ -3,9 +3,6 @@
 | What goes wrong | Where |
 | --- | --- |
 | Mail can lack its mark if it is from a folder with a wrong clock that was put back by hand, or from one of two running copies that reboots offline. | [Order](order.md) |
-| 64,000 files that never come cost a device 37 s of processor time, where the case for IN4 allows 30. | [Its file](bugs/awaited-files-wore-a-device-out.md) |
-| A recovered message's file that is gone stays `pending` for 72 hours. | An independent test of `recover` |
-| After a disk fault, a relay's search for short claims takes one turn. | By reading |
 
 ## Runs that failed, and are not traced
 
@@ -22,8 +19,7 @@
 - Marks of cancels leave 16 at a time, and may stall.
 - A 3.0.0 sender's repeat shows twice with no mark, and so does a repeated `rollcall start` at a restored recipient.
 - Plain starts at 2 kbit/s earn `may_repeat`. Each post takes 20 s while the cell of a newcomer's signer is down.
-- Each `inbox` or `search` waits 2 s for each long text that cannot be read.
 - A text that was given up counts as waiting again once its recipient is restored.
 - `bridges` fails on an outdated, read-only copy of a desk.
 - On a cramped link, uploads stand still for about 7 s in every 15.
-- A sync of 35 s is reported as a lost store. A restored phone of 3.0.0 shows no gap for refused mail.
+- A restored phone of 3.0.0 shows no gap for refused mail.

@@ -1,6 +1,6 @@
 # Limits of a relay that the journal had listed
 
-Covers K31, K34, K44 and K46. Parts of them are **open**.
+Covers K31, K34, K44 and K46.
 
 **Who found it.** Earlier simulations and fleet runs, as the journal records.
 
@@ -9,11 +9,8 @@ storm. The changes to acks and claims came first, so we can't say which ended it
 
 **K31, mail that can't be opened.** See [unopened-mail-kept-its-room.md](unopened-mail-kept-its-room.md).
 
-**K34 and K44, memory: open.** What waits in queues is now [charged in full](queued-frames-were-undercharged.md), and a refill no longer floods its links. But each pair's last mark
-stays in memory, since a restored recipient's gap is found by it. Keeping marks only on disk was measured [earlier](../idle-pairs.md), and not built.
-Trimming a mark after 30 idle days, like any other ack, was tried and taken back: a phone that was then restored reported no gap, where it had reported one.
-A silent loss is worse than the memory. Marks on disk would need the hash tree, the lists of senders and the hand-offs to read from there, which is still not built.
-`TestKnownPairsThatNoLongerWriteTakeNoMemory` shows it. Strangers' TLS buffers are bounded by their count. A flood behind a proxy that names no callers cannot be told from new callers.
+**K34 and K44, memory.** What waits in queues is now [charged in full](queued-frames-were-undercharged.md), and a refill no longer floods its links. Pairs that no longer write [take no memory](memory-grew-with-every-pair.md).
+Strangers' TLS buffers are bounded by their count. A flood behind a proxy that names no callers cannot be told from new callers.
 
 **K44, paths under 576 bytes.** The smallest segment was 536 bytes. An address where a handshake hangs for 45 s at that size now gets 216. On a silent path of 400 bytes the first
 text crosses after 62 s. Other stalls never lead there, since headers then take a fifth of a thin link. Test: `TestOnlyAHandshakeThatHangsAtTheSmallestSizeGetsASmallerOne`.

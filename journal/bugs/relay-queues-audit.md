@@ -22,6 +22,5 @@ Part of R1 and K34.
 | The roll | 1,024 askers for an entry relay, and 12 s | The entry relay | By time |
 | Gathered answers, early acks, awaited names, adoptions, pair keys | Fixed counts | Nobody, or the session | The oldest go, or new ones are refused |
 | Datagrams | 8,000 a second | Nobody, since their source can be forged | The kernel drops them, and devices dial |
-| Pairs' last marks | None: see [the open limits](relay-limits-from-the-journal.md) | | |
 
 **Not tried.** Floods of datagrams or at a neighbour's listener, and thousands of devices at a full relay. The names of kept claims' acks stay in memory until a restart.

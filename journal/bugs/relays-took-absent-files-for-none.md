@@ -13,6 +13,7 @@ saved new ones beneath the mount point (K4).
 **Left.** If an old store holds no file, nothing in its folder shows that a volume belongs there. The upgrade's steps say to mount the volumes first.
 That folder is the same as one whose attachments are all delivered, so waiting would stop the upgrade of most relays that have no volume. A volume that returns erases nothing: the relay finds the files missing,
 reports a lost store, and its cellmates mend it. If two relays hide the same file, it has to be merged from beneath the mount point.
+That was run on real relays of 2.0.0, with all three hiding a saved photo whose sender was destroyed. `status --check` failed, and after `merge` the photo arrived. A relay cannot look there itself: that takes the right to mount.
 
 **Cost.** A merge reads all of the relay's attachments once more. A disk that has really lost one needs `--whole`.
 

@@ -16,4 +16,10 @@ Each is one run of 10 s, and a message that had not come by its end counts as co
 
 **Why it is not fixed.** [A longer queue wins no larger share](../twice-the-best-rate.md#what-failed). So an entry would have to yield on another's word, and that needs a bound on what a liar gains by it.
 
+| Tried, in one run each | Late, of the test's 900 |
+| --- | --- |
+| Nothing | 61 |
+| An entry's least window follows the number of its waiting senders | 90 |
+| An entry rests for half of each second when another has twice its senders | Under 10, which passes. But on a liar's word, an overloaded cell then carried 934 messages a second in place of 1,450, so it is not kept. |
+
 **Test.** `TestKnownQuietSendersWhoShareOneRelayDoNotWaitForBusyOnesAtTheOthers`.
