@@ -131,8 +131,8 @@ func (e *Endpoint) Status() Status {
 func (e *Endpoint) reportStatus() {
 	e.rollCalls.Review()
 	now, was := e.Status(), e.shown
-	flags := func(s Status) [11]bool {
-		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching}
+	flags := func(s Status) [12]bool {
+		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching, s.TellingCancels}
 	}
 	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || now.Pouches != was.Pouches || !slices.Equal(now.Connected, was.Connected) {
 		e.shown = now

@@ -12,6 +12,7 @@
 
 **Fix.** A command that has connected, and the library's `SyncUntil`, stay until the home relays have every mark, or have stored none for 20 s.
 A first version waited only while a home relay was linked. A text can be delivered through another cell before that, so it did not wait at all then.
+A second raised no event when the wait ended, so `send` could hang. `TestCancelTakesBackOnlyWhatHasNotLeft` caught that.
 
 **Test.** `TestADeviceSaysThatItIsBusyUntilItsRelaysHaveEveryCancel`.
 

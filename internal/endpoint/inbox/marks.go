@@ -32,12 +32,14 @@ func (u *unreported) reviewCancels(progressed bool) {
 		isDue = len(in.links.Ranked()) > 0
 		return false
 	})
-	switch {
-	case isDue && (progressed || !wait.isDue):
-		in.env.After(&wait.patience, cancelPatience, in.hooks.Changed)
-	case !isDue && wait.isDue:
+	wasTelling := in.TellingCancels()
+	if !isDue {
 		wait.patience.Stop()
-		in.hooks.Changed()
+	} else if progressed || !wait.isDue {
+		in.env.After(&wait.patience, cancelPatience, in.hooks.Changed)
 	}
 	wait.isDue = isDue
+	if in.TellingCancels() != wasTelling {
+		in.hooks.Changed()
+	}
 }
