@@ -1,22 +1,33 @@
-# An overload can feed itself (K24, K25, K60, RS9)
+# An overload fed itself, and held the roster up (K24, K25, K60, RS9)
 
-**Open.** Found by [runs of large fleets](../fleet-3.0.0.md), the simulation (K60), and an independent test of the roster's paths (RS9).
+**Found by** [runs of large fleets](../fleet-3.0.0.md), the simulation (K60), and an independent test of the roster's paths (RS9).
 
-**K24 and K25.** Every device probes and dials each relay that misses the roll, in each of promise 3's minutes. Mail and its repeats [are now bounded](mail-filled-a-link-that-had-slowed.md) while nothing is answered, but those visits do not fall.
-A silent relay may pass only TCP, and be the only honest one, so fewer dials would break promise 3 for it. No fix has been tried.
+**How it showed.** We played `fleet-mixed-window` with 2,000 devices on 60 real relays, and held each relay to 1% of a core by signals. That is too little for the workload.
+After a minute, under 4 messages a second were saved, and a roster took up to 162 s to reach the devices.
 
-**K60.** A cell of 50,000 needs 42 s for its first handshakes, and the test allows 76 from the first start. Each refusal for every device adds 10 s, and a device starts with three calls.
-So only a device that called one relay at a time, by appointment, could pass. That was not built.
+**Cause.** A profile gave half of the relays' time to handshakes, and a tenth to all their open links. Those fell a minute behind, and the roster with them.
 
-**RS9.** We played `fleet-mixed-window` on 60 relays with little CPU, on a machine that was busy with other work too. Each time the overload ended once the CPU was back, and no message was lost.
+| What fed it | Fix |
+| --- | --- |
+| The door paced handshakes by the clock, down to a floor that a starved relay cannot keep up with. Each has a goroutine, and all links share one. | While the links are far behind, handshakes in both directions take turns with their rounds. |
+| A relay hung up on each peer that was 30 s behind, dialled it again, and tried a detour too. | It keeps the link for 3 minutes if the peer shows that it runs. No detour goes through a relay that is behind. |
+| Relays passed on requests that their devices had long since repeated. | A peer that is 12 s behind is passed none. |
+| A roster waited behind all other frames. | A relay asks the peers that are behind by datagram. |
+| A device whose proofs were late shook hands with every relay in turn, 15 a minute. | After eight that let it in to no avail, that falls to one in 48 s. |
 
-| Each relay had | Devices | The slowest roster |
-| --- | ---: | ---: |
-| 2.5% of a core, before the ledger | 4,000 | 53 s |
-| 1% | 2,000 | 139 s |
-| a share of one busy core | 3,000 | 153 s |
+In the same run the slowest roster then took 35 s, about 50 messages a second were saved, and no promise was broken. Each figure is of one run, on a machine that had other work too.
+Nothing was run with the 200,000 and the million devices of K25 and K24.
 
-It was the relays that were late: their logs show them taking the roster over more than two minutes. We did not trace why. A roster waits behind other frames on their links, but many also reported that their disks did not answer.
-Relays could ask each other by datagram, which passes the backlog. That was not built.
+**Cost.** One `Echo` every 20 s on a busy link between relays. If only TCP is cut between two relays, the detour comes when the kernel gives the link up, after a minute or so, and not after 30 s.
 
-**Tests.** `TestKnownDialsToStalledRelaysFallWhileTheStallLasts` shows the first cause, but not a collapse. `TestKnownEveryDeviceHasALinkAMinuteAfterAMassStart` shows K60, and `TestKnownARosterPassesTheBacklogBetweenRelays` the likely cause of RS9.
+**Dials to a silent relay cannot fall.** It may wake at any moment as the only one with a new roster, on a network that by then passes no datagrams. So promise 3 needs a dial in each minute, which is what it gets.
+`TestAStalledRelayIsDialledJustOftenEnough` holds both sides of that. It replaces an expected failure that wanted the dials halved.
+
+**Tests.** `internal/endpoint/starved_test.go`, `TestADeviceThatGuestsDoNotHelpSoonMakesFewHandshakes` and `TestHandshakesTakeTurnsWithTheRoundsOfAStarvedHost`.
+
+**Wrong guesses.** That devices' visits to silent relays were the only loop. The relays' own dials took a fifth of their time.
+
+## Open: K60
+
+A cell of 50,000 needs 42 s for its first handshakes, and `TestKnownEveryDeviceHasALinkAMinuteAfterAMassStart` allows 76 from the first start. Each refusal for every device adds 10 s, and a device starts with three calls.
+So only a device that called one relay at a time, by appointment, could pass. One lying relay could then keep any device waiting for a minute. That was not built.

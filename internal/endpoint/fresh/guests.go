@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/pace"
 )
 
 // guests finds another way into the network, for a device that has no proof or reaches fewer than two
@@ -20,7 +21,12 @@ type guests struct {
 
 	sought   int           // dials since the device last had a way in
 	soughtAt time.Duration // of the last
+	inVain   int           // guests since then that let it in, and were of no use
 }
+
+// usualInVain is how many guests may be of no use before the fault more likely lies with the whole network. If that is
+// overloaded, each further handshake only adds to its load.
+const usualInVain = 8
 
 func (g *guests) wanted() bool {
 	short, _ := g.links.Short()
@@ -46,6 +52,9 @@ func (g *guests) review() {
 		case p == keep:
 		case g.env.Now() >= g.chanceEnds(p, chance) || (!wanted && !visiting):
 			done = append(done, p)
+			if p.Opened() {
+				g.inVain++
+			}
 		default:
 			g.sweep.stepBy(g.chanceEnds(p, chance))
 		}
@@ -111,7 +120,7 @@ func (g *guests) needed() *links.Path {
 func (g *guests) seek() {
 	foreign := len(g.sweep.targets) - 3
 	if !g.wanted() || foreign == 0 {
-		g.sought = 0
+		g.sought, g.inVain = 0, 0
 		return
 	}
 	now, at := g.env.Now(), g.soughtAt+g.gap(foreign)
@@ -159,6 +168,7 @@ func (g *guests) gap(relays int) time.Duration {
 	case g.monitor.behindAsOf(g.env.Now()) && g.links.Alive():
 		gap = timers.IdlePass
 	case g.sought < relays:
+		gap = pace.Backoff(gap, max(g.inVain-usualInVain, 0), timers.LaterPass)
 	case !g.monitor.adrift() || g.links.Revoked():
 		gap = timers.IdlePass / time.Duration(relays)
 	case g.links.Alive():

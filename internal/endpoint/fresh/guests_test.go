@@ -162,3 +162,12 @@ func TestARosterFromHomeIsNotPackedForTheOtherHomeRelaysAtOnce(t *testing.T) {
 	r.run(15 * second)
 	r.Expect(len(envtest.Sent[*wire.Roster](behind)) == 1, "the relay that stayed behind was not sent it")
 }
+
+// Overloaded relays let a device in, and are too slow with its proofs.
+func TestADeviceThatGuestsDoNotHelpSoonMakesFewHandshakes(t *testing.T) {
+	r := settled(t, 20, quick)
+	r.proves = none
+	first, _ := r.during(2 * minute)
+	then, _ := r.during(2 * minute)
+	r.Expect(first <= 2*usualInVain && then <= 3, "it made %d dials, and then %d", first, then)
+}

@@ -68,6 +68,15 @@ func (t *tap) Fetch(url, held string, done func([]byte, error)) {
 	t.Host.Fetch(url, held, done)
 }
 
+// Probe keeps a freezer from learning a roster by datagram.
+func (t *tap) Probe(address string, datagram []byte, answered func([]byte)) host.Timer {
+	return t.Host.Probe(address, datagram, func(answer []byte) {
+		if !t.liar.has(freeze) {
+			answered(answer)
+		}
+	})
+}
+
 // AnswerProbes makes a forger claim a newer roster to whoever asks.
 func (t *tap) AnswerProbes(honest func([]byte) []byte) {
 	forged := probe.Answerer(roster.KeyOf(t.liar.key), func(uint64) []byte { return make([]byte, falseUpdate) }, t.Random)

@@ -32,7 +32,7 @@ const (
 // The door admits connections at a pace that leaves time for messages.
 type door struct {
 	once           sync.Once
-	lag            func() time.Duration // see poller.lag
+	poller         *poller
 	accepts        *rate.Limiter
 	queue          *queue
 	tickets        tickets
@@ -44,12 +44,14 @@ type door struct {
 	handshakes crowd[*socket]
 }
 
+var doorCores = sync.OnceValue(func() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU(), 8) })
+
 func (d *door) prepare() {
 	d.once.Do(func() {
-		cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU(), 8)
+		cores := doorCores()
 		d.accepts = rate.NewLimiter(rate.Limit(acceptsPerCore*cores), acceptBurst)
 		d.queue = newQueue(handshakesPerCore * cores)
-		d.queue.lag = d.lag
+		d.queue.lag, d.queue.poller = d.poller.lag, d.poller
 		// The rest is for the store's files and for links to other relays.
 		limit := openFileLimit()
 		d.maxConnections = limit - min(limit/4, 2048)

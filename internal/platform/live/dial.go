@@ -39,7 +39,7 @@ func (e busyError) Error() string { return fmt.Sprint("the relay is busy for ", 
 func (h *Host) Dial(route host.Route) host.Link {
 	ctx, cancel := context.WithCancel(h.ctx)
 	l := &link{host: h, class: host.Relay, cancelDial: cancel}
-	var hooks dialHooks
+	hooks := dialHooks{connected: h.poller.awaitRound}
 	if h.strays != nil {
 		hooks.stray = h.openStray
 	}

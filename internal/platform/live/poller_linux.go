@@ -21,6 +21,9 @@ const (
 	// with their uploads, and quiet senders with busy ones, where the machine could neither see that nor tell them.
 	relaysTime  = 4 * time.Millisecond
 	devicesTime = 4 * time.Millisecond
+
+	// swampedLag is where the door's own pace can fall no further.
+	swampedLag = handshakeBurst * tolerableLag
 )
 
 // A poller reads all of a host's plain TCP links, in rounds: each link that has something gets a
@@ -38,7 +41,9 @@ type poller struct {
 	links   map[int32]*polled // by descriptor; nil once the poller has stopped
 	resumed []*polled
 
-	lagging atomic.Int64 // see lag
+	lagging   atomic.Int64 // see lag
+	swamped   atomic.Bool  // see awaitRound
+	roundEnds chan struct{}
 
 	// The goroutine's.
 	relays, devices []*polled     // that wait for a turn
@@ -72,7 +77,7 @@ func startPoller(h *Host) *poller {
 		h.config.Log.Warn("cannot use epoll, so links cost more CPU and memory", "error", err)
 		return nil
 	}
-	p := &poller{host: h, epoll: e, links: make(map[int32]*polled)}
+	p := &poller{host: h, epoll: e, links: make(map[int32]*polled), roundEnds: make(chan struct{}, 1)}
 	h.running.Go(p.run)
 	return p
 }
@@ -285,4 +290,35 @@ func (p *poller) noteLag() {
 		lag = elapsed() - p.devices[0].queuedAt
 	}
 	p.lagging.Store(int64(lag))
+	if len(p.relays) > 0 {
+		lag = max(lag, elapsed()-p.relays[0].queuedAt)
+	}
+	p.passHandshakes(lag > swampedLag)
+}
+
+// passHandshakes lets all that wait begin, or while the host is swamped only one for each core.
+func (p *poller) passHandshakes(swamped bool) {
+	p.swamped.Store(swamped)
+	for passed := 0; passed < doorCores() || !swamped; passed++ {
+		select {
+		case p.roundEnds <- struct{}{}:
+		default:
+			return
+		}
+	}
+}
+
+// awaitRound reports whether a handshake may begin. Each has a goroutine of its own, and all open links share the
+// poller's. So on a host that is short of processor time, a pace that goes by the clock would leave the links next to
+// nothing, and their peers would all call again. While they are far behind, handshakes take turns with their rounds.
+func (p *poller) awaitRound(ctx context.Context) bool {
+	if p == nil || !p.swamped.Load() {
+		return true
+	}
+	select {
+	case <-p.roundEnds:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

@@ -2,7 +2,10 @@
 
 package live
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Only Linux has a poller. Elsewhere each link has a reader.
 type poller struct{}
@@ -10,5 +13,7 @@ type poller struct{}
 func startPoller(*Host) *poller { return nil }
 
 func (*poller) adopt(*link) bool { return false }
+
+func (*poller) awaitRound(context.Context) bool { return true }
 
 func (*poller) lag() time.Duration { return 0 }

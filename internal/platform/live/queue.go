@@ -32,6 +32,7 @@ type queue struct {
 	full   rate.Limit
 	common *line
 	began  time.Time
+	poller *poller
 	lag    func() time.Duration // how far the host is behind with its open links
 
 	mu    sync.Mutex
@@ -90,7 +91,7 @@ func (q *queue) wait(ctx context.Context, from source, gone func() bool) bool {
 	return q.atFront(ctx, own, func() bool {
 		q.common.waiting.Add(1)
 		defer q.common.waiting.Add(-1)
-		return q.atFront(ctx, q.common, func() bool { return !gone() && q.pace.WaitN(ctx, q.price()) == nil })
+		return q.atFront(ctx, q.common, func() bool { return !gone() && q.pace.WaitN(ctx, q.price()) == nil && q.poller.awaitRound(ctx) })
 	})
 }
 

@@ -94,7 +94,7 @@ func (s *session) fanOut(cell int, frame wire.Frame, all bool) {
 		forward.Ticket |= 1
 	}
 	for _, p := range s.in.mesh.Cell(cell) {
-		if p == nil {
+		if p == nil || p.Swamped() {
 			continue
 		}
 		s.expect(p, frame)

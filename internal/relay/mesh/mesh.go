@@ -5,6 +5,7 @@ package mesh
 import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/lists"
+	"tideline.example/driftwood/internal/protocol/probe"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
@@ -40,6 +41,7 @@ type Mesh struct {
 	peers    []*Peer
 	cells    [][3]*Peer // by the roster's cells and seats; nil for this relay
 	chores   choreQueue
+	lookout  probe.Search
 }
 
 // New returns a mesh that dials nobody until Observe and MeetPeers have been called.
@@ -54,6 +56,7 @@ func New(n *node.Node) *Mesh {
 		incarnation: wire.Incarnation{Number: 1 + n.Chance.IntN(wire.MaxIncarnation)},
 	}
 	n.Host.Random(m.incarnation.Run[:])
+	m.postLookout()
 	return m
 }
 

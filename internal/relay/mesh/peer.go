@@ -21,10 +21,12 @@ type Peer struct {
 	// nil between dials.
 	contact        *Contact
 	direct, detour *Contact
-	echoes         []func()
-	quiet          int // rounds of housekeeping since the peer was last heard
-	apart          int // or since it was last heard directly
+	echoes         []echo // that are unanswered, the oldest first
+	unechoed       int    // rounds of housekeeping since the last was sent
+	quiet          int    // or since the peer was last heard
+	apart          int    // or since it was last heard directly
 
+	aliveAt     time.Duration // when it last showed in any way that it runs
 	openedAt    time.Duration
 	failures    int
 	redial      host.Alarm

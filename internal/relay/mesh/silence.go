@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
@@ -16,15 +17,21 @@ import (
 // Silence is counted in rounds of housekeeping.
 const (
 	quietToEcho   = 1
+	busyToEcho    = 2
 	quietToDetour = 2
 	quietToHangUp = int(timers.SilentPeer / timers.Housekeeping)
 )
+
+type echo struct {
+	sentAt time.Duration
+	done   func()
+}
 
 // Echo asks the peer to answer once it has got through all that it was sent before, and then calls done.
 // The link must be open. If it breaks, done is never called.
 func (p *Peer) Echo(done func()) {
 	p.contact.link.Send(&wire.Echo{})
-	p.echoes = append(p.echoes, done)
+	p.echoes, p.unechoed = append(p.echoes, echo{p.host.Now(), done}), 0
 }
 
 // TakeEcho takes a peer's answer to an Echo, or answers another's.
@@ -35,28 +42,32 @@ func (m *Mesh) TakeEcho(c *Contact) {
 	case p == nil && !c.dialled:
 		c.link.Send(&wire.Echo{})
 	case p != nil && len(p.echoes) > 0:
-		done := p.echoes[0]
+		done := p.echoes[0].done
 		p.echoes = pace.Shift(p.echoes)
 		done()
 	}
 }
 
 // Housekeep must be called once in each timers.Housekeeping. A link that brings answers anyway
-// needs no keep-alive.
+// needs no keep-alive, but only an Echo shows how old those answers are.
 func (m *Mesh) Housekeep() {
 	for _, p := range m.peers {
 		p.quiet++
 		p.apart++
+		p.unechoed++
 		if p.Open() && p.contact.heard {
 			p.contact.heard, p.quiet = false, 0
 		}
 		if p.Open() && p.direct == p.contact && p.quiet < quietToDetour {
 			p.apart = 0
 		}
-		if p.Open() && p.quiet >= quietToHangUp {
+		if c := m.callers[p.Key()]; c != nil && c.heard {
+			c.heard, p.aliveAt = false, p.host.Now()
+		}
+		if p.Open() && p.quiet >= quietToHangUp && !p.onlySlow() {
 			m.HangUp(p.contact)
 		}
-		if p.Open() && p.quiet >= quietToEcho {
+		if p.Open() && (p.quiet >= quietToEcho || p.unechoed >= busyToEcho && p.lag() < timers.SlowPeer) {
 			p.Echo(func() {})
 		}
 	}
@@ -65,6 +76,7 @@ func (m *Mesh) Housekeep() {
 			m.dialDetour(p)
 		}
 	}
+	m.askLaggards()
 }
 
 // Unreachable names the peers with which there has been no working direct link for a while.
@@ -83,7 +95,7 @@ func (m *Mesh) dialDetour(p *Peer) {
 	m.HangUp(p.detour)
 	n := m.node
 	carriers := slices.DeleteFunc(slices.Clone(m.peers), func(via *Peer) bool {
-		return !via.Direct() || via.cell == p.cell || via.cell == n.Cell()
+		return !via.Direct() || !via.timely() || via.cell == p.cell || via.cell == n.Cell()
 	})
 	if len(carriers) == 0 || p.cell == n.Cell() || !n.Seated() && n.Removed(n.Key) == nil {
 		return

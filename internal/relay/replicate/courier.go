@@ -282,7 +282,13 @@ func (c *courier) askBehind(answered func(version uint64)) {
 
 func (c *courier) expectAnswer() {
 	h := c.node.Host
-	c.deadline.Set(h, h.Now()+timers.SilentPeer, func() { c.owner.mesh.HangUp(c.peer.Contact()) })
+	c.deadline.Set(h, h.Now()+timers.SilentPeer, func() {
+		if c.peer.Slow() {
+			c.expectAnswer()
+		} else {
+			c.owner.mesh.HangUp(c.peer.Contact())
+		}
+	})
 }
 
 func (c *courier) answered(answer wire.Frame) {

@@ -100,7 +100,7 @@ func (c *Caller) put(call *call) {
 		if peer == nil {
 			call.awaited[nil] = place
 			c.witness.answer(c.node.Key, &call.RollQuery, func(f *wire.RollAnswer) { c.TakeAnswer(nil, f) })
-		} else if peer.Send(&call.RollQuery) {
+		} else if !peer.Swamped() && peer.Send(&call.RollQuery) {
 			call.awaited[peer] = place
 		}
 	}

@@ -14,6 +14,10 @@ const (
 	YoungLink = 5 * time.Second
 	// SilentPeer is how long a peer may send nothing, or leave a round's request unanswered.
 	SilentPeer = 30 * time.Second
+	// SlowPeer is the same for one that shows in another way that it runs.
+	SlowPeer = 3 * time.Minute
+	// SwampedPeer is how far behind a peer may be, and still be passed devices' requests. They repeat those by then.
+	SwampedPeer = 12 * time.Second
 	// SilentDevice is seven missed keep-alives.
 	SilentDevice = 3 * time.Minute
 )
