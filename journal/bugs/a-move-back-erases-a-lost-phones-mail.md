@@ -10,6 +10,10 @@ The first cell gets room, and the second is retired and called safe to destroy. 
 **Cause.** `purge` in `relay/mailbox` writes the row in `PurgedTable` also when it only drops a spare copy for room. `Holding` then answers `Purged`.
 The last holders infer that the mail has outlived its time, and `stillOwed` owes it no more.
 
-**Script.** `cases/bug-mail-a-move-back-erases-a-lost-phones-mail`.
+The same mistake had a second form, found by reading. A mailbox that was handed off before the loss counted its time from the hand-off. If it moved back, it was purged that much too soon.
 
-Open.
+**Fix.** The row is written only when the mail has had its whole time, which now counts from the loss. Rows of 3.0.0 could mean either, and no longer count.
+
+**Cost.** Mail that a relay of 3.0.0 had purged, and that another still holds, is kept for one more roster's longest life.
+
+**Tests.** `TestALostPhonesMailMovesBackToOwnersThatHaveSetItAside`, and `cases/bug-mail-a-move-back-erases-a-lost-phones-mail`.

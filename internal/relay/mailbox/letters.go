@@ -50,7 +50,7 @@ func (s *Store) Holding(p Place) wire.LetterHolding {
 	if kept := s.LikelyAnswerTo(p); s.isBelieved(kept) && deletes(&kept.Answer) {
 		return wire.LetterHolding{Answer: kept.Handed()}
 	}
-	return wire.LetterHolding{Purged: s.cards.View(p.To.Name).Gone(p.To.Key) && s.node.Store.Get(p.To.row(node.PurgedTable)) != nil}
+	return wire.LetterHolding{Purged: s.hasOutlived(p.To)}
 }
 
 // isBelieved reports whether there is an answer, and it cannot be that of a thief who hides a lost phone's mail.

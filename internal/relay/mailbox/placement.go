@@ -129,7 +129,8 @@ func (m *Mailbox) place() {
 	wasLost := m.Lost()
 	m.locate()
 	switch {
-	case m.aside == nil && m.Lost():
+	case m.Lost() && (m.aside == nil || !wasLost):
+		m.setAside(nil) // its time counts from the loss, and not from an earlier hand-off
 		m.putAside()
 	case m.aside != nil && !m.Lost() && (m.Owned() || wasLost || m.aside.generation != m.store.generation()):
 		m.setAside(nil)
@@ -207,6 +208,15 @@ func (s *Store) resolveDoubts() {
 
 const purgedATurn = 1024
 
+// outlived is the value of a row in PurgedTable. Release 3.0.0 wrote 1, also when it only needed the room.
+const outlived = 2
+
+// hasOutlived reports whether a lost phone's mail has had its whole time here. Its other holders then owe it no more,
+// so mail that has gone for any other reason must be taken again.
+func (s *Store) hasOutlived(a Address) bool {
+	return s.cards.View(a.Name).Gone(a.Key) && slices.Equal(s.node.Store.Get(a.row(node.PurgedTable)), []byte{outlived})
+}
+
 // purge deletes what has been set aside for a roster's longest life, and what is spare sooner for room. It may stop after
 // any turn, and the mailbox may then come back. So what is left must be whole: a queue goes from its end, and claims after their letters.
 func (s *Store) purge() {
@@ -219,8 +229,8 @@ func (s *Store) purge() {
 	}
 	read := 0
 	for _, m := range doomed {
-		if m.gone {
-			s.node.Store.Put(m.address.row(node.PurgedTable), []byte{1})
+		if m.gone && s.node.Outlived(m.aside.since) {
+			s.node.Store.Put(m.address.row(node.PurgedTable), []byte{outlived})
 		}
 		for len(m.queues)+len(m.refused) > 0 {
 			if read >= purgedATurn {
