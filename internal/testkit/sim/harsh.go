@@ -49,7 +49,7 @@ func Harsh(t *testing.T, config Config) *Network {
 		republish := sync.OnceFunc(s.Republish)
 		for _, wait := range []time.Duration{0, 10 * time.Second, 30 * time.Second} { // a loss may be found late
 			s.After(wait, func() {
-				if len(s.Survey().Undelivering()) == len(s.Bundle.Roster.Cells) {
+				if len(s.Survey().Undelivering()) > 0 && !s.someCellKnowsTheEnds() {
 					republish()
 				}
 			})
@@ -349,4 +349,15 @@ func (s *storm) exile() {
 	s.Blocked = func(from, to *world.Node) bool {
 		return from == d.Node && !open(to) || to == d.Node && !open(from)
 	}
+}
+
+// someCellKnowsTheEnds reports whether two honest relays of one cell do. A liar may say that it does, and offer them to nobody.
+func (s *storm) someCellKnowsTheEnds() bool {
+	knowing := make(map[string]int)
+	return slices.ContainsFunc(s.Seated(), func(r *Relay) bool {
+		if status := r.Status(); r.Honest() && (!status.LacksRecords || !status.Ready) {
+			knowing[r.Cell]++
+		}
+		return knowing[r.Cell] == 2
+	})
 }
