@@ -20,6 +20,5 @@
 - A 3.0.0 sender's repeat shows twice with no mark, and so does a repeated `rollcall start` at a restored recipient.
 - Plain starts at 2 kbit/s earn `may_repeat`. Each post takes 20 s while the cell of a newcomer's signer is down.
 - A text that was given up counts as waiting again once its recipient is restored.
-- `bridges` fails on an outdated, read-only copy of a desk.
 - On a cramped link, uploads stand still for about 7 s in every 15.
 - A restored phone of 3.0.0 shows no gap for refused mail.

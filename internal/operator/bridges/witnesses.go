@@ -1,6 +1,7 @@
 package bridges
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -92,23 +93,29 @@ func (w Witnesses) warnOf(h hearing) {
 	}
 }
 
-// catchUp stores what the gates show the ledger to lack. It writes nothing if that is nothing.
+// catchUp stores what the gates show the ledger to lack. It writes nothing if that is nothing. If it cannot
+// write, it returns the error together with the ledger as it would have been.
 func (w Witnesses) catchUp(ctx context.Context, also ...Gate) (*Ledger, hearing, error) {
 	l, err := w.File.Read()
 	if err != nil {
 		return nil, nil, err
 	}
 	h := w.hear(ctx, l, also...)
-	if l.learn(h, time.Now()) {
-		l, err = w.File.Update(func(l *Ledger) error { l.learn(h, time.Now()); return nil })
+	if !l.learn(h, time.Now()) {
+		return l, h, nil
 	}
-	return l, h, err
+	stored, err := w.File.Update(func(l *Ledger) error { l.learn(h, time.Now()); return nil })
+	return cmp.Or(stored, l), h, err
 }
 
-// Read returns the ledger, with what the gates add to it.
+// Read returns the ledger, with what the gates add to it. They keep their notes, so a desk that cannot be written will do.
 func (w Witnesses) Read(ctx context.Context) (*Ledger, error) {
 	l, h, err := w.catchUp(ctx)
 	w.warnOf(h)
+	if err != nil && l != nil {
+		w.Warn(fmt.Errorf("this desk's ledger of bridges is out of date, and what the gates add to it cannot be stored: %w", err))
+		return l, nil
+	}
 	return l, err
 }
 
