@@ -16,5 +16,8 @@ We did not have the console call all bridges when all fall quiet: a first night 
 
 **Cost.** A first quiet night can raise the new warning. In `bridges`, and in a console of over 50,000 devices, it stays for up to a week after a block has ended.
 
-**Open: the rest of P38 and K70.** A bridge whose team sleeps, or whose outage no running console saw, still shows as "probably blocked", and its warning now names both causes. Counts of links cannot tell these from a block:
-devices would have to report which bridges they tried. `TestKnownABridgeThatItsPeopleHaveLeftIsNotCalledBlocked`.
+**The rest of P38 and K70.** A bridge whose team slept, or whose outage no running console saw, still showed as "probably blocked". Counts of links cannot tell these from a block, and nor can the census,
+since the people of a blocked bridge are connected through their other two. So the state now says only what was measured: `deserted`. Its warning says that the cause is unknown, and how to find it out, and ends when the links are back.
+The runbook has that check before it retires anything. The metric and the alert keep their names. `TestABridgeThatItsPeopleHaveLeftIsNotCalledBlocked`.
+
+**An outdated, read-only desk.** `bridges` failed there, since it could not store what the gates had told it. It now warns, and goes by their word. `TestAnOutdatedDeskThatCannotBeWrittenIsStillRead`.

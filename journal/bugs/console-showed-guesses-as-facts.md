@@ -15,4 +15,5 @@
 
 **Cost.** A new warning of a mirror comes 2 s later. A reopened page says "Counting…" for a moment.
 
-**K69 is left as it is.** "Unheard from by its present relays" is all that is known of a device whose three relays were replaced. Only the removed relays know more, and all three may be seized, so their word is no evidence.
+**K69.** "Unheard from by its present relays" is all that is known of a device whose three relays were replaced. Only the removed relays know more, and all three may be seized, so their word is no evidence.
+But the row also said "offline", which was a guess: the device may be online with those very relays. It now says "unknown". `TestADeviceThatOnlyBurnedRelaysHaveSeenIsNotCalledOffline`.

@@ -191,7 +191,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'The bridge with the id {{ $labels.bridge }} has under a tenth of its usual links.'
-          action: 'driftwood-ops bridges {{ $labels.bridge }} names it, and tells a block from a failure. Then follow "A bridge is blocked" in bridges.md.'
+          action: 'driftwood-ops bridges {{ $labels.bridge }} names it, and says whether it is down. If not, follow "A bridge is blocked" in bridges.md.'
 
       - alert: DriftwoodGateFull
         expr: (driftwood_gate_open_links or sum without (bridge) (driftwood_gate_links)) > 0.8 * driftwood_gate_max_links

@@ -138,10 +138,10 @@ type Verdict string
 
 // The desk is outside the block, so only devices' links can show that a bridge works for them.
 const (
-	InUse   Verdict = "in use"
-	Blocked Verdict = "probably blocked" // it answers the desk, and its links have collapsed
-	Unknown Verdict = "unknown"          // nobody uses it, or its gate does not say
-	Down    Verdict = "down"             // it does not lead the desk to a gate that reaches a relay
+	InUse    Verdict = "in use"
+	Deserted Verdict = "deserted" // it answers the desk, and its links have collapsed, for a reason that no count can tell
+	Unknown  Verdict = "unknown"  // nobody uses it, or its gate does not say
+	Down     Verdict = "down"     // it does not lead the desk to a gate that reaches a relay
 )
 
 // Health is what was found out about a bridge.
@@ -160,7 +160,7 @@ const probesAtOnce = 32
 func (p Prober) Check(ctx context.Context, pool []*Bridge, tryAll bool) []Health {
 	found := p.Count(ctx, pool)
 	inParallel(found, func(h *Health) {
-		if tryAll || h.Verdict == Blocked {
+		if tryAll || h.Verdict == Deserted {
 			p.Call(ctx, h)
 		}
 	})
@@ -206,7 +206,7 @@ func (p Prober) Count(ctx context.Context, pool []*Bridge) []Health {
 			continue
 		}
 		if h.Collapsed = counts[h.entrance()].Collapsed; h.Collapsed {
-			h.Verdict = Blocked
+			h.Verdict = Deserted
 		} else if h.Links > 0 {
 			h.Verdict = InUse
 		}
@@ -257,7 +257,7 @@ func (o Outages) Explain(found []Health) {
 			o[h.Host] = true
 		case h.Links > 0 && !h.fallen():
 			delete(o, h.Host)
-		case h.Verdict == Blocked && o[h.Host]:
+		case h.Verdict == Deserted && o[h.Host]:
 			found[i].Verdict = Unknown
 		}
 	}
@@ -273,8 +273,8 @@ func Total(found []Health) (all Count) {
 	return all
 }
 
-// Deserted warns if the bridges have lost their links all together. None then stands out as blocked, though all may be.
-func Deserted(found []Health) []string {
+// AllDeserted warns if the bridges have lost their links all together. None then stands out as blocked, though all may be.
+func AllDeserted(found []Health) []string {
 	all := Total(found)
 	if !all.fallen() {
 		return nil
@@ -287,9 +287,9 @@ func Deserted(found []Health) []string {
 func Warnings(found []Health) (warnings []string) {
 	told := make(map[string]bool)
 	for _, h := range found {
-		if h.Verdict == Blocked {
-			warnings = append(warnings, fmt.Sprintf("the bridge %s is probably blocked: it answers here, but has %d of its usual %d links. "+
-				"It looks the same if it was down for a while, or if its team is asleep", h.Host, h.Links, h.Usual))
+		if h.Verdict == Deserted {
+			warnings = append(warnings, fmt.Sprintf("the bridge %s is deserted: it answers here, but has %d of its usual %d links. "+
+				"The cause is unknown: it may be blocked, or have been down for a while, or its people may be asleep. Have one of them open its web site before you retire it", h.Host, h.Links, h.Usual))
 		}
 		if h.Problem != "" && !told[h.Problem] {
 			told[h.Problem], warnings = true, append(warnings, h.Problem)

@@ -164,7 +164,7 @@ func tryBridge(t *testing.T, server string) {
 		}
 	}
 
-	for verdict, count := range map[Verdict]Count{InUse: {Links: 10, Usual: 100}, Blocked: {Links: 9, Usual: 100, Collapsed: true}} {
+	for verdict, count := range map[Verdict]Count{InUse: {Links: 10, Usual: 100}, Deserted: {Links: 9, Usual: 100, Collapsed: true}} {
 		tally.counts.Store(&map[gate.Entrance]Count{gate.Entrance(b.ID()): count})
 		await(verdict)
 	}

@@ -53,12 +53,12 @@ func (f bridgeFindings) peopleAreThrough(census *ops.Census) bool {
 }
 
 func (v *view) addBridges(known findings) {
-	worstFirst := []bridges.Verdict{bridges.Blocked, bridges.Down, bridges.InUse, bridges.Unknown}
+	worstFirst := []bridges.Verdict{bridges.Deserted, bridges.Down, bridges.InUse, bridges.Unknown}
 	v.Bridges = slices.SortedStableFunc(slices.Values(known.bridges.health), func(a, b bridges.Health) int {
 		return cmp.Compare(slices.Index(worstFirst, a.Verdict), slices.Index(worstFirst, b.Verdict))
 	})
 	v.GatesAsked = known.bridges.asked
-	if deserted := bridges.Deserted(v.Bridges); deserted != nil && !known.bridges.peopleAreThrough(known.census) {
+	if deserted := bridges.AllDeserted(v.Bridges); deserted != nil && !known.bridges.peopleAreThrough(known.census) {
 		v.Warnings = append(v.Warnings, deserted...)
 	}
 	v.Warnings = append(v.Warnings, bridges.Warnings(v.Bridges)...)

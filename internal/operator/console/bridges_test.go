@@ -18,7 +18,6 @@ import (
 	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/ops/opstest"
 	"tideline.example/driftwood/internal/platform/gate"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/porttest"
 	"tideline.example/driftwood/roster"
 )
@@ -87,14 +86,14 @@ func (r *room) startCrossing() *crossing {
 	return c
 }
 
-func TestTheOnlyBridgeOfAGateIsSeenToBeBlockedEvenOnAPhone(t *testing.T) {
+func TestTheOnlyBridgeOfAGateIsSeenToBeDesertedEvenOnAPhone(t *testing.T) {
 	r := newRoom(t)
 	all := r.dealBridges(0)
 	all[1].links.Store(0)
 	r.open(r.Bundle)
 	r.must(chromedp.Do(r.browser, chromedp.EmulateViewport(280, 700)))
-	r.shows("#alarms", all[1].Host+" is probably blocked")
-	r.shows("#bridges", "probably blocked "+all[1].Host+" 0 24 .* in use .* in use ")
+	r.shows("#alarms", all[1].Host+" is deserted.* may be blocked")
+	r.shows("#bridges", "deserted "+all[1].Host+" 0 24 .* in use .* in use ")
 	if !r.is(`document.querySelector("#bridges .bad").getBoundingClientRect().right <= document.querySelector("#bridges").getBoundingClientRect().right`) {
 		t.Error("the state is cut off")
 	}
@@ -138,18 +137,20 @@ func TestABridgeThatWasSeenDownIsNotCalledBlockedWhenItIsBack(t *testing.T) {
 	r.open(r.Bundle)
 	r.shows("#bridges", "down "+c.Host)
 	c.down.Store(false)
-	r.shows("#bridges", "(unknown|blocked) "+c.Host)
-	r.lacks("main", "probably blocked")
+	r.shows("#bridges", "(unknown|deserted) "+c.Host)
+	r.lacks("main", "deserted")
 }
 
-func TestKnownABridgeThatItsPeopleHaveLeftIsNotCalledBlocked(t *testing.T) {
-	known.Bug(t, "A good bridge can show as probably blocked", "shows probably blocked")
+func TestABridgeThatItsPeopleHaveLeftIsNotCalledBlocked(t *testing.T) {
 	r := newRoom(t)
 	c := r.dealBridges(0)[0]
 	c.links.Store(0) // they sleep, or moved on in an outage that the console did not see
 	r.open(r.Bundle)
 	r.shows("#bridges", c.Host+" 0 24")
 	r.lacks("main", "probably blocked")
+	r.shows("#alarms", "The cause is unknown")
+	c.links.Store(usualLinks)
+	r.ceasesToShow("body", "deserted")
 }
 
 func TestARetiredBridgeIsShownUntilItsLastDeviceHasLeft(t *testing.T) {

@@ -163,3 +163,14 @@ func TestThePageSaysThatItsLinkIsOld(t *testing.T) {
 	r.is(`history.replaceState(null, "", "/the-secret-of-an-earlier-start/"), true`)
 	r.shows("#silence", "This link is old")
 }
+
+func TestADeviceThatOnlyBurnedRelaysHaveSeenIsNotCalledOffline(t *testing.T) {
+	r := newRoom(t)
+	r.open(r.Bundle)
+	r.shows("#adoption", "roster 1 2 2")
+	r.publish(r.Burn("c01-a", "c01-b", "c01-c"))
+	r.shows("#adopted", "roster 2 0 of 2")
+	r.is(typing("amina"))
+	r.shows("#found", "unheard from by its present relays")
+	r.lacks("#found", "offline")
+}

@@ -276,7 +276,7 @@ func (v *view) Presence(d ops.Device) string {
 	case d.Connected:
 		return "connected; last heard " + seen
 	case d.Seen.IsZero():
-		return "offline; unheard from by its present relays"
+		return "unknown; unheard from by its present relays" // it may be online with those that they replaced
 	}
 	return "offline; last seen " + seen
 }
