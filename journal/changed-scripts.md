@@ -202,7 +202,9 @@ Stalls of several disks at once are [an open bug](bugs/senders-pause-while-disks
 Ten more bytes in a letter left those odds about as they were, and moved their own seed among the failures. Both faults were already open for other links and wakes.
 So both keep their limits, try up to 60 seeds, and are expected to fail. `sendCancelledTextFromBackup` now calls `hideCancels` too.
 
-## Changes that nobody else has checked yet
+## Smaller changes
+
+The reviews of [stores](review-of-changed-checks-stores.md), [ways](review-of-changed-checks-ways.md), [order](review-of-changed-checks-order.md) and [the rest](review-of-changed-checks-last.md) have checked these.
 
 - Four tests relied on a full disk erasing a lost phone's mail ([what replaces them](bugs/passing-full-disk-erases-a-lost-phones-mail.md)).
 - A storm no longer begins by turning a relay hostile in a cell that has lost a disk and is not yet safe, and its operator no longer writes off files that only failed for a while ([why](bugs/four-seeds-of-moves.md)).
@@ -238,7 +240,7 @@ Two expected failures that tried seeds until one failed, for 300 relays and for 
 
 | Check | Change |
 | --- | --- |
-| `bug-ops-upgrade-needs-more-than-the-stated-room` | It leaves 528 KiB, where it left 256, since [the manual was wrong](bugs/upgrade-needs-more-than-the-stated-room.md). Nobody else has checked this. |
+| `bug-ops-upgrade-needs-more-than-the-stated-room` | It leaves 528 KiB, where it left 256, since [the manual was wrong](bugs/upgrade-needs-more-than-the-stated-room.md). [A review](review-of-changed-checks-last.md) has checked this. |
 | `TestAFileThatIsAwayKeepsItsRowThoughTheDamageIsForgotten` | It required the row to go, which was [the bug](bugs/a-week-gave-up-mail-that-was-away.md). |
 | `TestABackupWithDamagedKeysIsNeitherKeptNorRestored` | It spoils both copies of the identity, now that there are two. |
 | `TestARestoredRecipientSaysWhichPhotoItMissed` | Relays now set that file aside. Two tests in `relay/standby_files_test.go` check that its room is given back. |
@@ -247,4 +249,4 @@ Two expected failures that tried seeds until one failed, for 300 relays and for 
 
 ## A missed file may be set aside
 
-In `TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage` the owners now say that they lack the file, since it is lost only then. What it asserts is unchanged. Nobody else has checked this.
+In `TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage` the owners now say that they lack the file, since it is lost only then. What it asserts is unchanged, as [a review](review-of-changed-checks-last.md) has checked.

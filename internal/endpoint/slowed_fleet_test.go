@@ -39,14 +39,16 @@ func TestKnownABurnReachesAPhoneThatPostsToStrangersOnALinkThatHasFallen(t *test
 }
 
 func TestForgedRostersDoNotCrowdOutTheSearchOnASlowLink(t *testing.T) {
-	play(t, sim.Config{Cells: 20, Seed: 2}, func(s *stage) {
-		s.burnAmongForgers(longAndSlow)
-		handshakes := count(s, s.from, func(f *wire.Hello) bool { return len(f.Card) > 0 })
-		s.Await("the burn", minute, s.from.Current)
-		if *handshakes > 8 { // which is more than it needs to look for a way in
-			t.Errorf("it shook hands with %d relays", *handshakes)
-		}
-	})
+	for _, seed := range []uint64{1, 2} {
+		play(t, sim.Config{Cells: 20, Seed: seed}, func(s *stage) {
+			s.burnAmongForgers(longAndSlow)
+			handshakes := count(s, s.from, func(f *wire.Hello) bool { return len(f.Card) > 0 })
+			s.Await("the burn", minute, s.from.Current)
+			if *handshakes > 8 { // which is more than it needs to look for a way in
+				t.Errorf("it shook hands with %d relays", *handshakes)
+			}
+		})
+	}
 }
 
 func TestKnownTheOneRelayInReachIsFoundBehindATokenBucket(t *testing.T) {

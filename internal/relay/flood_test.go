@@ -151,7 +151,7 @@ func TestAStandbyThatReadsItsCellmatesLateSendsFewNotices(t *testing.T) {
 		}
 	}
 	n.AwaitReceived(sim.Soon, texts...)
-	if *acks > 2*len(texts) {
+	if *acks > len(texts)*7/4 { // 60 seeds take up to 1.61 for each
 		t.Errorf("%d texts took %d acks", len(texts), *acks)
 	}
 }

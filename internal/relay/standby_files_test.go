@@ -57,16 +57,20 @@ func fetchAfterATrial(t *testing.T, byCommand bool) {
 
 func TestAFileThatAStandbyMissedGivesUpItsRoom(t *testing.T) {
 	const size = 1_500_000
-	n, from, to := tryStandby(t, size, true)
-	leaveRoomForBlobs(n.Relays, size/2)
-	from.Start()
-	n.AwaitSaved(5*minute, from.SendFile(to, size))
+	for _, byCommand := range []bool{false, true} {
+		n, from, to := tryStandby(t, size, byCommand)
+		leaveRoomForBlobs(n.Relays, size/2)
+		from.Start()
+		n.AwaitSaved(5*minute, from.SendFile(to, size))
+	}
 }
 
 func TestAFileThatAStandbyMissedGoesAfterARostersLife(t *testing.T) {
-	n, _, _ := tryStandby(t, sim.PhotoSize, true)
-	grow(n, rostertest.MaxLife+2*day)
-	for _, r := range n.Relays {
-		n.Await("the file to go", 5*minute, func() bool { return r.BlobBytes() == 0 })
+	for _, byCommand := range []bool{false, true} {
+		n, _, _ := tryStandby(t, sim.PhotoSize, byCommand)
+		grow(n, rostertest.MaxLife+2*day)
+		for _, r := range n.Relays {
+			n.Await("the file to go", 5*minute, func() bool { return r.BlobBytes() == 0 })
+		}
 	}
 }

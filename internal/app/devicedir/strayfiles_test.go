@@ -138,6 +138,12 @@ func TestAStoreThatIsPutBackFindsItsFilesThoughAnotherHasRun(t *testing.T) {
 
 func TestAnEarlierStoreErasesNoFileOfALaterOne(t *testing.T) {
 	t.Parallel()
+	t.Run("copied at rest", func(t *testing.T) { putAnEarlierStoreBack(t, false) })
+	t.Run("copied as it runs", func(t *testing.T) { putAnEarlierStoreBack(t, true) })
+}
+
+func putAnEarlierStoreBack(t *testing.T, running bool) {
+	t.Parallel()
 	dir, _ := withMail(t)
 	text, earlier, later := bytes.Repeat([]byte("a long text "), 20_000), t.TempDir(), t.TempDir()
 	copyStore := func(from, to string) {
@@ -145,10 +151,13 @@ func TestAnEarlierStoreErasesNoFileOfALaterOne(t *testing.T) {
 			dt.Check(os.WriteFile(filepath.Join(to, name), dt.Must(os.ReadFile(filepath.Join(from, name))), 0o600))
 		}
 	}
+	copyStore(dir, earlier)
 	d := dt.Must(open(hasty(dir, first)))
 	dt.Must(d.Send(t.Context(), "bilal", []byte("A report follows"), ""))
-	dt.Check(d.Delete(t.Context())) // which leaves the files at rest
-	copyStore(dir, earlier)
+	if running {
+		dt.Check(d.Delete(t.Context())) // which leaves the files at rest
+		copyStore(dir, earlier)
+	}
 	dt.Must(d.Send(t.Context(), "bilal", text, ""))
 	dt.Check(d.Close())
 	files := bulkFiles(dir)

@@ -92,7 +92,7 @@ func (n *Network) living() []*Device {
 func (n *Network) outstanding(messages []*Message) (debts []string) {
 	for _, m := range messages {
 		to, from := n.Bearers[m.To], m.From
-		if to.Destroyed || to.Revoked || m.cancelled || (m.givenUp && !m.Saved) {
+		if to.Destroyed || to.Revoked || m.cancelled || (m.givenUp && !m.Saved && !m.isHeldWholeFor(to)) {
 			continue
 		}
 		sending := !from.Destroyed && !from.Revoked
@@ -118,6 +118,11 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 		}
 	}
 	return debts
+}
+
+// isHeldWholeFor reports whether two relays hold a long text's letter to that phone, and two its body.
+func (m *Message) isHeldWholeFor(to *Device) bool {
+	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == to && len(l.synced) >= 2 && !l.wasGivenUpUnsaved() })
 }
 
 // leavesFileToCopy reports whether a message went to a copy of the device, which stopped before it had answered for a file.
