@@ -93,3 +93,20 @@ func TestAStalledRelayIsDialledJustOftenEnough(t *testing.T) {
 		s.Await("the roster", minute, s.from.Current)
 	})
 }
+
+// P3 does not wait for a link, which the last of so many devices lack for minutes.
+func TestARosterReachesEveryDeviceDuringAMassStart(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 4, Devices: 200})
+	slowDoors(n, 50_000)
+	for _, d := range n.Devices {
+		d.Kill()
+	}
+	n.Confine(n.Mirror)
+	n.Confine(n.Recovery)
+	n.Renew()
+	n.Publish()
+	for _, d := range n.Devices {
+		d.Start()
+	}
+	sim.AwaitRoster(n, minute, n.Devices...)
+}

@@ -15,7 +15,12 @@ After a minute, under 4 messages a second were saved, and a roster took up to 16
 | A roster waited behind all other frames. | A relay asks the peers that are behind by datagram. |
 | A device whose proofs were late shook hands with every relay in turn, 15 a minute. | After eight that let it in to no avail, that falls to one in 48 s. |
 
-In the same run the slowest roster then took 35 s, about 50 messages a second were saved, and no promise was broken. Each figure is of one run, on a machine that had other work too.
+| Seed | The slowest roster, before | After | Saved in three minutes, before | After |
+| --- | ---: | ---: | ---: | ---: |
+| 1 | 162 s | 35 s | 2,201 | 7,111 |
+| 2 | 139 s | 22 s | 6,191 | 17,265 |
+
+Each figure is of one run, on a machine that had other work too. Seed 1 had a first form of the fix. Both runs with it kept every promise, and neither did before.
 Nothing was run with the 200,000 and the million devices of K25 and K24.
 
 **Cost.** One `Echo` every 20 s on a busy link between relays. If only TCP is cut between two relays, the detour comes when the kernel gives the link up, after a minute or so, and not after 30 s.
@@ -31,3 +36,4 @@ Nothing was run with the 200,000 and the million devices of K25 and K24.
 
 A cell of 50,000 needs 42 s for its first handshakes, and `TestKnownEveryDeviceHasALinkAMinuteAfterAMassStart` allows 76 from the first start. Each refusal for every device adds 10 s, and a device starts with three calls.
 So only a device that called one relay at a time, by appointment, could pass. One lying relay could then keep any device waiting for a minute. That was not built.
+A device gets the roster without a link, by datagram or from a mirror: `TestARosterReachesEveryDeviceDuringAMassStart`.
