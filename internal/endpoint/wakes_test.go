@@ -8,7 +8,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -344,11 +343,76 @@ func TestShortWakesOnAThinLinkShowSavedBesideASilentRelay(t *testing.T) {
 	}
 }
 
-func TestKnownShortWakesShowSavedBesideTheSilent(t *testing.T) {
-	known.Bug(t, "Wakes of half a minute may never show mail as saved", `wake \d showed nothing as saved`)
-	expectShortWakesToSave(t, 4, "a relay")
-	expectShortWakesToSave(t, 4, "a mirror")
-	expectShortWakesToSave(t, 8, "a mirror")
+// Each wake sends another message, and none is long enough for a whole search.
+func TestShortWakesAddUpToSavedBesideTheSilent(t *testing.T) {
+	for _, c := range []struct {
+		link   link
+		awake  time.Duration
+		size   int
+		within int // wakes
+	}{{link{second, 4}, 28 * second, 100, 6}, {lte, 28 * second, 100, 2}, {lte, 10 * second, 5000, 6}} {
+		for _, silent := range []string{"a relay", "a mirror"} {
+			t.Run(fmt.Sprint(silent, c), func(t *testing.T) {
+				eachSleep(t, sim.Config{Cells: 3}, func(s *stage, sleep sleep) {
+					d := s.from
+					s.put(c.link, d)
+					s.Confine(map[string]sim.Party{"a relay": s.foreign(d)[4], "a mirror": s.Mirror}[silent])
+					var sent []*sim.Message
+					for wake := 1; wake <= c.within+3; wake++ {
+						sleep.begin(d)
+						s.Run(2 * minute)
+						sleep.end(d)
+						sent = append(sent, d.Send(s.to, c.size))
+						if s.Run(c.awake); wake >= c.within && !sent[wake-c.within].Saved {
+							s.t.Errorf("wake %d did not show %v as saved", wake, sent[wake-c.within])
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// The first message has its receipts from before the burn, and the second has not.
+func TestAnEarlierMessagesWaitDoesNotShortenThatOfALaterOne(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		d := s.from
+		s.to.Kill()
+		d.Kill()
+		cut := s.Sever(d, s.Mirror)
+		d.Start()
+		first := d.Send(s.to, 100)
+		s.Never("it was saved early", 35*second, func() bool { return first.Saved })
+		d.Kill()
+		cut.Heal()
+		s.hideAtASlowMirrorAlone()
+		d.Start()
+		s.expectRosterFirst(100, minute)
+	})
+}
+
+func TestAMessageWhoseWaitIsNearlyOverStillNeedsItsWakesSearch(t *testing.T) {
+	for _, noDatagrams := range []bool{false, true} {
+		eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
+			d := s.from
+			d.NoDatagrams = noDatagrams
+			sleep.begin(d)
+			s.Sever(d, s.Mirror)
+			s.Run(2 * minute)
+			sleep.end(d)
+			m := d.Send(s.to, 100)
+			s.Never("it was saved early", 38*second, func() bool { return m.Saved })
+			sleep.begin(d)
+			s.hideAtOneRelay(d, s.foreign(d)[4])
+			s.foreign(d)[4].Delay = second
+			s.Run(2 * minute)
+			sleep.end(d)
+			s.Await("the roster", 20*second, func() bool { return m.Saved || d.Current() })
+			if !d.Current() {
+				s.t.Error("it showed mail as saved under the old roster")
+			}
+		})
+	}
 }
 
 // SyncUntil looks again only at an event.

@@ -11,6 +11,7 @@
 //	guests.go   judges those dials, and finds another way in for a device without a proof
 //	mirrors.go  polls the mirrors
 //	linger.go   says how long a short command stays for the search
+//	tally.go    adds up a message's wait for the search over short wakes
 package fresh
 
 import (
@@ -19,6 +20,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -26,7 +28,7 @@ import (
 // Hooks connect a Monitor to the rest of the endpoint.
 type Hooks struct {
 	KeepingAlive func(*links.Path) // a keep-alive is about to wake the radio
-	Regained     func()            // it has a good proof again, or a search is complete
+	Regained     func()            // it has a good proof again, or a search has come further
 	MayResume    func()            // uploads that waited for a proof need wait no longer
 	Changed      func()            // the device's status may have changed
 }
@@ -78,6 +80,12 @@ func (m *Monitor) Checked() bool {
 // Searched reports whether the device has looked everywhere for a newer roster, lately enough for P3. If not it
 // does so, and then calls Hooks.Regained.
 func (m *Monitor) Searched() bool { return m.search.demand() }
+
+// WaitedOut stands in for Searched, for a letter that has all its receipts. It reports whether the silent have had their
+// time since then, in all wakes together. The caller stores the wait if this changes it. Hooks.Regained says when to ask again.
+func (m *Monitor) WaitedOut(wait *rows.SearchWait, letter wire.Ref) bool {
+	return m.search.waitedOut(wait, letter)
+}
 
 // Searching reports whether a device that has just started should stay, since it may yet learn of a roster, or the time.
 func (m *Monitor) Searching() bool { return m.search.lingering() }

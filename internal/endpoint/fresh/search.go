@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
 )
 
 // A phase is the state of the search as a whole.
@@ -51,6 +52,7 @@ type search struct {
 
 	progress
 	linger
+	tally      tally
 	brief      bool          // the device stops once its work is done, and somebody sits waiting for that
 	phaseAt    time.Duration // when the phase began
 	brokenAt   time.Duration // the latest start, sleep, change of network or gap in the proofs
@@ -78,6 +80,7 @@ func (s *search) start(brief bool) {
 	s.sweep.followRoster() // first, so that no relay seems to have been listed since the start
 	now := s.env.Now()
 	s.brief, s.since, s.brokenAt, s.wokeAt = brief, now, now, now
+	record.Get(s.env.Store, tallyKey, &s.tally)
 	s.startLinger()
 	s.roll.start()
 	s.mirrors.startedAt = now
@@ -180,6 +183,7 @@ func (s *search) step() {
 	}
 	s.reviewLinger()
 	s.advance()
+	s.reviewTally()
 	s.links.Dialer().Review()
 }
 
@@ -267,7 +271,7 @@ func (s *search) advance() {
 			s.env.Keeper.NoteUnfinished(false)
 		}
 		s.finish()
-	case s.phase == checkingLink && s.monitor.askedAt >= s.phaseAt:
+	case s.linkWorked():
 		if !s.brief { // a command makes do with two usual dials
 			s.sweep.oweWholeTime()
 		}

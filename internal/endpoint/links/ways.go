@@ -17,6 +17,7 @@ type Dialer interface {
 	Demoted(host.Link) bool
 	InLine(host.Link) bool
 	Crowded() bool
+	HasChoice() bool
 	Undecided() bool
 	Indirect() bool
 	Spread() time.Duration
@@ -32,6 +33,7 @@ func (directly) Timing(_ host.Link, took time.Duration) (_, _ time.Duration) { r
 func (directly) Demoted(host.Link) bool                                      { return false }
 func (directly) InLine(host.Link) bool                                       { return false }
 func (directly) Crowded() bool                                               { return false }
+func (directly) HasChoice() bool                                             { return false }
 func (directly) Undecided() bool                                             { return false }
 func (directly) Indirect() bool                                              { return false }
 func (directly) Spread() time.Duration                                       { return 0 }

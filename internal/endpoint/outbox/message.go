@@ -77,6 +77,7 @@ type waitingRow struct {
 
 	nearbyAcks []wire.Answer // of its letter and claims, that no owner has had a part in; see kept.go
 	where      report.Whereabouts
+	searchWait rows.SearchWait
 }
 
 func (m *message) Code(c *wire.Coder) {
@@ -107,6 +108,9 @@ func (m *message) Code(c *wire.Coder) {
 	if c.More() {
 		c.Uint(&m.writtenIn.boot)
 		wire.Int(c, &m.writtenIn.uptime, math.MaxInt64)
+	}
+	if c.More() {
+		m.searchWait.Code(c)
 	}
 }
 

@@ -37,6 +37,8 @@ type Freshness interface {
 	// Searched reports whether mail may be called saved on them. If not, CountReceipts follows once it may.
 	// Nothing that lets mail leave should wait for it, since a phone's wake may end sooner.
 	Searched() bool
+	// WaitedOut reports the same of one letter that has all its receipts, by the wait that it has stored.
+	WaitedOut(wait *rows.SearchWait, letter wire.Ref) bool
 	// MayUpload reports whether the roster and the clock allow letters to leave.
 	MayUpload() bool
 }

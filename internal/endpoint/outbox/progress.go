@@ -29,11 +29,10 @@ func (o *Outbox) markSaved(s *stream, upTo uint64) {
 // vouch is where a message becomes saved, and reports whether it has. That takes a letter that is saved or acknowledged, and
 // the present owners' receipts for every claim that is open. Those of former owners don't add up with theirs.
 func (o *Outbox) vouch(m *message) bool {
-	lacksReceipts := func(c *claim) bool { return c.open() && !c.current }
-	if m.state() != report.Queued || (m.stage < vouchedFor && !m.isSavedAhead()) || slices.ContainsFunc(m.claims, lacksReceipts) {
+	if m.state() != report.Queued || (m.stage < vouchedFor && !m.isSavedAhead()) || m.lacksClaimReceipts() {
 		return false
 	}
-	if !o.parts.Fresh.Vouched() || !o.parts.Fresh.Searched() || (m.stage < vouchedFor && !o.hasSoundDates(m.stream)) {
+	if !o.parts.Fresh.Vouched() || !(o.parts.Fresh.Searched() || o.waitedOut(m)) || (m.stage < vouchedFor && !o.hasSoundDates(m.stream)) {
 		return false
 	}
 	if len(m.claims) > 0 && !slices.ContainsFunc(m.claims, (*claim).open) {
@@ -57,6 +56,39 @@ func (o *Outbox) vouch(m *message) bool {
 		o.showSaved(m)
 	})
 	return true
+}
+
+func (m *message) lacksClaimReceipts() bool {
+	return slices.ContainsFunc(m.claims, func(c *claim) bool { return c.open() && !c.current })
+}
+
+// waitedOut is for a message that lacks only the search for a newer roster. Its wait for that outlasts a restart.
+func (o *Outbox) waitedOut(m *message) bool {
+	const rowBytes = 512
+	before := m.searchWait
+	over := o.parts.Fresh.WaitedOut(&m.searchWait, m.ref)
+	if m.searchWait != before && o.env.Store.Take(rowBytes) {
+		m.save(o.env.Store)
+	}
+	return over
+}
+
+// searchedUpTo is how far the search lets a stream's letters be saved, of those up to a position that have their receipts.
+func (o *Outbox) searchedUpTo(s *stream, upTo uint64) uint64 {
+	letters := s.between(s.saved, upTo)
+	if len(letters) == 0 || o.parts.Fresh.Searched() {
+		return upTo
+	}
+	searched, unbroken := s.saved, true
+	for _, m := range letters {
+		switch over := !m.lacksClaimReceipts() && o.waitedOut(m); {
+		case over && unbroken:
+			searched = m.pos
+		case !slices.ContainsFunc(m.claims, (*claim).open): // a text never waits for an attachment
+			unbroken = false
+		}
+	}
+	return searched
 }
 
 // isSavedAhead reports whether a letter has its receipts before earlier ones have theirs. Its owners then hold all that

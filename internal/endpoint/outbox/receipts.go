@@ -122,8 +122,8 @@ func (x *transmitter) countReceipts(s *stream) {
 	if s.standing != addressed || !x.fresh.Vouched() {
 		return
 	}
-	upTo := x.outbox.claimer.savable(s)
-	if len(s.between(s.saved, upTo)) > 0 && x.fresh.Searched() && x.outbox.hasSoundDates(s) {
+	upTo := x.outbox.searchedUpTo(s, x.outbox.claimer.savable(s))
+	if len(s.between(s.saved, upTo)) > 0 && x.outbox.hasSoundDates(s) {
 		x.outbox.markSaved(s, upTo)
 	}
 	for _, m := range s.between(s.confirmed, slices.Max(s.reached[:])) {

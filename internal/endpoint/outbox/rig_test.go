@@ -43,8 +43,11 @@ type rig struct {
 // A gate stands in for the freshness monitor.
 type gate struct{ shut, unvouched bool }
 
-func (g *gate) Vouched() bool   { return !g.unvouched }
-func (g *gate) Searched() bool  { return true }
+func (g *gate) Vouched() bool  { return !g.unvouched }
+func (g *gate) Searched() bool { return true }
+
+func (g *gate) WaitedOut(*rows.SearchWait, wire.Ref) bool { return false }
+
 func (g *gate) MayUpload() bool { return !g.shut }
 
 // A phone is a recipient's keys.

@@ -47,6 +47,7 @@ const (
 	LegacyTables = 0xa0 // and those up to 0xa7; package legacy also lists the tables that earlier releases used
 	VersionTable = 0xa8
 	DealTable    = 0xa9 // one row; see package ways
+	SearchTable  = 0xaf // see package fresh
 )
 
 // The outbox's tables of how far its mail has come. Package outbox declares their rows.

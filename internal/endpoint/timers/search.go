@@ -21,6 +21,8 @@ const (
 	Unbroken = time.Minute
 	// SearchTick is how often a search looks at the clock. An alarm that rings Overslept late shows a sleep.
 	SearchTick, Overslept = 2 * time.Second, 2 * time.Second
+	// Recount is how often messages that wait for a search are looked at, and how much of their wait a crash may lose.
+	Recount = time.Second
 	// Overdue is how long after a relay was last heard from the next run would be late, if it began afresh.
 	Overdue = KeepAlive + 4*time.Second
 )

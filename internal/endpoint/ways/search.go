@@ -52,11 +52,12 @@ func (s *Set) Start(brief bool) {
 
 func (s *Set) enter(next state) { s.state, s.stateAt = next, s.Now() }
 
-func (s *Set) hasChoice() bool { return s.state != stopped && (len(s.usual) > 1 || s.onlyIndirect()) }
+// HasChoice reports whether the device has any other way than the direct one.
+func (s *Set) HasChoice() bool { return s.state != stopped && (len(s.usual) > 1 || s.onlyIndirect()) }
 
 // Review makes the changes of state that are due. Call it when the Outlook may have changed.
 func (s *Set) Review() {
-	if !s.hasChoice() {
+	if !s.HasChoice() {
 		return
 	}
 	outlook := s.hooks.Outlook()

@@ -182,7 +182,7 @@ func (s *Set) restoreOrder() {
 
 // NetworkChanged forgets what held only for the last network.
 func (s *Set) NetworkChanged() {
-	if s.hasChoice() { // or a mirror's silence on the last network would send the device to its bridges on this one
+	if s.HasChoice() { // or a mirror's silence on the last network would send the device to its bridges on this one
 		s.EndFetches(s.direct.url)
 		s.tryAgain()
 	}

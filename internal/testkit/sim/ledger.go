@@ -55,6 +55,8 @@ type Letter struct {
 	keyless bool // it has come to a store without the seed, for which it is as good as garbled
 	leftAt  time.Duration
 	synced  []*Relay // that have ever had this very sealing on their disks
+
+	senderHadRun time.Duration // when the second did
 }
 
 // A parcel is a message on its way to one phone. Any of its sealings for that phone will bring it there.

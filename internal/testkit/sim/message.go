@@ -280,7 +280,7 @@ func (d *Device) vouched(m *Message, relays []string) {
 	if relays != nil {
 		d.Net.Logf("%s is seen saved by %v", m, relays)
 		m.Saved, m.savedIn = true, d.Net.keepingFor(m.To)
-		if !d.Endpoint.Searched() {
+		if !d.Endpoint.Searched() && !m.hasWaitedForTheSilent() {
 			d.Net.Failf("P2: %s is called saved before its sender has searched for a newer roster", m)
 		}
 		d.Net.checkSaved(m, relays)

@@ -48,6 +48,13 @@ func (n *Network) notePaths() {
 	n.pathsSince = open
 }
 
+// hasWaitedForTheSilent reports whether its sender has been awake for a silent mirror's whole time since two relays had the letter.
+func (m *Message) hasWaitedForTheSilent() bool {
+	const wholeTime = 40 * time.Second
+	l := m.current()
+	return l != nil && m.From.Ran() >= l.senderHadRun+wholeTime
+}
+
 // checkSearched fails if a message is called saved after its sender has had an honest path for P3's minute.
 func (n *Network) checkSearched(m *Message) {
 	d, sources := m.From, []*world.Node{n.Mirror}

@@ -48,6 +48,8 @@ type Node struct {
 	heir    *Node // that has taken its address
 	boots   int
 	booted  time.Duration
+	wokeAt  time.Duration  // when its program last started or was woken
+	ran     time.Duration  // before that
 	dark    bool           // it has no power, so it does not even refuse connections
 	tickets map[*Node]bool // whom it has one for; each is used once, and outlasts a restart
 }
@@ -88,7 +90,7 @@ func (n *Node) Start(build func(*Process) host.Machine) {
 		n.boots++
 	}
 	p := &Process{node: n, world: n.world, began: n.world.now, fetched: make(map[string][]byte)}
-	p.Store, n.process = openStore(p), p
+	p.Store, n.process, n.wokeAt = openStore(p), p, n.world.now
 	p.machine = build(p)
 	p.Store.seal()
 }
@@ -149,8 +151,18 @@ func (n *Node) Pause() {
 
 func (n *Node) noteRan() {
 	if !n.process.paused {
-		n.RanUntil = n.world.now
+		n.RanUntil, n.ran = n.world.now, n.Ran()
 	}
+}
+
+const longestStall = 4 * time.Second
+
+// Ran is how long its programs have been awake, in all. A pause of up to longestStall is no sleep.
+func (n *Node) Ran() time.Duration {
+	if !n.Up() || n.Paused() {
+		return n.ran
+	}
+	return n.ran + n.world.now - n.wokeAt
 }
 
 // Resume wakes it.
@@ -160,8 +172,11 @@ func (n *Node) Resume() {
 	}
 	p := n.process
 	n.world.Logf("%s is woken", n)
+	if paused := n.world.now - n.RanUntil; paused <= longestStall {
+		n.ran += paused
+	}
 	overdue := p.overdue
-	p.paused, p.overdue = false, nil
+	p.paused, p.overdue, n.wokeAt = false, nil, n.world.now
 	for _, e := range overdue {
 		p.handle(e)
 	}
