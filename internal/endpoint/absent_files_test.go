@@ -57,6 +57,26 @@ func TestAFileThatWaitsInACampIsNotGivenUp(t *testing.T) {
 	})
 }
 
+func TestAFileThatAwaitsItsTurnInAPouchIsNotGivenUp(t *testing.T) {
+	eachCarrier(t, sim.Config{}, func(t *testing.T, o *outpost, trip func()) {
+		var sent []*sim.Message
+		for range 5 {
+			sent = append(sent, o.member.SendFile(o.town, 400_000))
+		}
+		trip()
+		for _, node := range append(sim.NodesOf(o.Relays), sim.NodesOf(o.Devices)...) {
+			node.Skew = 5 * day
+		}
+		boot(o.town, 5*day)
+		o.Run(5 * minute)
+		for _, m := range sent {
+			if file := o.town.Attachments(m)[0]; file.State == report.Lost {
+				t.Fatalf("after five days %v has the file %+v", m, file)
+			}
+		}
+	})
+}
+
 func TestAFileWhoseSenderIsLostStillShowsAsLostAfterThreeDays(t *testing.T) {
 	n, from, to, _ := sim.StartOnRadio(t, sim.Config{Cells: 2}, "sender")
 	m := from.SendFile(to, 10*sim.PhotoSize)

@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // besideAnUplink plays a camp of two, of which only the first is online.
@@ -45,6 +46,26 @@ type countingGate struct{ loans int }
 func (g *countingGate) Grant(*card.Card) *wire.Loan { g.loans++; return &wire.Loan{} }
 func (*countingGate) Revoke(*card.Card)             {}
 func (*countingGate) HangUp()                       {}
+
+type openGate struct{ countingGate }
+
+func (*openGate) Grant(*card.Card) *wire.Loan { return &wire.Loan{Port: 443, Path: "/loan", Pin: "pin"} }
+
+func TestLendersWithoutAnUplinkHideNoneThatHasOne(t *testing.T) {
+	play(t, sim.Config{Cells: 2, Devices: 9}, func(s *stage) {
+		borrower, lenders, town := s.Devices[0], s.Devices[1:8], s.Devices[8]
+		s.NewCamp(s.Devices[:8]...).Isolate(s.Devices[:7]...)
+		for _, lender := range lenders {
+			lender.Passes = func(*world.Node) world.Passage { return world.Carries }
+			s.On(lender, func() {
+				lender.Endpoint.Lend(new(openGate))
+				lender.Camp.Advertise(lender)
+			})
+			s.Run(10 * second)
+		}
+		s.AwaitReceived(minute, borrower.Send(town, 100))
+	})
+}
 
 func TestALenderGivesARevokedPhoneNoLoan(t *testing.T) {
 	besideAnUplink(t, func(s *stage, lender, stolen *sim.Device) {

@@ -8,4 +8,8 @@
 
 **Cause.** `Loans.setTaken` passes on only the four oldest loans, and one that fails never makes way. A lender grants a loan whether or not it has an uplink, or any of its cap left.
 
-Open.
+**Fix.** The limit is gone. The ways try every lender in turn, and keep the one that works in front.
+
+**Cost.** Each lender that hangs adds about 3 s to the first search.
+
+**Test.** `TestLendersWithoutAnUplinkHideNoneThatHasOne`.

@@ -10,4 +10,10 @@ third photo as `lost`, and half a day later erased its message. The next pouch b
 **Cause.** `packing.addMail` adds a fresh claim only if its blob fits too. The owners so have the letter and no claim, which the recipient takes for a lost sender.
 [The earlier fix](a-file-that-waited-in-a-camp-was-given-up.md) covers only files that are too large for any pouch.
 
-Open.
+**Fix.** A new letter sets room aside for all its claims, and they go in ahead of any file. Each later pouch with room to spare offers them again, which keeps them for 30 more days.
+
+**Cost.** A pouch that is full of letters with files holds fewer of them.
+
+**Not chosen.** Putting every open claim first would let the claims of a few posts to large teams keep their own photos out for good.
+
+**Test.** `TestAFileThatAwaitsItsTurnInAPouchIsNotGivenUp`.

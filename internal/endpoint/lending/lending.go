@@ -16,9 +16,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// mostLenders bounds the time that a device spends on trying them.
-const mostLenders = 4
-
 // A Gate carries a lender's borrowers. It is called on the loop, and must not wait.
 type Gate interface {
 	// Grant lets a phone use the gate until Revoke, and says how.
@@ -124,9 +121,10 @@ func (l *Loans) Left(m *members.Member) {
 	}
 }
 
+// setTaken passes every loan on, since only a try shows which lender has an uplink.
 func (l *Loans) setTaken(all []taken) {
 	var urls []string
-	for _, t := range all[:min(len(all), mostLenders)] {
+	for _, t := range all {
 		urls = append(urls, t.url)
 	}
 	l.taken = all

@@ -128,10 +128,16 @@ func (p *packing) addMail() {
 	p.addLetters(names, false)
 	p.load.Room += p.forClaims
 	fresh, repeated := p.claimsInTurn(names)
-	fresh = slices.DeleteFunc(fresh, func(claim *wire.OfferClaim) bool { return p.staged[claim.Claim.Blob] && p.load.Add(claim) })
+	offered := make(map[*wire.OfferClaim]bool)
+	offer := func(claim *wire.OfferClaim) { offered[claim] = offered[claim] || p.load.Add(claim) }
+	for _, claim := range slices.Concat(fresh, repeated) {
+		if p.added[claim.Claim.Message] {
+			offer(claim)
+		}
+	}
 	for _, claim := range fresh {
 		if p.stage(claim.Claim.Blob) {
-			p.load.Add(claim)
+			offer(claim)
 		}
 	}
 	p.load.Within(max(p.load.Room-roomForRepeats, 0), func() {
@@ -140,8 +146,8 @@ func (p *packing) addMail() {
 		}
 	})
 	p.addLetters(names, true)
-	for _, claim := range repeated {
-		p.load.Add(claim) // for its ack, even if its blob finds no room
+	for _, claim := range slices.Concat(repeated, fresh) {
+		offer(claim) // for its ack, or to keep the owners waiting for a blob that finds no room
 	}
 	for _, claim := range repeated {
 		if b := claim.Claim.Blob; (claim.Body || b.Size <= pouch.MaxBlob) && !p.stage(b) {
@@ -168,12 +174,25 @@ func (x *Service) owedBody(letter wire.ID) (body wire.Blob, owed bool) {
 	return body, has && !(x.Outbox.WasAtRelays(letter) && slices.Contains(x.log.carried, markOf(body)))
 }
 
-// addBody also sets room aside for its claim, which opens only once its letter has left.
-func (p *packing) addBody(body wire.Blob) (added bool) {
-	const claimSize, letterSize = 1 << 10, 8 << 10
-	p.load.Within(max(p.load.Room-claimSize-letterSize, 0), func() { added = p.load.Room > 0 && p.stage(body) })
+// addLetter sets room aside for a new letter's claims, which open only once it has left. They must ride with it even if
+// their blobs cannot, since a recipient gives up on a file that its owners do not expect.
+func (p *packing) addLetter(f *wire.Upload, repeat bool) (added bool) {
+	const claimSize, letterSize = 512, 8 << 10
+	forClaims := 0
+	if !repeat {
+		forClaims = claimSize * p.Outbox.CountClaims(f.Letter.ID)
+	}
+	if body, owed := p.owedBody(f.Letter.ID); owed {
+		p.load.Within(max(p.load.Room-forClaims-letterSize, 0), func() { added = p.load.Room > 0 && p.stage(body) })
+		if !added {
+			p.unfinished = append(p.unfinished, body)
+			return false
+		}
+	}
+	p.load.Within(max(p.load.Room-forClaims, 0), func() { added = p.load.Add(f) })
 	if added {
-		p.load.Room, p.forClaims = p.load.Room-claimSize, p.forClaims+claimSize
+		p.load.Room, p.forClaims = p.load.Room-forClaims, p.forClaims+forClaims
+		p.added[f.Letter.ID], p.letters = true, append(p.letters, f.Letter.ID)
 	}
 	return added
 }
@@ -193,17 +212,7 @@ func (p *packing) addLetters(names []string, repeats bool) {
 		_, owed := p.owedBody(ref.ID)
 		return p.added[ref.ID] || (p.Outbox.WasAtRelays(ref.ID) && !owed) != repeats
 	}
-	take := func(f *wire.Upload) bool {
-		if body, owed := p.owedBody(f.Letter.ID); owed && !p.addBody(body) {
-			p.unfinished = append(p.unfinished, body)
-			return false
-		}
-		if !p.load.Add(f) {
-			return false
-		}
-		p.added[f.Letter.ID], p.letters = true, append(p.letters, f.Letter.ID)
-		return true
-	}
+	take := func(f *wire.Upload) bool { return p.addLetter(f, repeats) }
 	for _, share := range []int{p.load.Room / max(len(names), 1), pouch.Room} {
 		for _, name := range names {
 			p.load.Within(share, func() { p.Outbox.Carry(name, skip, take) })
