@@ -95,7 +95,7 @@ func (p *packing) addAcksAndQuestions(acks []*wire.Acknowledge) {
 	}
 }
 
-// namesToCheck lists those whose cards the device lacks, and then its latest correspondents, who may have been revoked.
+// namesToCheck lists those whose cards the device lacks, and then some signers and its latest correspondents, who may have been revoked.
 func (p *packing) namesToCheck() (names []string) {
 	add := func(name string) {
 		if len(names) < pouch.MaxNames && !slices.Contains(names, name) {
@@ -106,6 +106,10 @@ func (p *packing) namesToCheck() (names []string) {
 		if p.Cards.Usable(name) == nil && len(names) < pouch.MaxNames*3/4 {
 			add(name)
 		}
+	}
+	signers := p.Signers()
+	for _, name := range signers[:min(len(signers), pouch.MaxNames/8)] {
+		add(name)
 	}
 	for _, name := range slices.Concat(p.Index.List(0, pouch.MaxNames), p.Cards.Names("", pouch.MaxNames)) {
 		if p.Cards.Known(name) {
