@@ -49,7 +49,9 @@ func (*countingGate) HangUp()                       {}
 
 type openGate struct{ countingGate }
 
-func (*openGate) Grant(*card.Card) *wire.Loan { return &wire.Loan{Port: 443, Path: "/loan", Pin: "pin"} }
+func (*openGate) Grant(*card.Card) *wire.Loan {
+	return &wire.Loan{Port: 443, Path: "/loan", Pin: "pin"}
+}
 
 func TestLendersWithoutAnUplinkHideNoneThatHasOne(t *testing.T) {
 	play(t, sim.Config{Cells: 2, Devices: 9}, func(s *stage) {
