@@ -9,4 +9,8 @@
 **Cause.** `log.settle` keeps one stub for each carrier, and to the member both sticks are one courier. So the quicker stick's replies erased the key to the slower one's.
 [The earlier fix](the-slower-stick-brought-nothing.md) covers only a member who swaps for herself.
 
-Open.
+**Fix.** Beside each carrier's last stub, a device keeps those of up to 64 earlier pouches that a courier took and that have had no replies.
+
+**Cost.** Their reply keys stay on the phone until no carrier can have those pouches any more.
+
+**Test.** `TestTheSlowerOfACouriersTwoSticksBringsItsMail`.

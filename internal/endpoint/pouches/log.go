@@ -21,14 +21,15 @@ const mostStubs = 4096
 
 // A stub is what a device keeps of a pouch that it has made, for as long as a reply to it may come.
 type stub struct {
-	number  uint64
-	id      pouch.ID
-	madeAt  time.Time
-	keys    []replyKey
-	echoed  [sha256.Size]byte // of the frames that each reply must repeat
-	blobs   []blobMark        // that ride in it
-	courier roster.Key        // that has said that it keeps the pouch, or zero
-	settled bool              // two relays have replied to it or to a later one, or have had links since
+	number   uint64
+	id       pouch.ID
+	madeAt   time.Time
+	keys     []replyKey
+	echoed   [sha256.Size]byte // of the frames that each reply must repeat
+	blobs    []blobMark        // that ride in it
+	courier  roster.Key        // that has said that it keeps the pouch, or zero
+	settled  bool              // two relays have replied to it or to a later one, or have had links since
+	answered bool              // they have replied to this very one
 }
 
 type replyKey struct {
@@ -43,7 +44,7 @@ func (s *stub) Code(c *wire.Coder) {
 	wire.List(c, &s.keys, len(roster.Cell{}.Relays), func(k *replyKey, c *wire.Coder) { c.Fixed(k.relay[:]); c.Fixed(k.key[:]) })
 	c.Fixed(s.echoed[:])
 	c.Fixed(s.courier[:])
-	c.Flags(&s.settled)
+	c.Flags(&s.settled, &s.answered)
 	codeMarks(c, &s.blobs)
 }
 
@@ -188,20 +189,25 @@ func (l *log) noteAnswered(s *stub, outcome trouble) {
 		l.carried = append(slices.DeleteFunc(l.carried, func(m blobMark) bool { return slices.Contains(s.blobs, m) }), s.blobs...)
 		l.carried = l.carried[max(len(l.carried)-mostMarks, 0):]
 	}
-	l.repliedAt = l.env.Keeper.Now()
+	l.repliedAt, s.answered = l.env.Keeper.Now(), true
+	l.put(s)
 	l.settle(s.number, outcome)
 }
 
 // settle awaits no more replies to the pouches up to a number. But each carrier's last keeps its stub, since that
 // carrier may still be in town, and fetch mail that is newer than any which the device has.
+// A courier may have sent earlier ones on by slower sticks, so a few that have had no replies keep theirs too.
 func (l *log) settle(through uint64, outcome trouble) {
-	last := make(map[roster.Key]*stub)
-	for _, s := range l.stubs {
-		if s.number <= through {
-			last[s.courier] = s
+	const mostOvertaken = 64
+	count, kept := make(map[roster.Key]int), make(map[*stub]bool)
+	for _, s := range slices.Backward(l.stubs) {
+		overtaken := !s.answered && s.courier != roster.Key{} && !isStick(s.courier) && count[s.courier] <= mostOvertaken
+		if s.number <= through && (count[s.courier] == 0 || overtaken) {
+			count[s.courier]++
+			kept[s] = true
 		}
 	}
-	l.forget(func(s *stub) bool { return s.number <= through && last[s.courier] != s })
+	l.forget(func(s *stub) bool { return s.number <= through && !kept[s] })
 	l.trouble, l.awaitedSince = outcome, time.Time{}
 	for _, s := range l.stubs {
 		if s.number > through {
