@@ -276,3 +276,11 @@ func (x *claimer) saving(m *message) bool {
 		return (c.shown < report.Saved || needsReceipts) && x.reason(c) == ""
 	})
 }
+
+// CountClaims is how many blobs a waiting letter names.
+func (o *Outbox) CountClaims(id wire.ID) int {
+	if m := o.byID[id]; m != nil {
+		return len(m.claims)
+	}
+	return 0
+}

@@ -39,14 +39,6 @@ func (o *Outbox) UnsavedBody(id wire.ID) (body wire.Blob, has bool) {
 	return wire.Blob{}, false
 }
 
-// CountClaims is how many blobs a waiting letter names.
-func (o *Outbox) CountClaims(id wire.ID) int {
-	if m := o.byID[id]; m != nil {
-		return len(m.claims)
-	}
-	return 0
-}
-
 // WasAtRelays reports whether replies to a pouch, or receipts on a link, have shown a letter or a later one to be with its
 // owners. That only decides what is packed first. A relay of 3.0.0 replies with its receipt for the last letter alone.
 func (o *Outbox) WasAtRelays(id wire.ID) bool {
