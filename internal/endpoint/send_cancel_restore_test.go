@@ -2,9 +2,11 @@ package endpoint_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -70,6 +72,32 @@ func TestACancelIsToldAgainUntilTwoRelaysHaveIt(t *testing.T) {
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
 		t.Errorf("it is %v, and was received: %v", state, order.Received)
+	}
+}
+
+func TestACancelGoesInEachPouchUntilTwoRelaysHaveIt(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	order := o.member.Send(o.town, 4<<20) // a short one would be in a pouch at once
+	o.Run(10 * second)
+	o.Must(cancel(o.member, order))
+	owed := func() (marks int) {
+		for key := range o.member.Disk.Table() {
+			if strings.HasPrefix(key, string(rows.NamePrefix(rows.UnreportedTable, o.member.Name))) {
+				marks++
+			}
+		}
+		return marks
+	}
+	for want, capacity := range slices.Backward([]int64{world.NewDisk().Capacity, 1 << 20}) {
+		for _, r := range o.member.Home() {
+			r.Disk.Capacity = r.Disk.Used() + capacity
+		}
+		for range 3 {
+			o.trip()
+		}
+		if got := owed(); got != want {
+			t.Fatalf("with %d bytes of room at its relays, the device still has %d marks to give", capacity, got)
+		}
 	}
 }
 

@@ -12,4 +12,8 @@ By reading, the acks of nearby mail go the same way.
 
 **Script.** `cases/bug-ways-a-cancel-in-a-pouch-is-forgotten`.
 
-Open.
+**Fix.** A pouch asks about its first 128 marks, and each is forgotten only once two replies show it. Other answers need no such proof: an owner that lacks one still has its letter, or is shown it by its sender.
+
+**Test.** `TestACancelGoesInEachPouchUntilTwoRelaysHaveIt`.
+
+**Cost.** A device with more cancels than that repeats the rest in its next pouches.

@@ -10,4 +10,8 @@
 
 **Script.** `cases/bug-client-give-up-before-a-backlog-is-never-told`.
 
-Open.
+**Fix.** The bound applies only to the reports that a peer can provoke. A notice takes the place of the text that is given up, so it needs none.
+
+**Test.** `TestGivingUpIsToldHoweverMuchMailWaitsBehind`.
+
+**Cost.** None.

@@ -161,7 +161,7 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 			b.holders[ack] = holders
 		}
 	}
-	u.in.Reported(stored)
+	u.in.reported(stored)
 	if len(stored) > 0 && len(b.holders) == 0 {
 		u.tries = 0
 		u.in.env.After(&u.alarm, u.rest(), u.send)
@@ -223,8 +223,8 @@ func (u *unreported) wouldDelayAcks(marks int) bool {
 	return pace.Transfer(marks*toAllOwners, u.in.links.Budget().Rate()) > longest
 }
 
-// Reported forgets answers that two owners have been given.
-func (in *Inbox) Reported(acks []*wire.Acknowledge) {
+// reported forgets answers that two owners have.
+func (in *Inbox) reported(acks []*wire.Acknowledge) {
 	for _, ack := range acks {
 		in.env.Store.Delete(subject{from: ack.Answer.From, ref: ack.Answer.Ref, sum: ack.Answer.RunSum}.unreportedKey())
 	}

@@ -18,7 +18,11 @@ import (
 const mostBeforeReport = 1024
 
 // Report tells a sender what became of its message.
-func (o *Outbox) Report(to string, r label.Report) { o.report(to, r) }
+func (o *Outbox) Report(to string, r label.Report) {
+	if len(o.streamTo(to).queue) < mostBeforeReport {
+		o.report(to, r)
+	}
+}
 
 // reportGivenUp tells a recipient not to await a text any longer.
 func (o *Outbox) reportGivenUp(m *message) {
@@ -27,7 +31,7 @@ func (o *Outbox) reportGivenUp(m *message) {
 }
 
 func (o *Outbox) report(to string, r label.Report, more ...label.Field) {
-	if len(o.streamTo(to).queue) < mostBeforeReport && !o.parts.Cards.Revoked() {
+	if !o.parts.Cards.Revoked() {
 		o.enter(to, parcel{fields: append(label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, &r)}}, more...)})
 	}
 }

@@ -75,7 +75,7 @@ func (p *packing) addAcksAndQuestions(acks []*wire.Acknowledge) {
 		p.load.Add(survey)
 	}
 	p.askForParts()
-	asks := slices.Concat(p.log.withKeptQuestions(p.Inbox.Questions()), p.Outbox.Questions())
+	asks := slices.Concat(p.log.withKeptQuestions(p.Inbox.Questions()), p.Outbox.Questions(), p.Inbox.QuestionsAboutMarks(acks))
 	p.load.Within(p.load.Room*2/3, func() {
 		for _, ack := range acks {
 			p.load.Add(ack)

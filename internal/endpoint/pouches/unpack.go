@@ -199,7 +199,11 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 		return 0
 	}
 	if len(replies) >= 2 {
-		x.Inbox.Reported(echoed[*wire.Acknowledge](replies[0]))
+		var said [][]wire.Frame
+		for _, r := range replies {
+			said = append(said, r.Frames)
+		}
+		x.Inbox.ReportedByPouch(echoed[*wire.Acknowledge](replies[0]), said)
 	}
 	x.closeWays()
 	visits, outcome := make([]inbox.Visit, len(replies)), noTrouble
