@@ -13,7 +13,7 @@ This is what became of each. The ids are that list's.
 | UPG-1, UPG-7 | Restored | From 3.0.0, relays and devices upgrade one at a time. |
 | MAIL-4 | Stays, and is now true | A former phone's acks must count, or its mail would be shown twice. Only relays know whether one came before the revocation. Two seized relays of one cell are outside the brief. They [needed no phone at all](bugs/a-seized-cell-acknowledged-with-its-own-key.md) in 3.0.0. |
 | MAIL-5, MAIL-6 | Stay | `abandoned` and a return to `queued` are the true states of mail that has no sound copy, or must be sent again. The old words were kept only by saying something false. |
-| MAIL-9 | Restored where relays know | A restored device asks them. If the cancel never left the lost phone, a backup cannot tell it from mail that is still wanted. |
+| MAIL-9 | Restored where relays know | A restored device asks them. If the cancel never left the lost phone, or they are out of reach, a backup cannot tell it from mail that is still wanted. |
 | BAK-6 | The mark is restored | Mail whose place cannot be proved is [marked](order.md). The 55 s were rightly dropped, since they reordered long texts on thin links. |
 | BAK-4, BAK-10 | Restored where two owners have the ack | Otherwise only the lost store knew, and to drop the message could lose it. |
 | REV-3 | Stays | Nobody can make a liar stop serving a phone, and a machine that is rolled back unnoticed is such a liar. |
@@ -21,7 +21,7 @@ This is what became of each. The ids are that list's.
 | REL-9, PAGE-3, TEAM-9 | Rightly dropped | Each had caused a loss or an unwanted send. |
 | TEAM-1 | Restored | A revoked phone's changes are [only shown](team-evidence.md), once a device has heard of the revocation. |
 | TEAM-4, TEAM-8 | Stay | Each is a refusal where 2.0.0 guessed at the list, and could post to the wrong people. |
-| ERA-1 | Stays | The keys that stay open only mail that has not arrived. Without them, that mail would be lost. |
+| ERA-1 | Stays | The keys that stay open only mail that has not arrived. Without them, that mail would be lost. A message that was sent under an `--id` now also leaves a hash, without which [a standby's repeat](bugs/a-repeat-on-the-standby-arrived-twice.md) would show. |
 | ERA-2 | Restored where two relays answer | [A fast clock](bugs/a-fast-clock-at-boot-erased-timed-mail.md) only hides timed mail until they do. A phone that reaches nobody must still erase it. |
 | ERA-6 | Stays | `wipe` always destroys the keys on disk. It fails when a program may still hold them in memory, since exit 0 would then be false. |
 | ENR-4 | Stays | An unfinished revocation is one that the relays may lack, so only the ledger knows it. `revoke` fails for it. |
