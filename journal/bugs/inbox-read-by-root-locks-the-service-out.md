@@ -12,4 +12,8 @@ On any file system, root's first command in a folder of 3.0.0 also leaves `secre
 
 **Script.** `cases/bug-ops-inbox-read-by-root-locks-the-service-out`.
 
-Open.
+**Fix.** Each file or folder that root makes for a device goes to the owner of its `identity`. Refusing root would have broken commands that worked in 3.0.0.
+
+**Left.** The hints for reaching relays, and a `local/` that root is the first to make, are still root's.
+
+**Test.** `TestWhatRootMakesInAServicesFolderIsTheServices`, which takes root.

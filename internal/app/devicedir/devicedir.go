@@ -71,7 +71,7 @@ func (f Folder) has(name string) bool {
 
 func (f Folder) disk() durable.Disk {
 	if f.Disk == nil {
-		return durable.System{}
+		return durable.OwnedAs{Path: f.path(identityFile)}
 	}
 	return f.Disk
 }

@@ -24,7 +24,7 @@ func (h *held) mailKeys() *keyring { return h.keys.Load().derive("mail") }
 func (h *held) mailOptions() sqlitekv.Options {
 	keys := h.mailKeys()
 	return sqlitekv.Options{
-		Key: keys.present, FormerKeys: keys.former, Disk: h.Disk, BulkDir: h.path(bulkDir), ReservePath: h.path(reserveFile),
+		Key: keys.present, FormerKeys: keys.former, Disk: h.disk(), BulkDir: h.path(bulkDir), ReservePath: h.path(reserveFile),
 		AgesPath: h.path(agesFile), Expendable: rows.Expendable, MayBeAway: rows.MayBeAway, Repair: repair,
 	}
 }

@@ -70,3 +70,12 @@ func take(path string, flag int) (flocks, error) {
 	}
 	return flocks{f}, nil
 }
+
+// foreignOwner reports whether this program is root's, and a file another user's.
+func foreignOwner(path string) (user, group int, foreign bool) {
+	var file syscall.Stat_t
+	if os.Geteuid() != 0 || syscall.Lstat(path, &file) != nil {
+		return 0, 0, false
+	}
+	return int(file.Uid), int(file.Gid), file.Uid != 0
+}

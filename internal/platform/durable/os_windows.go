@@ -37,3 +37,6 @@ func lock(path string) (io.Closer, error) {
 	}
 	return os.NewFile(uintptr(handle), path), nil
 }
+
+// foreignOwner finds none, since new files inherit who may read them.
+func foreignOwner(string) (user, group int, foreign bool) { return 0, 0, false }
