@@ -115,7 +115,7 @@ func (d *Device) Decline(pos, index int64) error {
 }
 
 // SetFetchLimit puts off the attachments that are larger than so many bytes, for a link that is metered. With
-// zero, none is put off. It lasts until Close.
+// zero, none is put off. The limit outlasts a restart.
 func (d *Device) SetFetchLimit(bytes int64) error { return d.device.Attachments().SetFetchLimit(bytes) }
 
 // Fetch asks for an attachment in the inbox whatever the limit, and does not wait for it.

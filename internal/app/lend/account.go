@@ -21,6 +21,8 @@ type spending struct {
 	Day   time.Time        `json:"day"` // its start, in UTC
 	Total int64            `json:"total"`
 	By    map[string]int64 `json:"by"`
+	// Behind is the day that the clock last showed, if that is before Day. Either may be the wrong one.
+	Behind time.Time `json:"behind,omitzero"`
 }
 
 // An account rations the day's bytes. Everyone who has borrowed today may use an equal share of the cap.
@@ -46,11 +48,19 @@ func openAccount(cap int64, saved []byte, save func([]byte) error, now func() ti
 	return a
 }
 
-// lock also starts a new day if it is time. A clock that is behind, as after a flat battery, starts none.
+// lock also starts a new day if it is time. A clock that goes back, as after a flat battery, starts none until its next midnight.
 func (a *account) lock() {
 	a.mu.Lock()
 	now := a.now()
-	if today := now.UTC().Truncate(day); today.After(a.spent.Day) || now.After(a.renews) {
+	today, behind := now.UTC().Truncate(day), time.Time{}
+	if today.Before(a.spent.Day) {
+		behind = today
+	}
+	passed := !a.spent.Behind.IsZero() && behind.After(a.spent.Behind)
+	if !behind.Equal(a.spent.Behind) {
+		a.spent.Behind, a.covered = behind, 0
+	}
+	if passed || today.After(a.spent.Day) || now.After(a.renews) {
 		a.spent, a.covered, a.renews = spending{Day: today, By: make(map[string]int64)}, 0, now.Add(day)
 		for name := range a.links {
 			a.spent.By[name] = 0
@@ -92,8 +102,11 @@ func (a *account) allows(e gate.Entrance) bool {
 	name, granted := a.names[e]
 	used, known := a.spent.By[name]
 	allowed := granted && a.spent.Total < a.cap && (!known || used < a.cap/int64(len(a.spent.By)))
-	covered := a.spent.Total < a.covered
+	covered, undated := a.spent.Total < a.covered, a.cap > 0 && a.covered == 0 && !a.spent.Behind.IsZero()
 	a.mu.Unlock()
+	if undated { // a lender that is killed each day must still see a midnight pass
+		covered = a.cover()
+	}
 	return allowed && (covered || a.cover())
 }
 

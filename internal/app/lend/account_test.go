@@ -141,3 +141,17 @@ func TestWhoIsAdmitted(t *testing.T) {
 		t.Error("an open link outlives its loan")
 	}
 }
+
+func TestAClockThatWasOnceFarAheadDoesNotStopTheRenewal(t *testing.T) {
+	p := newPhone()
+	today := p.clock
+	p.clock = today.AddDate(5, 0, 0)
+	p.use(testCap, "amina")
+	for days, want := range []int{0, testCap, testCap} {
+		p.clock = today.AddDate(0, 0, days)
+		p.start()
+		if got := p.use(2*testCap, "amina"); got != want {
+			t.Errorf("day %d gave %d", days, got)
+		}
+	}
+}
