@@ -27,6 +27,7 @@ type entry struct {
 
 	stalls    int // see Stalled
 	stalledAt time.Time
+	unchecked int // see DialAny
 }
 
 // A Cipher encrypts a file. Unseal returns nil for what Seal did not make.
@@ -88,6 +89,11 @@ func (b *book) found(t target) {
 	}
 	b.update(t.address, func(e *entry) { e.IP = t.ip })
 	b.save()
+}
+
+func (b *book) isLookupsTurn(address string) (is bool) {
+	b.update(address, func(e *entry) { e.unchecked++; is = e.unchecked%2 == 0 })
+	return is
 }
 
 // TakeTicket returns what was last given to KeepTicket for an address. It does so only once, since

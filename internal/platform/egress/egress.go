@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,9 +102,18 @@ func ConnectWithin[T io.Closer](ctx context.Context, d *Dialer, addresses []stri
 	return won.value, err
 }
 
-// DialAny returns the first connection that opens to any of a peer's addresses.
+// DialAny returns the first connection that opens to any of a peer's addresses. It cannot tell who answers, and either
+// a name's last good address or the name server may be wrong. So they take turns to go first, and a caller's next try gets the other.
 func (d *Dialer) DialAny(ctx context.Context, addresses []string) (net.Conn, error) {
-	won, err := race(ctx, d, d.targets(addresses), noGreeting)
+	var targets []target
+	for _, address := range addresses {
+		some := d.targets([]string{address})
+		if len(some) > 1 && d.book.isLookupsTurn(address) {
+			slices.Reverse(some)
+		}
+		targets = append(targets, some...)
+	}
+	won, err := race(ctx, d, targets, noGreeting)
 	return won.value, err
 }
 

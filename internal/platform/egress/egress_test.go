@@ -156,3 +156,24 @@ func TestSegmentsShrinkAfterAStallUntilTheMachineMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestADialForAnotherReachesANameThatHasMoved(t *testing.T) {
+	direct(t)
+	synctest.Test(t, func(t *testing.T) {
+		old, moved := netip.MustParseAddrPort("127.0.0.1:443"), netip.MustParseAddrPort("127.0.0.2:443")
+		reached := make(map[string]bool)
+		d := resolving(New(Config{Sockets: func(_ context.Context, _, address string) (net.Conn, error) {
+			reached[address] = true
+			conn, _ := net.Pipe()
+			return conn, nil
+		}}), moved)
+		d.book.found(target{address: "relay.test:443", ip: old})
+		for range 2 {
+			_, err := d.DialContext(t.Context(), "tcp", "relay.test:443")
+			must(t, err)
+		}
+		if len(reached) != 2 {
+			t.Errorf("two tries reach only %v", reached)
+		}
+	})
+}

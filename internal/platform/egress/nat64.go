@@ -17,10 +17,11 @@ import (
 // for a name whose IPv4 addresses are fixed, and see where the answer has them (RFC 7050). If the name server knows of
 // no translator, we try the prefix that a router last advertised (RFC 8781), and then the one that most networks use.
 const (
-	ipv4OnlyName  = "ipv4only.arpa."
-	prefixLife    = time.Minute
-	noPrefixLife  = 5 * time.Second // a network that is coming up may not have its name server yet
-	lookupTimeout = 20 * time.Second
+	ipv4OnlyName    = "ipv4only.arpa."
+	prefixLife      = time.Minute
+	noPrefixLife    = 5 * time.Second // a network that is coming up may not have its name server yet
+	besideRouteLife = 10 * time.Minute
+	lookupTimeout   = 20 * time.Second
 )
 
 var ipv4OnlyAddresses = []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 0, 170}), netip.AddrFrom4([4]byte{192, 0, 0, 171})}
@@ -35,14 +36,20 @@ type translators struct {
 	asking     singleflight.Group
 	soliciting rate.Sometimes
 	mu         sync.Mutex
-	prefixes   []netip.Prefix
-	until      time.Time
+	last       finding
+}
+
+// A finding is what one look for translators came to.
+type finding struct {
+	prefixes []netip.Prefix
+	named    bool // by the name server, and not only by a router
+	at       time.Time
 }
 
 func (t *translators) forget() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.until = time.Time{}
+	t.last = finding{}
 }
 
 // translated returns the IPv6 addresses that lead to an IPv4 address, if the machine has no route to that itself.
@@ -50,7 +57,31 @@ func (d *Dialer) translated(ctx context.Context, to netip.AddrPort) (found []net
 	if !to.Addr().Is4() || d.config.Sockets != nil || sourceFor(to).IsValid() {
 		return nil
 	}
-	for _, prefix := range d.translatorPrefixes(ctx) {
+	prefixes, named := d.translatorPrefixes(ctx, noPrefixLife)
+	if !named {
+		prefixes = slices.Compact(append(slices.Clip(prefixes), wellKnownPrefix))
+	}
+	return routedThrough(prefixes, to)
+}
+
+// mayHaveDeadRoute reports whether the machine has a route to an IPv4 address, and IPv6 beside it. A router
+// may hand out IPv4 addresses though its own uplink has none.
+func (d *Dialer) mayHaveDeadRoute(to netip.AddrPort) bool {
+	ip := to.Addr()
+	return ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && d.config.Sockets == nil &&
+		routedThrough([]netip.Prefix{wellKnownPrefix}, to) != nil && sourceFor(to).IsValid()
+}
+
+// translatedBesideRoute is for such an address. Most networks with both have no translator, so it guesses none, and seldom asks.
+func (d *Dialer) translatedBesideRoute(ctx context.Context, to netip.AddrPort) []netip.AddrPort {
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // a dial that was refused must not wait for a silent name server
+	defer cancel()
+	prefixes, _ := d.translatorPrefixes(ctx, besideRouteLife)
+	return routedThrough(prefixes, to)
+}
+
+func routedThrough(prefixes []netip.Prefix, to netip.AddrPort) (found []netip.AddrPort) {
+	for _, prefix := range prefixes {
 		if through := netip.AddrPortFrom(embed(prefix, to.Addr()), to.Port()); sourceFor(through).IsValid() {
 			found = append(found, through)
 		}
@@ -58,40 +89,42 @@ func (d *Dialer) translated(ctx context.Context, to netip.AddrPort) (found []net
 	return found
 }
 
-func (d *Dialer) translatorPrefixes(ctx context.Context) []netip.Prefix {
+// translatorPrefixes also reports whether the name server has named them. If it has not, it is asked again after some time.
+func (d *Dialer) translatorPrefixes(ctx context.Context, again time.Duration) (_ []netip.Prefix, named bool) {
 	t := &d.translators
 	t.mu.Lock()
-	prefixes, known := t.prefixes, time.Now().Before(t.until)
+	last := t.last
 	t.mu.Unlock()
-	if known {
-		return prefixes
+	if last.named {
+		again = prefixLife
 	}
-	select {
-	case answer := <-t.asking.DoChan("", func() (any, error) { return d.findTranslators(), nil }):
-		return answer.Val.([]netip.Prefix)
-	case <-ctx.Done():
-		return nil
+	if time.Since(last.at) >= again {
+		select {
+		case answer := <-t.asking.DoChan("", func() (any, error) { return d.findTranslators(), nil }):
+			last = answer.Val.(finding)
+		case <-ctx.Done():
+		}
 	}
+	return last.prefixes, last.named
 }
 
 // findTranslators serves all the dials that wait for it, so it ends with none of them.
-func (d *Dialer) findTranslators() []netip.Prefix {
+func (d *Dialer) findTranslators() finding {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
 	answers, _ := d.lookup(ctx, "ip6", ipv4OnlyName) // an error means that there is none
-	prefixes, life := prefixesIn(answers), prefixLife
-	if len(prefixes) == 0 {
-		prefixes, life = []netip.Prefix{wellKnownPrefix}, noPrefixLife
+	found := finding{prefixes: prefixesIn(answers), at: time.Now()}
+	if found.named = len(found.prefixes) > 0; !found.named {
 		if advertised := d.book.entry(ipv4OnlyName).Prefix; slices.Contains(prefixLengths, advertised.Bits()) {
-			prefixes = slices.Compact(slices.Insert(prefixes, 0, advertised))
+			found.prefixes = []netip.Prefix{advertised}
 		}
 		d.translators.soliciting.Do(solicitAdverts)
 	}
 	t := &d.translators
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.prefixes, t.until = prefixes, time.Now().Add(life)
-	return prefixes
+	t.last = found
+	return found
 }
 
 // takeAdvert takes bytes that begin with an option of a router's advertisement.

@@ -78,6 +78,21 @@ func TestAnIPv4AddressIsReachedThroughATranslator(t *testing.T) {
 	}
 }
 
+func TestATranslatorIsTriedBehindARouteThatLeadsNowhere(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	direct(t)
+	runIP(t, "link set lo up", "addr add 64:ff9b::192.0.2.1/128 dev lo nodad", "link add lan type veth peer name router", "link set lan up",
+		"link set router up", "addr add 10.0.0.2/24 dev lan", "neigh add 10.0.0.1 lladdr 02:00:00:00:00:01 dev lan", "route add default via 10.0.0.1")
+	relay := serve(t, "[64:ff9b::192.0.2.1]:0", says("relay"))
+	d := resolving(New(Config{}), netip.MustParseAddrPort("[64:ff9b::192.0.0.170]:0"))
+	ctx, cancel := context.WithTimeout(t.Context(), connectAgain)
+	defer cancel()
+	_, err := Connect(ctx, d, []string{fmt.Sprint("192.0.2.1:", relay.Port())}, expectRelay)
+	must(t, err)
+}
+
 func TestAChangeOfNetworkIsNoticed(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return

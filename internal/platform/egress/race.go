@@ -38,11 +38,19 @@ type target struct {
 	err     error         // why it can't be tried
 	limit   time.Duration // see ConnectWithin
 
+	translate  bool // it stands for its IP's addresses at the network's translators
 	remembered bool // its name no longer leads there
 
 	// For a try beside one that hangs: the end of that one's wait, and whether it was for the handshake.
 	beside context.Context
 	hung   bool
+}
+
+func (t target) at(ips []netip.AddrPort) (all []target) {
+	for _, ip := range ips {
+		all = append(all, target{address: t.address, ip: ip, limit: t.limit, remembered: t.remembered})
+	}
+	return all
 }
 
 func (d *Dialer) targets(addresses []string) (all []target) {
@@ -114,6 +122,10 @@ func race[T io.Closer](ctx context.Context, d *Dialer, waiting []target, greet G
 	for {
 		if len(waiting) > 0 && headStart == nil && len(c.turn) == 0 {
 			go c.run(ctx, waiting[0])
+			if t := waiting[0]; !t.translate && d.mayHaveDeadRoute(t.ip) {
+				t.translate = true
+				waiting = append(waiting, t)
+			}
 			tried, waiting = append(tried, waiting[0]), waiting[1:]
 			running++
 			headStart = time.After(min(leastHeadStart+2*time.Duration(d.connectTime.Load()), mostHeadStart))
@@ -147,13 +159,13 @@ func (c *contest[T]) run(ctx context.Context, t target) {
 		for i := range o.found {
 			o.found[i].limit = t.limit
 		}
+	case t.translate:
+		o.found = t.at(c.dialer.translatedBesideRoute(ctx, t.ip))
 	default:
 		o.value, o.err = c.try(ctx, t)
 		o.won = o.err == nil
 		if !o.won && ctx.Err() == nil {
-			for _, ip := range c.dialer.translated(ctx, t.ip) {
-				o.found = append(o.found, target{address: t.address, ip: ip, limit: t.limit, remembered: t.remembered})
-			}
+			o.found = t.at(c.dialer.translated(ctx, t.ip))
 		}
 	}
 	select {
