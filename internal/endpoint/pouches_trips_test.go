@@ -232,6 +232,17 @@ func TestASwapUnderABlockWaitsForItsBridges(t *testing.T) {
 	}
 }
 
+func TestASwapCountsTheMessagesWhoseFilesStayBehind(t *testing.T) {
+	v := newValley(t, sim.Config{})
+	for range 3 {
+		v.member.SendFile(v.town, 400_000)
+	}
+	v.Run(5 * second)
+	if outcome := v.member.Swap(v.stick); outcome.Left != 1 {
+		t.Errorf("two of three photos fit, and the swap gave %+v", outcome)
+	}
+}
+
 func TestASwapCountsWhatItCouldNotPostOrPack(t *testing.T) {
 	v := newValley(t, sim.Config{})
 	sim.SendSome(v.member, v.town, 3, 400_000)

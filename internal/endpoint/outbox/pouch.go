@@ -3,6 +3,7 @@ package outbox
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -76,14 +77,20 @@ func (o *Outbox) ExplainCarried(f wire.Rejected) {
 	}
 }
 
-// CountLeftBehind counts the messages that no relay is known to have, apart from those that are packed.
-func (o *Outbox) CountLeftBehind(packed func(wire.ID) bool) (count int) {
+// CountLeftBehind counts the messages with a letter or a file that no relay is known to have, and that does not go.
+func (o *Outbox) CountLeftBehind(packed func(wire.ID) bool, goes func(wire.Blob) bool) int {
+	left := make(map[*message]bool)
 	for _, s := range o.active {
 		for _, m := range s.queue {
 			if !packed(m.ref.ID) && !o.WasAtRelays(m.ref.ID) && !m.row.Fields.Automatic() {
-				count++
+				left[m] = true
+			}
+		}
+		for _, m := range s.enclosed {
+			if slices.ContainsFunc(m.claims, func(c *claim) bool { return c != m.body() && c.state == report.Queued && !goes(c.blob) }) {
+				left[m] = true
 			}
 		}
 	}
-	return count
+	return len(left)
 }

@@ -184,7 +184,9 @@ func (s *Swap) packOwn() {
 			s.ready(nil)
 			return
 		}
-		s.outcome.Left = s.Outbox.CountLeftBehind(func(id wire.ID) bool { return p.added[id] })
+		s.outcome.Left = s.Outbox.CountLeftBehind(func(id wire.ID) bool { return p.added[id] }, func(b wire.Blob) bool {
+			return p.staged[b] || slices.Contains(p.log.carried, markOf(b))
+		})
 		p.seal(s.mayCarry, func(err error) {
 			if err == nil && s.swap == s && s.bags.keep(s.ownSlot(), p.set, passing) == nil {
 				err = report.ErrNoRoom
