@@ -68,7 +68,7 @@ func (d *Dialer) translated(ctx context.Context, to netip.AddrPort) (found []net
 // may hand out IPv4 addresses though its own uplink has none.
 func (d *Dialer) mayHaveDeadRoute(to netip.AddrPort) bool {
 	ip := to.Addr()
-	return ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && d.config.Sockets == nil &&
+	return ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && d.config.Sockets == nil && d.Lookup() != nil &&
 		routedThrough([]netip.Prefix{wellKnownPrefix}, to) != nil && sourceFor(to).IsValid()
 }
 
