@@ -2,9 +2,12 @@ package endpoint_test
 
 import (
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -99,18 +102,59 @@ func TestGivingUpStopsANearbyText(t *testing.T) {
 	}
 }
 
-func TestKnownATextThatWasGivenUpIsNoGapAtANewPhone(t *testing.T) {
-	known.Bug(t, "A text that was given up can look like a gap", "reports a gap though it has all its mail")
-	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	to.Kill()
-	giveUpOnALink(from, to, 1<<20)
-	n.Run(minute)
-	next := breaks["replaced"](to, sim.Backup{})
-	n.AwaitReceived(5*minute, from.Send(next, 100))
-	n.Run(5 * minute)
-	if len(next.Gaps()) > 0 {
-		t.Error("the new phone reports a gap though it has all its mail")
+func TestATextThatWasGivenUpIsNoGapAtANewPhone(t *testing.T) {
+	for _, away := range []time.Duration{0, 5 * minute} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		to.Kill()
+		giveUpOnALink(from, to, 1<<20)
+		n.Run(minute)
+		next := breaks["replaced"](to, sim.Backup{})
+		if away > 0 {
+			next.Kill()
+			n.AwaitSaved(minute, from.Send(next, 100))
+			n.Run(away)
+			next.Start()
+		}
+		n.AwaitReceived(5*minute, from.Send(next, 100))
+		n.Run(5 * minute)
+		restartDevice(next)
+		n.Run(minute)
+		if len(next.Gaps()) > 0 {
+			t.Errorf("after %v away, the new phone reports a gap though it has all its mail", away)
+		}
 	}
+}
+
+func TestANoticeHidesNoGapOfMailThatWasSaved(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	saved := from.Send(to, 100)
+	n.AwaitSaved(minute, saved)
+	thief := sim.Steal(n, from)
+	next := breaks["replaced"](to, sim.Backup{})
+	n.Run(sim.Soon)
+	notice := label.Label{Fields: label.Fields{
+		{Kind: label.Unread, Value: wire.Marshal(nil, new(label.Report))}, {Kind: label.GivenUp, Value: saved.Letters[0].Ref.ID[:]},
+	}}
+	thief.Say(thief.Seal(next, wire.Letter{Date: wire.DateOf(n.Time())}, notice.Bytes()))
+	n.Await("the notice", sim.Soon, func() bool { return rowsIn(next, rows.GivenUpTable) > 0 })
+	n.Await("the gap", 5*minute, func() bool { return len(next.Gaps()) > 0 })
+}
+
+// The sender's backup has the later message but not the earlier one, so only one chain of its two comes again.
+func TestAChainThatComesAgainHidesNoGapOfAnother(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup := sim.BackUpAndRestart(from)
+	to.Kill()
+	n.AwaitSaved(minute, from.Send(to, 100))
+	from.Restore(backup)
+	n.AwaitSaved(minute, from.Send(to, 100))
+	next := breaks["replaced"](to, sim.Backup{})
+	next.Kill()
+	n.AwaitSaved(minute, from.Send(next, 100))
+	n.Run(5 * minute)
+	next.Start()
+	n.Await("the gap", minute, func() bool { return len(next.Gaps()) > 0 })
 }
 
 func TestARecoveryCountsNeitherATextThatWasGivenUpNorItsNotice(t *testing.T) {

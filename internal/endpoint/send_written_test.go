@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -124,5 +125,61 @@ func TestAStandbysOfflineTextIsLateBehindTheFirstLaptopsNext(t *testing.T) {
 	n.Run(minute)
 	if inbox := to.Endpoint.Inbox(1, 9); len(inbox) != 2 || !inbox[1].Late {
 		t.Errorf("the inbox is %+v", inbox)
+	}
+}
+
+func TestAStandbysOfflineTextIsMarkedThoughItRebootsBeforeItConnects(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	acquainted(n, from, to)
+	from.Unwatched, to.Unwatched = true, true
+	backup := sim.BackUpAndRestart(from)
+	from.CutPower()
+	first := from.Copy(backup)
+	cut := n.Confine(from)
+	from.Restore(backup)
+	from.Send(to, 100)
+	n.Run(10 * second)
+	n.On(first, func() {
+		first.Endpoint.SendWith(to.Identity.Name, []byte("Do not go"), report.Terms{}, func(_ report.Outgoing, err error) { n.Must(err) })
+	})
+	n.Run(20 * second)
+	boot(from, 0)
+	cut.Heal()
+	n.Run(minute)
+	if inbox := to.Endpoint.Inbox(1, 9); len(inbox) != 2 || !(inbox[1].Late || inbox[1].OrderUnknown) {
+		t.Errorf("the inbox is %+v", inbox)
+	}
+}
+
+func TestANewPhonesOfflineCorrectionIsNotLateForBeingRestored(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	next := breaks["replaced"](from, sim.Backup{})
+	cut := n.Confine(next)
+	n.Run(10 * second)
+	correction := next.Send(to, 100)
+	next.Restore(sim.BackUpAndRestart(next))
+	cut.Heal()
+	n.AwaitReceived(2*minute, correction)
+	if to.Endpoint.Inbox(1, 1)[0].Late {
+		t.Error("the correction came in order, and is marked late")
+	}
+}
+
+func TestALetterThatNoRelayTimedSaysHowManyAwaitedTheirAcks(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	v.ByCommand = true
+	backup := sim.BackUpAndRestart(v.member)
+	v.AwaitReceived(2*minute, v.member.Send(v.second, 100))
+	v.member.CutPower()
+	v.member.Restore(backup)
+	v.AwaitReceived(3*minute, v.member.Send(v.second, 100))
+	v.Run(sim.Soon)
+	next := v.member.Send(v.second, 100)
+	v.AwaitReceived(3*minute, next)
+	if backlog, known := letter.Backlog(&next.Letters[0].Sent); !known || backlog != 1 {
+		t.Errorf("the letter gives a backlog of %d", backlog)
 	}
 }

@@ -25,14 +25,18 @@ func (g gapRecord) Code(c *wire.Coder) {
 }
 
 // reportLost reports a name's gap once for each rollback, and once more after each message that a live copy has left to this one.
-func (in *Inbox) reportLost(name string) {
-	from := in.ledger.correspondent(name)
-	if from.gapAfter == in.history.rollbacks && from.gapAfter > 0 {
+func (in *Inbox) reportLost(name string, unsure bool) {
+	if in.hasReportedLost(name) {
 		return
 	}
+	from := in.ledger.correspondent(name)
 	from.gapAfter, from.shownSinceGap = in.history.rollbacks, false
 	in.ledger.putCorrespondent(name, from)
-	in.addGap(name, false)
+	in.addGap(name, unsure)
+}
+
+func (in *Inbox) hasReportedLost(name string) bool {
+	return in.history.rollbacks > 0 && in.ledger.correspondent(name).gapAfter == in.history.rollbacks
 }
 
 // followsSplitGap reports whether a letter comes after a further part of a gap that has been reported. Some of the lost

@@ -31,7 +31,18 @@ func (in *Inbox) readNotice(h *held) {
 	if id, _ := h.message.Fields.Get(label.GivenUp); len(id) == len(wire.ID{}) {
 		if key := noticeKey(h, wire.ID(id)); in.env.Store.Get(key) == nil {
 			in.env.Store.Put(key, []byte{noticeOpen})
+			in.markGivenUp(h, wire.ID(id))
 		}
+	}
+}
+
+// markGivenUp tells the owners of a replacement, which would otherwise list the text as mail that its predecessor never took.
+// They may list it as soon as they have the letter's answer, so the mark leaves ahead of that.
+func (in *Inbox) markGivenUp(h *held, text wire.ID) {
+	if in.stranded.needed() {
+		mark := subject{kind: wire.Acked, from: h.letter.From, ref: wire.Ref{ID: letter.GivenUpMark(h.letter.FromKey, text)}, sum: h.ref.ID}
+		in.unreported.add(mark, 0)
+		in.answers.give(mark, 0, h.carriers())
 	}
 }
 
@@ -55,6 +66,7 @@ func (in *Inbox) refuseIfGivenUp(q *queue, h *held) bool {
 	body, _ := h.message.Fields.LargeBody()
 	in.files.BodyPassed(body.Blob, h.ref.ID)
 	in.pass(q, h)
+	in.markGivenUp(h, h.ref.ID)
 	in.ledger.refuse(q.name, h.ref, in.serials.noted)
 	in.noteAnswered(q, h)
 	in.answers.refuse(q.name, h.ref, h.carriers()...)

@@ -52,6 +52,9 @@ type past struct {
 	inherited                uint64 // the position of the last message that an earlier release took
 
 	twinSplit wire.Serial // where its latest leap had ended when a twin was first seen; zero with no twin
+
+	// timeRegained is when the relays first told the time after the last timeStamp that lacked it. It is unstamped until they have.
+	timeRegained wire.Date
 }
 
 // wariness says which letters the device asks the owners about.
@@ -78,6 +81,9 @@ func (p *past) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		p.twinSplit.Code(c)
+	}
+	if c.More() {
+		p.timeRegained.Code(c)
 	}
 }
 
@@ -142,7 +148,7 @@ func (h *History) start() {
 	in := h.in
 	h.startedAt = in.env.Now()
 	if rows.Unskipped.Take(in.env.Store) {
-		h.rollBack(in.serials.note(in.serials.last+1, in.now(), in.env.Chance).lost, false)
+		h.rollBack(in.serials.note(in.serials.last+1, in.now(), in.env.Chance), false)
 	}
 	if h.wariness == undated && in.serials.previous == (wire.StartID{}) {
 		h.vigilUntil = in.env.Now() + timers.Vigil
@@ -160,11 +166,11 @@ func (h *History) breakOff(reused bool) {
 	h.save()
 }
 
-func (h *History) rollBack(lost wire.Leap, reused bool) {
+func (h *History) rollBack(at fork, reused bool) {
 	h.rollbacks++
 	h.learnedNow, h.vigilUntil = true, h.in.env.Now()+timers.Vigil
 	h.breakOff(reused)
-	h.in.lost.begin(lost)
+	h.in.lost.begin(at)
 	h.in.files.checkAgain()
 }
 
@@ -179,7 +185,7 @@ func (h *History) wentBack(serial wire.Serial) {
 	}
 	in.env.Log.Warn("this device was restored from a backup, or copied")
 	h.restoredWhen = in.env.Host.Clock().Wall
-	h.rollBack(fork.lost, in.counts.LastMessage() > fork.position)
+	h.rollBack(fork, in.counts.LastMessage() > fork.position)
 	for _, way := range in.owners.ways() { // the greeting recalls what the lost store has refused
 		owner, _ := way.Owner()
 		way.Send(&wire.Hello{Greeting: h.Greeting(owner)})
@@ -200,12 +206,39 @@ func (h *History) followTime() {
 	if !known {
 		return
 	}
+	if h.timeRegained == unstamped {
+		h.timeRegained = wire.DateOf(now)
+		h.save()
+	}
 	if h.leapDue {
 		h.in.leapPositions(wire.DateOf(now), h.reusedLate)
 		h.leapDue, h.reusedLate = false, false
 		h.save()
 	}
 	h.dateGreeting(now)
+}
+
+// unstamped stands for a moment at which the device lacked the relays' time.
+const unstamped = wire.MaxDate
+
+// timeStamp notes the present for latestTimeOf. The device's own clock has no part in it, since that may be slow.
+func (h *History) timeStamp() wire.Date {
+	if now, known := h.in.env.Keeper.Agreed(); known {
+		return wire.DateOf(now)
+	}
+	if h.timeRegained != unstamped {
+		h.timeRegained = unstamped
+		h.save()
+	}
+	return unstamped
+}
+
+// latestTimeOf is the latest that the relays' time can have been at a timeStamp.
+func (h *History) latestTimeOf(stamp wire.Date) wire.Date {
+	if stamp == unstamped {
+		return h.timeRegained
+	}
+	return stamp
 }
 
 // dateGreeting takes a time by which two owners had answered the greeting, if they have.
@@ -363,7 +396,7 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 		in.noteKnown(a.From, a.Ref.ID)
 		in.ledger.noteLost(a.From, a.Ref.ID)
 		in.unlink(a.From, a.Ref.ID)
-		in.reportLost(a.From)
+		in.reportLost(a.From, false)
 	default:
 		in.ledger.refuse(a.From, a.Ref, 0)
 	}

@@ -55,7 +55,7 @@ func (in *Inbox) gistSum(h *held) wire.ID {
 func (in *Inbox) lostStoreShowed(h *held) bool {
 	from, sum := h.message.Peer, in.gistSum(h)
 	if slices.Contains(h.keyMark.lostSums, sum) {
-		in.reportLost(from)
+		in.reportLost(from, false)
 		return true
 	}
 	if in.formerAcks(h, h.keyMark.id) != nil && in.formerAcks(h, h.ref.ID) == nil { // or it has come again only for its files

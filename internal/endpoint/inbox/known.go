@@ -146,9 +146,10 @@ type correspondent struct {
 	last          wire.ID
 	tip           wire.ID   // the last that came in its turn
 	runSum        wire.ID   // of the letters up to that one that each named the one before; zero if it did not
-	joinedAt      wire.Date // when a letter last became the tip after a break, on a guess, or as the first with no proof
-	joinedOnGuess bool      // highest may rest on a guess, up to then
-	unplaced      bool      // the tip's place is not proved
+	joinedAt      wire.Date // the timeStamp of when a letter last became the tip on a guess, or as the first with no proof
+	joinedOnGuess bool      // mail that has been shown may have been written at any time up to then
+	unplaced      uint64    // how many messages up to the tip have each named the one before, and lack a proof of their place
+	tipIsLong     bool
 	lastLate      bool
 	lastTicked    bool
 	protected     bool   // the last message that was for the user had a key of its own, and came from that phone
@@ -164,7 +165,8 @@ func (v *correspondent) Code(c *wire.Coder) {
 	c.Fixed(v.last[:])
 	c.Fixed(v.runSum[:])
 	differs := v.protected != v.lastTicked // release 3.0.0 had one flag for both
-	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap, &differs, &v.onlyUnseen, &v.joinedOnGuess, &v.unplaced)
+	inDoubt := v.unplaced > 0
+	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap, &differs, &v.onlyUnseen, &v.joinedOnGuess, &inDoubt, &v.tipIsLong)
 	v.protected = differs != v.lastTicked
 	c.Uint(&v.gapAfter)
 	if c.More() {
@@ -175,6 +177,11 @@ func (v *correspondent) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		v.joinedAt.Code(c)
+	}
+	if inDoubt {
+		if v.unplaced = max(v.unplaced, 1); c.More() {
+			c.Uint(&v.unplaced)
+		}
 	}
 }
 

@@ -190,7 +190,7 @@ func (in *Inbox) Remove(pos uint64) {
 }
 
 // ReportGap reports that some of a name's mail was delivered, and is not in this inbox.
-func (in *Inbox) ReportGap(from string) { in.reportLost(from) }
+func (in *Inbox) ReportGap(from string) { in.reportLost(from, false) }
 
 // WentBack takes proof that another copy of the store has gone on, before the upgrade or in a camp.
 func (in *Inbox) WentBack() {

@@ -118,6 +118,6 @@ func TestAnOldBackupsTextIsNotLateBehindAConvertedLetter(t *testing.T) {
 	r.do(func() {
 		r.in.ledger.putCorrespondent("bilal", correspondent{highest: old.LastDate, last: wire.ID{1}, tip: wire.ID{1}})
 	})
-	r.comes(r.writer("bilal").writes("correction", broken, func(l *wire.Letter) { letter.SetWriting(l, 2, letter.Timed) }))
+	r.comes(r.writer("bilal").writes("correction", broken, func(l *wire.Letter) { letter.SetWriting(l, 2, letter.Timed, 0) }))
 	r.has("correction")
 }

@@ -1,11 +1,13 @@
 package inbox
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/label"
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -17,7 +19,8 @@ import (
 //   - Nothing that comes before it is still out. Its letter shows that by naming only mail that has been taken. After a break
 //     it cannot, so two owners that have all of the mailbox must list nothing earlier.
 //   - Nothing that has been shown comes after it. Its letter shows that by naming a tip whose own place is proved. After a
-//     break it may not, so the relays' time must put its writing after the tip's.
+//     break it may not, so the relays' time must put its writing after the tip's. If no relay timed the tip, all that is known
+//     is that it was written before it was shown.
 //
 // Any other message is marked: as late if there is a sign that it was written before the tip, and otherwise as of unknown order.
 // A wait (turn.go) only gives a proof the time to come, so its end proves nothing. Nor does a phone's clock.
@@ -55,22 +58,36 @@ func (in *Inbox) leavesNothingOut(h *held) bool {
 	return !h.isAfterBreak() || h.turn != nil || (!h.overruled && !h.passedLister && !h.passedLetter && in.countTakeovers(h).whole >= 2)
 }
 
-// followsAllShown is the second half. A letter that names mail which only a lost store had comes after this device's own break.
+// followsAllShown is the second half.
 func (in *Inbox) followsAllShown(h *held, from *correspondent) bool {
 	l := h.letter
 	written, timing := letter.Writing(l)
-	vouched := timing == letter.Timed && (l.Break || !l.Again) && !in.isDatedAhead(l) // by the relays' time
+	timed := timing == letter.Timed && !in.isDatedAhead(l)
+	sinceJoin := timed && written > in.history.latestTimeOf(from.joinedAt)
 	switch {
 	case from.tip == wire.ID{}, h.isLegacy, namesNothing(l) && from.highest <= old.LastDate: // no letter can name a converted one
 		return true
-	case names(l, from.tip): // a doubt ends with the first message that was written after the doubtful ones had been shown
-		return !from.unplaced || (vouched && written > from.joinedAt) || (l.After.IsZero() && (timing == letter.Guessed || !l.Break))
-	case timing == letter.Untimed, !h.isAfterBreak() && !(l.Break && names(l, from.last)) && !in.ledger.followsLost(l):
-		return false
-	case !vouched: // it is newer than all from before its break, but another store may have broken off since
-		return !in.isDatedAhead(l) && in.now() > from.joinedAt.Add(timers.Wary)
+	case from.isNamedBy(h): // a doubt ends with the first message that was written after a doubtful one had been shown
+		backlog, counted := letter.Backlog(l)
+		return from.unplaced == 0 || (sinceJoin && (l.Break || !l.Again)) || (counted && backlog <= from.unplaced)
 	}
-	return !from.joinedOnGuess || written > from.joinedAt
+	return in.hasCauseToBranch(h, from) && (sinceJoin || (timed && !from.joinedOnGuess))
+}
+
+// hasCauseToBranch reports whether a letter may leave the tip unnamed though its sender's copy is current. One of the two
+// ends has broken off, or the tip is a long text, which its sender may have given up.
+func (in *Inbox) hasCauseToBranch(h *held, from *correspondent) bool {
+	return h.letter.Break || h.followsUnknown || in.ledger.followsLost(h.letter) || (from.tipIsLong && from.phone == h.from.Key)
+}
+
+// isNamedBy reports whether a letter comes straight after the tip. So does the notice that gives the tip up.
+func (v *correspondent) isNamedBy(h *held) bool {
+	givenUp, _ := h.message.Fields.Get(label.GivenUp)
+	return v.isInTurn(h.letter) || bytes.Equal(givenUp, v.tip[:])
+}
+
+func (v *correspondent) isInTurn(l *wire.Letter) bool {
+	return names(l, v.tip) || (names(l, v.last) && !v.lastLate)
 }
 
 // isOvertaken looks for the signs of a late letter that need no time of writing. One is a date that only a root thief's relays
@@ -87,8 +104,7 @@ func (in *Inbox) isOvertaken(h *held, from *correspondent) bool {
 // the time does not tell which of two stores that broke off came first.
 func (v *correspondent) showsLater(l *wire.Letter, now wire.Date) bool {
 	written, timing := letter.Writing(l)
-	inTurn := names(l, v.tip) || (names(l, v.last) && !v.lastLate)
-	return timing != letter.Guessed && written < min(v.highest, now.Add(timers.DateMargin)) && !inTurn && !(l.Break && v.joinedOnGuess)
+	return timing != letter.Guessed && written < min(v.highest, now.Add(timers.DateMargin)) && !v.isInTurn(l) && !(l.Break && v.joinedOnGuess)
 }
 
 // precedes reports whether a phone had its name before another did. Their cards say so, whatever the dates of their letters.
@@ -115,6 +131,10 @@ func (in *Inbox) isDatedAhead(l *wire.Letter) bool {
 
 // mark gives a message that is to be shown its marks, and moves its name's mail on to it.
 func (in *Inbox) mark(h *held, from *correspondent) {
+	if fields := h.message.Fields; fields.Has(label.GivenUp) && fields.Automatic() {
+		in.passUnshown(h, from) // the text may come all the same, and is not late for following its notice
+		return
+	}
 	l, m, at := h.letter, &h.message, in.placeOf(h, from)
 	m.Late = m.Late || at == late
 	m.OrderUnknown = !m.Late && at == unproved
@@ -125,32 +145,45 @@ func (in *Inbox) mark(h *held, from *correspondent) {
 	}
 	from.last, from.lastLate, from.lastTicked = l.ID, at == late, l.Form == wire.Ticked
 	if at != late {
-		from.moveTip(h, at, in.now(), in.isDatedAhead(l))
+		in.moveTip(h, from, at)
 	}
 }
 
 // moveTip remembers no time above now, or a thief's could make all true mail late. But a sender adds some seconds after a break.
-func (v *correspondent) moveTip(h *held, at place, now wire.Date, ahead bool) {
-	l := h.letter
+func (in *Inbox) moveTip(h *held, v *correspondent, at place) {
+	l, now, named := h.letter, in.now(), v.isNamedBy(h)
 	written, timing := letter.Writing(l)
-	isGuess := timing != letter.Timed || ahead
-	if isGuess || (l.Break && !h.continues) || (at == unproved && !(v.unplaced && names(l, v.tip))) {
-		v.joinedAt, v.joinedOnGuess = now, isGuess || (v.joinedOnGuess && written <= v.joinedAt)
+	_, knowsTime := in.env.Keeper.Agreed()
+	isGuess := timing != letter.Timed || in.isDatedAhead(l) || (!knowsTime && written > now.Add(timers.DateMargin))
+	if at == proved || !named {
+		v.unplaced = 0
 	}
-	if !isGuess && l.Break && names(l, v.tip) && written >= v.highest {
-		v.joinedOnGuess = false // the relays have timed a later message of that chain
+	if at == unproved {
+		v.unplaced++
 	}
+	if isGuess || v.unplaced == 1 {
+		v.joinedAt = in.history.timeStamp()
+	}
+	v.joinedOnGuess = isGuess || (v.joinedOnGuess && (at != proved || written < v.highest))
 	if l.Break {
 		now = now.Add(timers.DateMargin)
 	}
-	v.tip, v.unplaced = l.ID, at == unproved
+	v.tip, v.tipIsLong = l.ID, h.message.Fields.Has(label.LargeBody)
 	v.highest, v.phone, v.shownSinceGap = max(v.highest, min(written, now)), h.from.Key, true
 }
 
-// noteUnshown follows a letter that is acknowledged in its turn and not shown. The next one may name it.
-func (in *Inbox) noteUnshown(l *wire.Letter) {
-	if from := in.ledger.correspondent(l.From); from.last != (wire.ID{}) && l.Written() >= from.highest {
-		from.tip = l.ID
-		in.ledger.putCorrespondent(l.From, from)
+// noteUnshown follows a letter that is acknowledged in its turn and not shown.
+func (in *Inbox) noteUnshown(h *held) {
+	if from := in.ledger.correspondent(h.letter.From); in.passUnshown(h, &from) {
+		in.ledger.putCorrespondent(h.letter.From, from)
 	}
+}
+
+// passUnshown makes such a letter the tip, since the next may name it. But it lends the next no proof that it lacks itself.
+func (in *Inbox) passUnshown(h *held, from *correspondent) (moved bool) {
+	moved = from.last != wire.ID{} && (from.isNamedBy(h) || (h.letter.Written() >= from.highest && in.followsAllShown(h, from)))
+	if moved {
+		from.tip = h.ref.ID
+	}
+	return moved
 }

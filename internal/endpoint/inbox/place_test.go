@@ -181,8 +181,8 @@ func TestAReplayIsMarkedThoughOnlyALiarAnswersAtAStart(t *testing.T) {
 	}
 }
 
-func guessed(l *wire.Letter) { broken(l); letter.SetWriting(l, l.Date, letter.Guessed) }
-func untimed(l *wire.Letter) { broken(l); letter.SetWriting(l, l.Date, letter.Untimed) }
+func guessed(l *wire.Letter) { broken(l); letter.SetWriting(l, l.Date, letter.Guessed, 0) }
+func untimed(l *wire.Letter) { broken(l); letter.SetWriting(l, l.Date, letter.Untimed, 0) }
 
 // comes has an owner bring some letters, and all three say that they know of no others.
 func (r *rig) comes(letters ...wire.Frame) {
@@ -196,7 +196,7 @@ func TestOnlyTheRelaysTimeOrdersTwoStoresThatBothBrokeOff(t *testing.T) {
 		unplaced      []string
 	}{
 		"both were timed":    {broken, broken, nil},
-		"the first guessed":  {guessed, broken, []string{"second"}},
+		"the first guessed":  {guessed, broken, []string{"first", "second"}},
 		"the second guessed": {broken, guessed, []string{"second"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -215,7 +215,7 @@ func TestASlowClockDoesNotMakeARestoredPhonesTextLate(t *testing.T) {
 	r.comes(bilal.writes("cross"))
 	r.comes(bilal.writes("do not cross", shifted(-time.Hour), guessed))
 	r.has("cross", "do not cross")
-	r.hasUnplaced()
+	r.hasUnplaced("do not cross")
 }
 
 func TestNamingAMessageWhosePlaceIsUnknownProvesNothing(t *testing.T) {
@@ -284,4 +284,95 @@ func TestTheRelaysTimeSupersedesAGuess(t *testing.T) {
 	r.comes(guess, bilal.writes("timed", broken, after(guess)))
 	r.comes(lost)
 	r.has("guess", "timed", "lost*")
+}
+
+// offline is for a sender that knows of no break, and has heard no relay since it rebooted.
+func offline(backlog uint64) mark {
+	return func(l *wire.Letter) { again(l); letter.SetWriting(l, l.Date, letter.Guessed, backlog) }
+}
+
+// A restored phone writes an order, and is lost. The folder that is then put back by hand writes the correction.
+func TestALostStoresOrderIsMarkedBehindAFolderThatWasPutBackByHand(t *testing.T) {
+	for name, c := range map[string]struct{ order, correction []mark }{
+		"the folder has a slow clock":  {[]mark{broken}, []mark{shifted(-time.Hour), offline(1)}},
+		"no relay had timed the order": {[]mark{guessed}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			bilal := r.writer("bilal")
+			hello := bilal.writes("hello")
+			r.comes(hello)
+			order := bilal.writes("cross", append(c.order, follows(hello))...)
+			r.wait(10 * second)
+			r.comes(bilal.writes("do not cross", append(c.correction, follows(hello))...))
+			r.comes(order)
+			r.hasUnplaced("cross")
+		})
+	}
+}
+
+// One copy has written two texts offline before the other's correction, and seals the second only once it has the ack of the first.
+func TestOnlyAMessageThatWasWrittenAfterADoubtEndsIt(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	hello := bilal.writes("hello")
+	r.comes(hello, bilal.writes("correction", follows(hello)))
+	one := bilal.writes("one", follows(hello), offline(1))
+	r.comes(one)
+	two := bilal.writes("two", follows(one), offline(2))
+	r.comes(two)
+	r.restart()
+	r.comes(bilal.writes("new", after(two), offline(2)))
+	r.has("hello", "correction", "one", "two", "new")
+	r.hasUnplaced("one", "two")
+}
+
+func TestAnUnshownLetterLendsNoProofThatItLacks(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.comes(bilal.writes("correction"))
+	notice := bilal.givesUp(wire.ID{1}, offline(1))
+	r.comes(notice, bilal.writes("order", after(notice), offline(2)))
+	r.hasUnplaced("order")
+}
+
+func (w *writer) givesUp(text wire.ID, marks ...mark) *wire.Deliver {
+	fields := label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, new(label.Report))}, {Kind: label.GivenUp, Value: text[:]}}
+	return w.seals(label.Label{Fields: fields}, marks...)
+}
+
+func TestATextThatComesThoughItWasGivenUpEarnsNoMark(t *testing.T) {
+	for _, noticeFirst := range []bool{false, true} {
+		r := start(t)
+		bilal, data, sealer := r.writer("bilal"), []byte("report"), blob.NewSealer(blob.Key{1})
+		sealer.Seal(data)
+		body, hello := sealer.Finish().Secret, bilal.writes("hello")
+		report := bilal.seals(label.Label{Fields: label.Fields{label.BodyIn(body)}}, follows(hello))
+		notice := bilal.givesUp(report.Letter.ID, follows(hello))
+		if r.comes(hello); noticeFirst {
+			r.comes(notice)
+		}
+		r.comes(report)
+		r.do(func() { r.in.Files().Downloads().Supply(body.Blob, &wire.Chunks{Data: data}) })
+		r.comes(notice, bilal.writes("next", after(notice)))
+		r.has("hello", "report", "next")
+		r.hasUnplaced()
+	}
+}
+
+// Its sender has asked the owners too, but one was silent and another had yet to be given the ack.
+func TestOldMailThatIsCarriedToANewPhoneIsMarkedWithoutItsOwnersWord(t *testing.T) {
+	r := start(t)
+	r.do(func() { r.in.history.breakOff(false); r.in.history.followTime() })
+	bilal, nearby := r.writer("bilal"), &Carrier{Reply: func(wire.Frame) {}}
+	old := bilal.writes("pay 100", again)
+	r.wait(time.Minute)
+	r.do(func() { r.links.Close(slices.Clone(r.links.Ranked())...) })
+	for _, f := range []*wire.Deliver{old, bilal.writes("new", after(old), again)} {
+		r.do(func() { r.in.Received(nearby, f) })
+	}
+	r.Run(2 * time.Minute)
+	r.has("pay 100", "new")
+	got := r.in.List(0, 2)
+	r.Expect(got[0].MayRepeat && !got[1].MayRepeat, "the marks are %v and %v", got[0].MayRepeat, got[1].MayRepeat)
 }

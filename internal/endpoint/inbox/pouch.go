@@ -73,7 +73,7 @@ func (in *Inbox) takeWordOf(v Visit) {
 				reply = &wire.Reply{Unsure: v.Unsure, Takeover: v.Takeover}
 			}
 			ask := &wire.Ask{From: q.name, To: in.env.Identity.Name, IDs: h.ids, Before: h.ref.Date}
-			if !in.lost.needed() { // the survey has brought every last ack of a lost store
+			if !in.lost.needed() || in.lost.descent > 0 { // the survey has brought every last ack of a lost store
 				ask.Lost = wire.Leap{First: 1, Last: wire.MaxSerial}
 			}
 			in.noteReply(q, v.Way.From, &question{frame: ask, covers: map[*held]int{h: len(h.ids)}}, reply)

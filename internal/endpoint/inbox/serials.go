@@ -153,13 +153,15 @@ func (s *serials) mayBeAnothers(serial wire.Serial) bool {
 // A fork is what a device can tell of where its store and a lost one parted.
 type fork struct {
 	lost wire.Leap // the serials among which the lost store's answers are
+	// others is the first of those from which on this store has used none, or zero if it cannot tell.
+	others wire.Serial
 	// position is the inbox's at that moment. Both stores may have used the ones above it.
 	position uint64
 }
 
 // note follows an answer that is news. It leaps past that, and closes every leap: all up to here is now known to be in doubt.
 func (s *serials) note(serial wire.Serial, now wire.Date, chance host.Chance) fork {
-	f, above := fork{wire.Leap{First: s.noted + 1}, s.startedAt}, serial > s.last
+	f, above := fork{lost: wire.Leap{First: s.noted + 1}, position: s.startedAt}, serial > s.last
 	within := s.leapWith(serial)
 	switch {
 	case len(s.leaps) > 0 && (above || within >= 0):
@@ -167,6 +169,11 @@ func (s *serials) note(serial wire.Serial, now wire.Date, chance host.Chance) fo
 		f.position = s.leaps[max(within, 0)].position
 	case !above:
 		f.position = 0
+	}
+	if at := s.leapWith(min(serial, s.last)); at >= 0 {
+		f.others = s.leaps[at].First
+	} else if above {
+		f.others = s.last + 1
 	}
 	s.leapPast(serial, now, chance)
 	f.lost.Last = s.last

@@ -29,6 +29,10 @@ type survey struct {
 	then  wire.Leap // those to look among afterwards, if any
 	pages []page
 
+	others  wire.Serial // as in a fork
+	hidden  wire.Serial // the highest ack of this round that may hide a gap; see lookBehind
+	descent uint64      // how many rounds have looked behind such acks
+
 	asked   Way // that was asked last, until it replies
 	unheard int // questions in a row
 	turn    int
@@ -65,6 +69,11 @@ func (s *survey) Code(c *wire.Coder) {
 	if c.More() {
 		s.then.Code(c)
 	}
+	if c.More() {
+		s.others.Code(c)
+		s.hidden.Code(c)
+		c.Uint(&s.descent)
+	}
 }
 
 func loadLostSurvey(in *Inbox) *survey {
@@ -81,8 +90,9 @@ func (s *survey) save() {
 }
 
 // begin starts afresh, and takes in what an earlier survey had left to do.
-func (s *survey) begin(lost wire.Leap) {
-	if s.lost != (wire.Leap{}) {
+func (s *survey) begin(at fork) {
+	lost := at.lost
+	if s.others, s.hidden, s.descent = at.others, 0, 0; s.lost != (wire.Leap{}) {
 		lost = wire.Leap{First: min(lost.First, s.lost.First), Last: max(lost.Last, s.lost.Last)}
 	}
 	s.lost, s.pages, s.asked, s.unheard, s.looks = lost, nil, nil, 0, 0
@@ -133,9 +143,7 @@ func (s *survey) next() {
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
 	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last || p.partial || len(p.alone) > 0 }))
 	if finished >= 2 && !s.stranded && (len(open) == 0 || s.unheard > 0) {
-		s.lost, s.then, s.pages, s.unheard = s.then, wire.Leap{}, nil, 0
-		s.save()
-		s.resume()
+		s.endRound()
 		return
 	}
 	if len(open) == 0 || (finished >= 2 && s.stranded) {
@@ -154,6 +162,30 @@ func (s *survey) next() {
 	s.asked.Send(&wire.Senders{Stranded: s.stranded, Lost: s.lost, After: p.after})
 	in.env.After(&s.alarm, pace.Backoff(2*timers.HoldLook+link.RetryTimeout(), s.unheard, timers.StrandedLook), s.next)
 	s.unheard++
+}
+
+func (s *survey) endRound() {
+	if s.hidden > s.others {
+		s.lost, s.descent = wire.Leap{First: s.others, Last: s.hidden - 1}, s.descent+1
+	} else {
+		s.lost, s.then, s.others = s.then, wire.Leap{}, 0
+	}
+	s.hidden, s.pages, s.unheard = 0, nil, 0
+	s.save()
+	s.resume()
+}
+
+// lookBehind follows a name's last ack. If the lost store gave that to a message which this one has too, it was answering a
+// repeat, and may have taken newer mail before. So another round looks below it. After a few, the gap is reported as unsure.
+func (s *survey) lookBehind(a *wire.Answer) {
+	const deepest = 8
+	switch {
+	case s.others == 0 || a.Serial < s.others || !s.lost.Has(a.Serial) || a.Ref.ID.IsMark() || s.in.hasReportedLost(a.From):
+	case s.descent < deepest:
+		s.hidden = max(s.hidden, a.Serial)
+	default:
+		s.in.reportLost(a.From, true)
+	}
 }
 
 func (s *survey) canGrow(p page) bool { return p.last && (s.stranded || p.partial) }
@@ -197,6 +229,7 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 		switch {
 		case !s.stranded:
 			in.believe(item.Answer)
+			s.lookBehind(item.Answer)
 		case !item.Converted || in.legacy == nil || !in.legacy.HasHeardFrom(item.From, item.Key):
 			s.takeStranded(p, strandedMail{item.From, item.Key})
 		}

@@ -227,7 +227,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m, h.from)
 	} else {
-		in.noteUnshown(h.letter)
+		in.noteUnshown(h)
 	}
 	in.taken++
 	in.noteAnswered(q, h)
@@ -248,7 +248,7 @@ func (in *Inbox) formerPhoneTook(h *held) []wire.Answer {
 }
 
 func (in *Inbox) answerAsFormerPhone(q *queue, h *held, ofClaims []wire.Answer) {
-	in.noteUnshown(h.letter)
+	in.noteUnshown(h)
 	in.noteKnown(q.name, h.ref.ID)
 	in.noteAnswered(q, h)
 	in.files.dropBody(h)

@@ -33,6 +33,6 @@ func (h *History) outliveTwin() {
 	h.twinSplit = 0
 	in.serials.note(in.serials.last+1, in.now(), in.env.Chance)
 	in.lost.then = wire.Leap{First: 1, Last: split}
-	h.rollBack(wire.Leap{First: split + 1, Last: in.serials.last}, false)
+	h.rollBack(fork{lost: wire.Leap{First: split + 1, Last: in.serials.last}}, false)
 	h.announce()
 }

@@ -59,7 +59,7 @@ func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
 		d.guessAt = 0
 		return wire.DateOf(agreed), false, true
 	}
-	differs := d.links.ClockOffset().Abs() > clockSlack || !d.heardAnyClock()
+	differs := !d.isBorneOut()
 	if differs || breakUndated {
 		if d.guessAt == 0 {
 			d.guessAt = d.env.Now() + d.secondOpinionTime()
@@ -122,6 +122,11 @@ func (d *dater) guess(breakUndated bool) wire.Date {
 		return max(own, relays)
 	}
 	return max(wire.DateOf(d.env.Keeper.Told()), min(own, relays))
+}
+
+// isBorneOut reports whether a relay's clock agrees with the device's.
+func (d *dater) isBorneOut() bool {
+	return d.heardAnyClock() && d.links.ClockOffset().Abs() <= clockSlack
 }
 
 func (d *dater) heardAnyClock() bool {
@@ -227,23 +232,22 @@ func momentOf(now host.Reading) moment {
 	return moment{1 + uint64(crc32.ChecksumIEEE([]byte(now.Boot))), now.Uptime}
 }
 
-// since is zero for a moment of another boot.
-func (m moment) since(earlier moment) time.Duration {
+// since is unknown for a moment of another boot.
+func (m moment) since(earlier moment) (passed time.Duration, known bool) {
 	if m.boot != earlier.boot {
-		return 0
+		return 0, false
 	}
-	return max(m.uptime-earlier.uptime, 0)
+	return max(m.uptime-earlier.uptime, 0), true
 }
 
 // noteWriting gives a new message its time of writing.
 func (o *Outbox) noteWriting(m *message) {
 	now, agreed := o.dater.agreed()
-	if !agreed && o.parts.BreakUndated() {
-		m.writtenIn = momentOf(o.env.Host.Clock()) // a clock that is about to be set might put it before the lost store's mail
-		return
-	}
 	if !agreed {
-		now = o.env.Host.Clock().Wall
+		now, m.writtenIn, m.backlog = o.env.Host.Clock().Wall, momentOf(o.env.Host.Clock()), uint64(len(m.stream.queue))
+	}
+	if !agreed && o.parts.BreakUndated() {
+		return // a clock that is about to be set might put it before the lost store's mail
 	}
 	m.writtenAt, m.byOwnClock = wire.DateOf(now), !agreed
 	if before := m.stream.before(m.pos); before != nil && before.byOwnClock == m.byOwnClock {
@@ -253,13 +257,18 @@ func (o *Outbox) noteWriting(m *message) {
 
 // Restored follows the mark of a restore. A message in the backup was written before all that the lost store wrote later. If the
 // relays did not time it, it gets the earliest time that its place in the stream allows, since the clock may have been set since.
+// But a name that had yet to get over an earlier break may have mail from before that, which the stream does not know. Only the clock is then left.
 func (o *Outbox) Restored() {
 	for _, s := range o.active {
 		for _, m := range s.queue {
-			if !m.timedByRelays() {
-				m.writtenAt, m.byOwnClock, m.byGuess, m.untimed = 1, false, false, false
-				m.save(o.env.Store)
+			if m.timedByRelays() {
+				continue
 			}
+			m.writtenAt, m.byOwnClock, m.byGuess, m.untimed = 1, false, false, false
+			if s.mended < o.parts.Breaks() {
+				m.writtenAt, m.byOwnClock, m.untimed = max(wire.DateOf(time.UnixMilli(m.row.SentMs)), 1), true, true
+			}
+			m.save(o.env.Store)
 		}
 	}
 }
@@ -294,11 +303,12 @@ func (o *Outbox) writeAfter(cancelled *message) {
 // settleWriting returns a message's time of writing by the relays' clocks, for its next letter. It has no part of
 // breakLead, or mail that the next store wrote within that would hide that this is late.
 func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guessed bool) (wire.Date, letter.Timing) {
-	latest, sinceBreak := min(now, l.Date), l.Break && m.pos > o.loaded
+	latest, sinceBreak := min(now, l.Date), l.Break && !m.untimed
+	guessed = guessed && (l.Break || !o.dater.isBorneOut()) // or the first mail of most boots would pass for a guess
 	switch {
-	case m.writtenAt == 0, m.byOwnClock && sinceBreak, m.byGuess && !m.untimed && l.Break && l.Date >= now:
-		waited := momentOf(o.env.Host.Clock()).since(m.writtenIn)
-		m.writtenAt, m.byOwnClock, m.byGuess = min(latest, now.Add(-waited)), false, guessed
+	case m.writtenAt == 0, m.byOwnClock && sinceBreak, m.byGuess && sinceBreak && l.Date >= now:
+		waited, measured := momentOf(o.env.Host.Clock()).since(m.writtenIn)
+		m.writtenAt, m.byOwnClock, m.byGuess = min(latest, now.Add(-waited)), false, guessed || !measured
 	case m.byOwnClock:
 		// The offset is rounded so that two copies of a store come to the same time.
 		m.writtenAt, m.byOwnClock, m.byGuess = max(m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), 1), false, guessed

@@ -57,7 +57,8 @@ type waitingRow struct {
 	key   letter.MessageKey // of its letters to that phone; see secrecy.go
 
 	writtenAt  wire.Date // or zero if it can't be told; see dates.go
-	writtenIn  moment    // if it was written after a break, and before the time was known
+	writtenIn  moment    // if it was written before the time was known
+	backlog    uint64    // likewise; see letter.Backlog
 	byOwnClock bool      // that is not by the relays' time yet
 	byGuess    bool      // it rests on a guess at the relays' time
 	untimed    bool      // no relay's time shows whether it was in the copy that the store went back to
@@ -111,6 +112,9 @@ func (m *message) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		m.searchWait.Code(c)
+	}
+	if c.More() {
+		c.Uint(&m.backlog)
 	}
 }
 

@@ -251,7 +251,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 		l.Follows = s.ackedID
 	}
 	writtenAt, timing := o.settleWriting(m, l, now, guessed)
-	letter.SetWriting(l, writtenAt, timing)
+	letter.SetWriting(l, writtenAt, timing, m.backlog)
 	box.SealUnder(o.keyFor(m, box.Route(), now), l, m.salt, m.label(m.text(o.env.Store)))
 	if l.ID != m.ref.ID { // the disk has damaged its text
 		o.abandon(m)

@@ -62,3 +62,10 @@ func CountedAcks(ask *wire.Ask, f *wire.Reply, wasRecipients func(*card.Card) bo
 	}
 	return acks
 }
+
+// GivenUpMark is the id that a replacement acknowledges once it has word that a long text was given up. The ack's RunSum is
+// the id of the message that told it: the notice, or the text itself.
+func GivenUpMark(from wire.KeyID, text wire.ID) wire.ID {
+	sum := sha256.Sum256(slices.Concat([]byte("driftwood/3 given up\x00"), from[:], text[:]))
+	return wire.MarkOf(wire.StartID(sum[:]))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/timers"
 )
@@ -87,8 +88,12 @@ func (q *Queue) stranded(from *sender, budget *int) (item wire.Sender, stranded 
 	if !q.to.mayStrand(from) {
 		return item, false
 	}
-	for _, last := range q.chainEnds(from, budget) {
-		if last.IsKeyLetter() || q.sentAgain(last) {
+	ends := slices.DeleteFunc(q.chainEnds(from, budget), wire.Ref.IsKeyLetter)
+	if len(ends) > 1 && q.presentQueue().HoldsMessage(ends[len(ends)-1]) {
+		return item, false // the present phone has yet to read whether the other chains were given up
+	}
+	for _, last := range ends {
+		if q.sentAgain(last) || q.wasGivenUp(from, last, budget) {
 			continue
 		}
 		if l := q.Read(last); l == nil || l.Form != wire.Converted {
@@ -130,4 +135,22 @@ func (q *Queue) presentQueue() *Queue {
 // sentAgain reports whether a letter's message waits for the present phone, or one of the name's phones has taken it.
 func (q *Queue) sentAgain(ref wire.Ref) bool {
 	return q.presentQueue().HoldsMessage(ref) || q.wasTaken(ref)
+}
+
+// wasGivenUp reports whether the present phone has word that a letter's text was given up. That word must be in this queue
+// too, so that nobody who steals the sender's key afterwards can hide a gap.
+func (q *Queue) wasGivenUp(from *sender, ref wire.Ref, budget *int) (givenUp bool) {
+	s, name := q.to.store, q.to.address.Name
+	holder := s.cards.View(name).Holder
+	if holder == nil {
+		return false
+	}
+	if mark := s.Ack(Address{name, holder.KeyID()}, q.from, letter.GivenUpMark(from.id, ref.ID)); mark != nil {
+		q.Each(ref, func(e Entry) bool {
+			*budget--
+			givenUp = e.from == from && e.Ref.ID == mark.Answer.RunSum
+			return !givenUp && *budget > 0
+		})
+	}
+	return givenUp
 }

@@ -1,0 +1,40 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// An owner that was cut off brings old mail again, so the lost store's last acks are of messages that the backup has.
+func TestAcksOfRepeatsHideNoGap(t *testing.T) {
+	for _, c := range []struct{ repeats, lost, gaps int }{{1, 1, 1}, {30, 1, 1}, {3, 0, 0}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			n.ByCommand = true
+			to.Kill()
+			old, apart := sim.SendSome(from, to, c.repeats, 100), to.Home()[2]
+			n.AwaitSaved(minute, old...)
+			n.Run(sim.Soon)
+			cut := n.Confine(apart)
+			to.Start()
+			sim.AwaitDelivered(n, old...)
+			backup := sim.BackUpAndRestart(to)
+			sim.AwaitDelivered(n, sim.SendSome(from, to, c.lost, 100)...)
+			to.Kill()
+			fromCell := n.Confine(apart, to)
+			cut.Heal()
+			to.Start()
+			n.Run(minute)
+			fromCell.Heal()
+			n.Run(3 * minute)
+
+			to.Restore(backup)
+			n.Run(minute)
+			if gaps := to.Gaps(); len(gaps) != c.gaps {
+				t.Errorf("the gaps are %v", gaps)
+			}
+		})
+	}
+}
