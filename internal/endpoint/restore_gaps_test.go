@@ -19,9 +19,11 @@ func TestAcksOfRepeatsHideNoGap(t *testing.T) {
 			n.Run(sim.Soon)
 			cut := n.Confine(apart)
 			to.Start()
-			sim.AwaitDelivered(n, old...)
+			sim.AwaitDelivered(n, old[len(old)-1])
 			backup := sim.BackUpAndRestart(to)
-			sim.AwaitDelivered(n, sim.SendSome(from, to, c.lost, 100)...)
+			for range c.lost {
+				sim.AwaitDelivered(n, from.Send(to, 100))
+			}
 			to.Kill()
 			fromCell := n.Confine(apart, to)
 			cut.Heal()

@@ -31,7 +31,7 @@ const (
 )
 
 func hasNote(l *wire.Letter) bool {
-	return l.Again && l.Form != wire.Converted && l.Waited%guessGrain < mostNotes && l.Break == (l.Waited < guessGrain) && l.Written() != 0
+	return l.Again && l.Waited%guessGrain < mostNotes && l.Break == (l.Waited < guessGrain) && l.Written() != 0
 }
 
 // SetWriting enters a time of writing in a letter that has its date and its marks. See Backlog for the last argument.
@@ -58,7 +58,8 @@ func Writing(l *wire.Letter) (written wire.Date, timing Timing) {
 	switch {
 	case l.Waited != 0 && l.Written() == 0:
 		return min(l.Waited-l.Date, l.Date), Untimed
-	case l.Break && (l.Waited == 0 || hasNote(l)) && l.Form != wire.Converted:
+	case l.Form == wire.Converted:
+	case l.Break && (l.Waited == 0 || hasNote(l)):
 		return l.Date.Add(-BreakLead), Guessed
 	case hasNote(l):
 		return l.Written(), Untimed
@@ -70,5 +71,5 @@ func Writing(l *wire.Letter) (written wire.Date, timing Timing) {
 // been shown by then, whatever any clock says. Only a letter whose time is a guess says so.
 func Backlog(l *wire.Letter) (messages uint64, known bool) {
 	note := uint64(l.Waited % guessGrain)
-	return note, hasNote(l) && note > 0
+	return note, hasNote(l) && note > 0 && l.Form != wire.Converted
 }

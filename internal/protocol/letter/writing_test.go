@@ -13,6 +13,7 @@ func TestEveryWaitKeepsItsTimingAndNearlyItsTime(t *testing.T) {
 			for _, timing := range []Timing{Timed, Guessed, Untimed} {
 				l, backlog, want := &wire.Letter{Date: date, Again: true, Break: broke}, uint64(waited%41), timing
 				SetWriting(l, date-waited, timing, backlog)
+				l.Form = wire.Boxed
 				if timing == Guessed && !broke {
 					want = Untimed
 				}
