@@ -142,6 +142,7 @@ func (l ledger) noteClaimAnswer(from string, claim wire.ID, kind wire.AnswerKind
 // A correspondent is how far one name's mail has come.
 type correspondent struct {
 	highest       wire.Date  // of the letters that came in time
+	highestTimed  wire.Date  // of those that relays timed
 	phone         roster.Key // that sealed the last of those
 	last          wire.ID
 	tip           wire.ID   // the last that came in its turn
@@ -178,10 +179,11 @@ func (v *correspondent) Code(c *wire.Coder) {
 	if c.More() {
 		v.joinedAt.Code(c)
 	}
-	if inDoubt {
-		if v.unplaced = max(v.unplaced, 1); c.More() {
-			c.Uint(&v.unplaced)
-		}
+	if c.More() {
+		c.Uint(&v.unplaced)
+		v.highestTimed.Code(c)
+	} else if inDoubt {
+		v.unplaced = 1
 	}
 }
 

@@ -104,7 +104,11 @@ func (in *Inbox) isOvertaken(h *held, from *correspondent) bool {
 // the time does not tell which of two stores that broke off came first.
 func (v *correspondent) showsLater(l *wire.Letter, now wire.Date) bool {
 	written, timing := letter.Writing(l)
-	return timing != letter.Guessed && written < min(v.highest, now.Add(timers.DateMargin)) && !v.isInTurn(l) && !(l.Break && v.joinedOnGuess)
+	shown := v.highest
+	if l.Break && v.joinedOnGuess {
+		shown = v.highestTimed
+	}
+	return timing != letter.Guessed && written < min(shown, now.Add(timers.DateMargin)) && !v.isInTurn(l)
 }
 
 // precedes reports whether a phone had its name before another did. Their cards say so, whatever the dates of their letters.
@@ -167,6 +171,9 @@ func (in *Inbox) moveTip(h *held, v *correspondent, at place) {
 	v.joinedOnGuess = isGuess || (v.joinedOnGuess && (at != proved || written < v.highest))
 	if l.Break {
 		now = now.Add(timers.DateMargin)
+	}
+	if !isGuess {
+		v.highestTimed = max(v.highestTimed, min(written, now))
 	}
 	v.tip, v.tipIsLong = l.ID, h.message.Fields.Has(label.LargeBody)
 	v.highest, v.phone, v.shownSinceGap = max(v.highest, min(written, now)), h.from.Key, true

@@ -376,3 +376,12 @@ func TestOldMailThatIsCarriedToANewPhoneIsMarkedWithoutItsOwnersWord(t *testing.
 	got := r.in.List(0, 2)
 	r.Expect(got[0].MayRepeat && !got[1].MayRepeat, "the marks are %v and %v", got[0].MayRepeat, got[1].MayRepeat)
 }
+
+func TestAGuessHidesNoSignThatTheRelaysTimeHasGiven(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	lost, timed := bilal.writes("lost", shifted(-time.Minute), broken), bilal.writes("timed", broken)
+	r.comes(timed, bilal.writes("guess", guessed, after(timed)))
+	r.comes(lost)
+	r.has("timed", "guess", "lost*")
+}

@@ -16,7 +16,7 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 	if _, tellsTime := f.(*wire.Welcome); tellsTime {
 		d.noteWelcome(d.Net.ByKey[link.Peer()])
 	}
-	if _, greets := f.(*wire.Shown); greets && link != nil && !slices.Contains(d.greetedBy, link.Peer()) {
+	if d.isGreetedBy(link, f) && !slices.Contains(d.greetedBy, link.Peer()) {
 		if d.greetedBy = append(d.greetedBy, link.Peer()); len(d.greetedBy) == 2 && d.firstGreetedAt == 0 {
 			d.firstGreetedAt = d.Net.Elapsed()
 		}
@@ -40,6 +40,13 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 			d.gotGarbled[l.From] = true
 		}
 	}
+}
+
+// isGreetedBy is false for the answers to the device's own letters, which any relay or neighbour shows in the same kind of frame.
+func (d *Device) isGreetedBy(link host.Link, f wire.Frame) bool {
+	shown, ok := f.(*wire.Shown)
+	return ok && link != nil && d.Net.ByKey[link.Peer()] != nil &&
+		!slices.ContainsFunc(shown.Answers, func(a wire.Answer) bool { return a.To != d.Identity.Name })
 }
 
 func (d *Device) opens(l *wire.Letter, from *Device) bool {
