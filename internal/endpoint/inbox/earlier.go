@@ -44,7 +44,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		switch {
 		case e.passed:
 		case e.state == awaitsBody && in.files.lacksBody(e):
-			if !h.hasWaitedEnough() && in.files.awaitsMending(e) {
+			if in.awaitsMending(q, h, e) {
 				return true
 			}
 			in.pass(q, e) // it was never saved, and its sender may be gone
@@ -69,7 +69,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	case inState(awaitsRoom), slices.ContainsFunc(before, hasOwnEnd):
 		return true
 	case h.hasWaitedEnough():
-	case byTwo && in.takesTurns(q, in.arrivedAt):
+	case byTwo && in.takesTurns(q, h, in.arrivedAt):
 		return true
 	case !in.hasRunOut(q, h, inState(awaitsBody)):
 		return true
@@ -180,7 +180,7 @@ func (q *queue) dropListing(owner roster.Key, spent *listing, first wire.Ref) {
 func (in *Inbox) awaitListed(q *queue, h *held, owner roster.Key) bool {
 	list, link := h.replies[owner].listing, in.links.Budget()
 	askedAt := in.env.Now()
-	if list != nil && !in.takesTurns(q, in.owners.of(owner).pushedAt) {
+	if list != nil && !in.takesTurns(q, h, in.owners.of(owner).pushedAt) {
 		askedAt = max(list.wanted, list.at+link.RetryTimeout(), q.movedAt) + link.PartTime()
 	}
 	if h.isAfterBreak() {
@@ -217,9 +217,10 @@ func (in *Inbox) missingFrom(q *queue, h *held, list *listing, way Way) (missing
 }
 
 // takesTurns reports whether a name's mail may only be waiting for its turn, behind other letters of which one came at a given time.
-func (in *Inbox) takesTurns(q *queue, arrivedAt time.Duration) bool {
+func (in *Inbox) takesTurns(q *queue, waiter *held, arrivedAt time.Duration) bool {
 	now, link := in.env.Now(), in.links.Budget()
-	return arrivedAt > q.movedAt && now < arrivedAt+2*(link.RetryTimeout()+link.PartTime()) && now < q.movedAt+timers.LongestTurn
+	return arrivedAt > q.movedAt && now < arrivedAt+2*(link.RetryTimeout()+link.PartTime()) && now < q.movedAt+timers.LongestTurn &&
+		in.countLag(q, waiter) < timers.LongestLag
 }
 
 func (in *Inbox) pass(q *queue, h *held) {

@@ -152,7 +152,7 @@ func (in *Inbox) awaitsGivenTurn(q *queue, h *held) bool {
 		return false
 	case in.roomWanted > 0 && slices.ContainsFunc(q.letters, func(e *held) bool { return e.state == awaitsRoom }):
 		return true
-	case in.takesTurns(q, in.arrivedAt) || !in.hasRunOut(q, h, true):
+	case in.takesTurns(q, h, in.arrivedAt) || !in.hasRunOut(q, h, true):
 		return true
 	}
 	for _, e := range q.letters {

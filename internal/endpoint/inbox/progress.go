@@ -19,6 +19,9 @@ import (
 // Some such mail cannot be told from saved mail, as when a second owner is down, or the liar has the sender's key. So a
 // second stopwatch, the lag, runs through the whole wait. No progress starts it again: mail only takes off the time that
 // the thinnest link would need for it. Honest owners keep that pace, and a trickle does not.
+//
+// The lag runs whatever a letter waits for, so it is the one bound on them all. Only a body that is being mended may take it
+// past timers.LongestLag, and one more timers.LongestHold may follow: six minutes in all.
 
 func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
 	if q.stuck == nil {
@@ -34,6 +37,20 @@ func (in *Inbox) noteBrought(bytes, trips int) {
 	in.linkTime += pace.Transfer(bytes, pace.LeastRate/2) + time.Duration(trips)*in.links.Budget().RetryTimeout()
 }
 
+// countLag counts a moment of a letter's wait, and returns its name's lag.
+func (in *Inbox) countLag(q *queue, waiter *held) time.Duration {
+	in.stopwatchOf(q)
+	q.lag.waiter = max(q.lag.waiter, waiter.ref.Date)
+	q.lag.credit(in.linkTime - q.credited)
+	q.credited = in.linkTime
+	return q.lag.tick()
+}
+
+// awaitsMending reports whether a letter still waits for an earlier one whose body only an owner that cannot read it has.
+func (in *Inbox) awaitsMending(q *queue, waiter, earlier *held) bool {
+	return !waiter.hasWaitedEnough() && in.files.awaitsMending(earlier) && in.countLag(q, waiter) < timers.LongestMending
+}
+
 // hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
 // the next is short, unless it is for a body. Otherwise a liar could make each of a name's letters wait in turn.
 func (in *Inbox) hasRunOut(q *queue, waiter *held, forBody bool) bool {
@@ -42,17 +59,15 @@ func (in *Inbox) hasRunOut(q *queue, waiter *held, forBody bool) bool {
 		limit = timers.AwayAfter
 	}
 	stuck := in.stopwatchOf(q)
-	stuck.waiter, q.lag.waiter = max(stuck.waiter, waiter.ref.Date), max(q.lag.waiter, waiter.ref.Date)
-	q.lag.credit(in.linkTime - q.credited)
-	q.credited = in.linkTime
-	if stuck.tick() < limit && q.lag.tick() < timers.LongestLag {
+	stuck.waiter = max(stuck.waiter, waiter.ref.Date)
+	if in.countLag(q, waiter) < timers.LongestLag && stuck.tick() < limit {
 		return false
 	}
 	if limit == timers.LongestHold {
 		in.overruledAt.Put(q.name, in.env.Now())
 	}
 	stuck.reset()
-	q.lag.credit(timers.LongestHold) // so that the next letter's wait does not end before it has begun
+	q.lag.credit(max(q.lag.spent-timers.LongestLag, 0) + timers.LongestHold) // so that the next letter's wait does not end before it has begun
 	for _, h := range q.letters {
 		h.vainWaits++
 	}

@@ -257,3 +257,47 @@ func TestASavedBodyThatALiarDeniesBesideADeadOwnerStillComes(t *testing.T) {
 	got := r.in.List(0, 2)
 	r.Expect(len(got) == 2 && (r.placeOfNew() == 1 || (got[0].OrderUnknown && got[1].Late)), "the text is missing, or out of order with no marks")
 }
+
+// A thief has two names' keys. He trickles the earlier mail of one, and keeps the other's coming, so that the first seems only to await its turn.
+func TestAnotherNamesTrickleDoesNotProlongTheWait(t *testing.T) {
+	r := start(t)
+	bilal, carmen := r.writer("bilal"), r.writer("carmen")
+	stuck := carmen.writes("never sent")
+	var earlier []*wire.Deliver
+	var refs []wire.Ref
+	for i := range 20 {
+		earlier = append(earlier, bilal.writes(fmt.Sprint(i)))
+		refs = append(refs, refOf(earlier[i]))
+	}
+	r.a.says(bilal.writes("new", broken))
+	for i := 0; i < len(earlier) && r.placeOfNew() < 0; i++ {
+		for end := r.Now() + time.Minute; r.Now() < end && r.placeOfNew() < 0; r.wait(100 * milli) {
+			stuck = carmen.writes(fmt.Sprint(r.Now()), after(stuck))
+			r.a.says(stuck)
+			for _, o := range r.owners() {
+				o.replies(wire.Reply{Earlier: refs[i:min(i+wire.MaxEarlier, len(refs))]})
+			}
+		}
+		r.a.says(earlier[i])
+	}
+	r.expectTheWaitEnded()
+}
+
+func TestWaitsOfSeveralKindsShareOneBound(t *testing.T) {
+	r := start(t)
+	list, holders := bodyBeforeABreak(r)
+	holders[0].mending = true
+	bilal := r.writer("bilal")
+	for i := 0; r.placeOfNew() < 0 && r.Now() < time.Hour; i++ {
+		next := bilal.writes(fmt.Sprint(i), shifted(-2*time.Hour))
+		r.do(r.in.queues["bilal"].listAfresh)
+		for end := r.Now() + timers.LongestHold/2; r.Now() < end && r.placeOfNew() < 0; r.wait(100 * milli) {
+			for _, h := range holders {
+				h.replies(wire.Reply{Earlier: []wire.Ref{{Date: 1, ID: wire.ID{1}}, refOf(next), list.Earlier[0]}})
+				h.serve(0)
+			}
+		}
+		r.a.says(next)
+	}
+	r.Expect(r.Now() < 6*time.Minute, "the later letter comes after %v", r.Now())
+}

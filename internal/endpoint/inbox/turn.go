@@ -147,7 +147,7 @@ func (in *Inbox) checkHeldAfter(q *queue, h, before *held) state {
 		return awaitsAfter
 	case !in.files.lacksBody(before):
 		return awaitsAfter
-	case !before.givenUp && !h.hasWaitedEnough() && (in.files.awaitsMending(before) || !in.hasRunOut(q, h, true)):
+	case !before.givenUp && !h.hasWaitedEnough() && (in.awaitsMending(q, h, before) || !in.hasRunOut(q, h, true)):
 		return awaitsSealing
 	}
 	if !before.givenUp {
