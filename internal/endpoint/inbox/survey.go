@@ -192,6 +192,12 @@ func (s *survey) canGrow(p page) bool { return p.last && (s.stranded || p.partia
 
 func (s *survey) reopen() { s.pages = slices.DeleteFunc(s.pages, s.canGrow) }
 
+// lookSoon follows a new sign that the lists may have grown. The waits between looks then start short again.
+func (s *survey) lookSoon() {
+	s.looks = 0
+	s.again.NoLater(s.in.env.Host, s.in.env.Now()+timers.AwayAfter, s.lookAgain)
+}
+
 func (s *survey) lookAgain() {
 	s.looks, s.asked, s.unheard = s.looks+1, nil, 0
 	s.reopen()

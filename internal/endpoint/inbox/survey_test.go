@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
@@ -82,6 +83,18 @@ func TestTwoOwnersThatAgreeEndTheSurveyForAnHour(t *testing.T) {
 	listers[1].senders, listers[2].senders = []wire.Sender{{From: "bilal"}}, []wire.Sender{{From: "bilal"}}
 	r.survey(2*time.Minute, listers)
 	r.Expect(len(r.in.Gaps()) == 1, "the gaps are %v", r.in.Gaps())
+}
+
+func TestLettersAfterBreaksDoNotPutOffTheNextLookAtAPartialList(t *testing.T) {
+	listers := []lister{{partial: true}, {partial: true}, {}}
+	r := startReplacement(t, listers)
+	for _, name := range []string{"chen", "dara", "emeka", "farid", "gita", "hana"} {
+		r.comes(r.writer(name).writes("after a restore", broken))
+		r.survey(2*timers.AwayAfter, listers)
+	}
+	listers[0].senders, listers[1].senders = []wire.Sender{{From: "bilal"}}, []wire.Sender{{From: "bilal"}}
+	r.survey(2*time.Minute, listers)
+	r.Expect(slices.ContainsFunc(r.in.Gaps(), func(g report.Gap) bool { return g.From == "bilal" }), "the gaps are %v", r.in.Gaps())
 }
 
 func TestPartialListsOfStrandedMailAreSoonAskedForAgain(t *testing.T) {

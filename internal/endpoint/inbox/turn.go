@@ -205,7 +205,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	m := &h.message
 	in.suspectGap(q, h)
 	if h.isAfterBreak() && in.stranded.needed() { // the sender's lost store may have left mail for this phone's predecessor
-		in.stranded.again.NoLater(in.env.Host, in.env.Now()+timers.AwayAfter, in.stranded.lookAgain)
+		in.stranded.lookSoon()
 	}
 	q.remembered = true
 	in.noteKnown(q.name, h.ref.ID)
