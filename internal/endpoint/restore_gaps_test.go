@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -39,4 +40,27 @@ func TestAcksOfRepeatsHideNoGap(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFastClocksAcksAreKept(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1, Life: 7 * day})
+	n.ByCommand = true
+	camp := n.NewCamp(to, sim.Bystander(n, from, to))
+	backup, cut, stick := sim.BackUpAndRestart(to), camp.Isolate(), new(sim.Stick)
+	boot(to, 3*day)
+	order := from.Send(to, 100)
+	n.AwaitSaved(minute, order)
+	for range 3 {
+		to.Swap(stick)
+		from.Swap(stick)
+	}
+	sim.AwaitDelivered(n, order)
+	boot(to, 0)
+	cut.Heal()
+	n.Run(minute)
+	n.Skip(2 * time.Hour)
+	n.Run(5 * minute)
+
+	to.Restore(backup)
+	n.Await("the gap", minute, func() bool { return len(to.Gaps()) > 0 })
 }

@@ -173,8 +173,8 @@ func (in *Inbox) Last() uint64 { return in.synced }
 // Taken counts the letters that this run has taken, whether or not they are on disk.
 func (in *Inbox) Taken() uint64 { return in.taken }
 
-// now is the relays' time. While that is unknown it is the earlier of the device's clock and a relay's, and not
-// below the roster's date. Owners do not keep an answer that is dated ahead, and one relay may lie.
+// now is the relays' time. While that is unknown it is the earlier of the device's clock and a relay's, and within
+// the roster's life. Owners do not keep an answer that is dated beyond that, and one relay may lie.
 func (in *Inbox) now() wire.Date {
 	if agreed, known := in.env.Keeper.Agreed(); known {
 		return wire.DateOf(agreed)
@@ -183,5 +183,6 @@ func (in *Inbox) now() wire.Date {
 	if offset := in.links.ClockOffset(); offset < 0 {
 		guess = min(guess, wire.DateOf(in.env.Host.Clock().Wall.Add(offset)))
 	}
-	return max(guess, wire.DateOf(in.env.Roster().Issued))
+	latest := max(wire.DateOf(in.env.Roster().Expires), wire.DateOf(in.env.Keeper.Told()))
+	return max(min(guess, latest), wire.DateOf(in.env.Roster().Issued))
 }

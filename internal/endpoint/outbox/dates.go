@@ -250,6 +250,9 @@ func (o *Outbox) noteWriting(m *message) {
 		return // a clock that is about to be set might put it before the lost store's mail
 	}
 	m.writtenAt, m.byOwnClock = wire.DateOf(now), !agreed
+	if agreed {
+		m.writtenAt = max(m.writtenAt, m.stream.ackedWritten+1)
+	}
 	if before := m.stream.before(m.pos); before != nil && before.byOwnClock == m.byOwnClock {
 		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
 	}
@@ -264,9 +267,9 @@ func (o *Outbox) Restored() {
 			if m.timedByRelays() {
 				continue
 			}
-			m.writtenAt, m.byOwnClock, m.byGuess, m.untimed = 1, false, false, false
+			m.writtenAt, m.byOwnClock, m.byGuess, m.untimed = 1, false, false, true
 			if s.mended < o.parts.Breaks() {
-				m.writtenAt, m.byOwnClock, m.untimed = max(wire.DateOf(time.UnixMilli(m.row.SentMs)), 1), true, true
+				m.writtenAt, m.byOwnClock = wire.DateOf(time.UnixMilli(m.row.SentMs)), true
 			}
 			m.save(o.env.Store)
 		}
@@ -304,6 +307,7 @@ func (o *Outbox) writeAfter(cancelled *message) {
 // breakLead, or mail that the next store wrote within that would hide that this is late.
 func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guessed bool) (wire.Date, letter.Timing) {
 	latest, sinceBreak := min(now, l.Date), l.Break && !m.untimed
+	byOffset := m.byOwnClock && !sinceBreak
 	guessed = guessed && (l.Break || !o.dater.isBorneOut()) // or the first mail of most boots would pass for a guess
 	switch {
 	case m.writtenAt == 0, m.byOwnClock && sinceBreak, m.byGuess && sinceBreak && l.Date >= now:
@@ -315,14 +319,15 @@ func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guesse
 	}
 	// Whatever the clocks have done, each message of a store was written after the one that it follows.
 	own := m.writtenAt
-	if m.stream.ackedPos < m.pos {
+	isExact := m.timedByRelays() && !byOffset // so the cancel of a later message must not move it
+	if m.stream.ackedPos < m.pos && !isExact {
 		m.writtenAt = max(m.writtenAt, m.stream.ackedWritten+1)
 	}
 	if before := m.stream.before(m.pos); before != nil {
 		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
 	}
 	m.writtenAt = min(m.writtenAt, l.Date)
-	if raised := m.writtenAt > own; raised && l.Break && !m.byGuess && (guessed || (m.left && own > 1)) {
+	if raised := m.writtenAt > own; raised && l.Break && !m.byGuess && (guessed || m.left) {
 		m.untimed = true // the time that raised it may be no relay's
 	}
 	switch {

@@ -24,12 +24,15 @@ func (s *Store) expired(day wire.Day) bool {
 	return s.node.Host.Clock().Wall.After(end) && s.node.Roster().Issued.After(end)
 }
 
-// withinLife reports whether answers are kept under a day.
+// withinLife reports whether answers are kept under a day. A phone that has no relay's time may date them as far ahead as its
+// roster lasts.
 func (s *Store) withinLife(day wire.Day) bool {
 	if day != Pinned && day == s.expiry.liveDay {
 		return true
 	}
-	within := !s.expired(day) && int(day) <= int(wire.DayOf(s.node.Keeper.Now()))+1
+	now := s.node.Keeper.Now()
+	lead := min(max(s.node.Roster().Expires.Sub(now), 0), timers.AckLife)
+	within := !s.expired(day) && int(day) <= int(wire.DayOf(now.Add(lead)))+1
 	if within {
 		s.expiry.liveDay = day
 	}

@@ -7,18 +7,18 @@ import (
 )
 
 // The third model has the rule by which the recipient marks messages. A sender writes with any clock, cancels, and goes back
-// twice. There are no owners and no waits: any letter may be shown at any time, even ahead of the one that it names. So
+// twice, with or without finding out. There are no owners and no waits: any letter may be shown at any time, even ahead of the one that it names. So
 // what holds here does not depend on how a wait ends. A message that follows a later one must be marked, and late must be true
 // if relays have timed all the mail.
 
 const (
-	guessIsSaid       rule = "a letter after a break says that its date is a guess"
-	copyIsUntimed     rule = "a store that finds that it went back gives its offline mail no time"
-	backupIsEarliest  rule = "a restore gives the backup's offline mail the earliest time"
-	branchNeedsBreak  rule = "a letter that does not name the tip is proved only after a break"
-	doubtIsInherited  rule = "naming an unproved tip proves nothing"
-	guessNeedsOneJoin rule = "a guessed date proves a place only at a name's only break"
-	timeBeatsGuess    rule = "after a guessed tip, a message must have been written since that was shown"
+	guessIsSaid      rule = "a letter says that its date is a guess"
+	copyIsUntimed    rule = "a store that finds that it went back gives its offline mail no time"
+	branchNeedsBreak rule = "a letter that does not name the tip is proved only after a break"
+	doubtIsInherited rule = "naming an unproved tip proves nothing"
+	guessIsNoProof   rule = "a guessed date proves no place"
+	backlogEndsDoubt rule = "a doubt ends only with a message that was written after an ack of its chain"
+	timeBeatsGuess   rule = "after a guessed tip, a message must have been written since that was shown"
 )
 
 const lateByAClock fault = "limit: marked late though in order, by a time of writing that no relay gave"
@@ -39,6 +39,7 @@ type note struct {
 	again          bool
 	timing         timing
 	written        uint8
+	backlog        uint8 // or zero if the letter does not say
 }
 
 // A draft is a message in a sender's store.
@@ -47,6 +48,7 @@ type draft struct {
 	inCopy        bool // so it may have left, and cannot be cancelled
 	timing        timing
 	written       uint8
+	backlog       uint8
 }
 
 type writer struct {
@@ -63,6 +65,16 @@ func (w *writer) end(m uint8) {
 	w.drafts[m] = draft{}
 }
 
+// backlog counts the next message too.
+func (w *writer) backlog() (count uint8) {
+	for _, d := range w.drafts {
+		if d.waits {
+			count++
+		}
+	}
+	return count + 1
+}
+
 type marking struct {
 	now, backup writer
 	notes       [messages + 1]note
@@ -70,12 +82,13 @@ type marking struct {
 	written     uint8
 	rollbacks   uint8
 
-	inTurn                  ids // those that were shown, and not as late
-	shown, passed           ids
-	tip                     uint8
-	unplaced, joinedOnGuess bool
-	offline                 bool // for the checker: some message was written so
-	highest, joinedAt       uint8
+	inTurn                          ids // those that were shown, and not as late
+	shown, passed                   ids
+	tip                             uint8
+	unplaced                        uint8
+	joinedOnGuess                   bool
+	offline                         bool // for the checker: some message was written so
+	highest, highestTimed, joinedAt uint8
 }
 
 // clock is the true time. Message m is written at 8m+8.
@@ -109,7 +122,9 @@ func (p places) steps(s *marking, next func(step, *marking, fault)) {
 	}
 	if m := s.written; m < messages {
 		do("m%d is written", m, func() { t.now.drafts[m], t.written = draft{waits: true, written: 8*m + 8}, m+1 })
-		do("m%d is written offline", m, func() { t.now.drafts[m], t.written, t.offline = draft{waits: true, timing: guessed}, m+1, true })
+		do("m%d is written offline", m, func() {
+			t.now.drafts[m], t.written, t.offline = draft{waits: true, timing: guessed, backlog: s.now.backlog()}, m+1, true
+		})
 	}
 	isFirst := true
 	for m := range s.written {
@@ -131,8 +146,8 @@ func (p places) steps(s *marking, next func(step, *marking, fault)) {
 	}
 	if s.rollbacks < p.rollbacks {
 		do("store %d is copied", s.rollbacks, func() { t.backup = s.now })
-		do("store %d is lost, and the copy is restored", s.rollbacks, func() { p.goBack(&t, true) })
-		do("store %d is lost, and the copy is put back by hand", s.rollbacks, func() { p.goBack(&t, false) })
+		do("store %d is lost, and the copy is restored", s.rollbacks, func() { p.goBack(&t) })
+		do("store %d is lost, and the copy never finds that out", s.rollbacks, func() { p.putBack(&t) })
 	}
 	for at, l := range s.notes[:s.count] {
 		if !s.shown.has(l.message) {
@@ -143,6 +158,10 @@ func (p places) steps(s *marking, next func(step, *marking, fault)) {
 
 func (p places) seal(s *marking, m, date uint8) {
 	w, d, isGuess := &s.now, &s.now.drafts[m], date != s.clock()
+	floor := w.floor
+	if d.timing == timed && d.written > slow {
+		floor = 0
+	}
 	if d.timing == untimed {
 		d.written = date
 	}
@@ -150,11 +169,14 @@ func (p places) seal(s *marking, m, date uint8) {
 		if d.written = date; !isGuess {
 			d.timing = timed
 		}
+		if !isGuess && w.afterBreak && !d.inCopy { // by the machine's uptime; after a reboot it stays a guess
+			d.written, floor = 8*m+8, 0
+		}
 	}
 	if d.sealed = true; d.timing != untimed {
 		own := d.written
 		for _, earlier := range w.drafts[:m] {
-			d.written = max(d.written, earlier.written+1, w.floor+1)
+			d.written = max(d.written, earlier.written+1, floor+1)
 		}
 		if !isGuess {
 			d.written = min(d.written, date+m)
@@ -163,9 +185,13 @@ func (p places) seal(s *marking, m, date uint8) {
 			d.timing = untimed
 		}
 	}
-	l := note{message: m, names: w.acked, follows: true, afterBreak: w.afterBreak, again: isGuess, timing: d.timing, written: d.written}
-	if l.timing == guessed && (!w.afterBreak || p.without == guessIsSaid) {
-		l.timing = timed
+	l := note{message: m, names: w.acked, follows: true, afterBreak: w.afterBreak, again: isGuess || d.backlog > 0, timing: d.timing, written: d.written}
+	if l.timing == guessed {
+		if l.backlog = d.backlog; p.without == guessIsSaid {
+			l.timing = timed
+		} else if !w.afterBreak {
+			l.timing = untimed
+		}
 	}
 	for earlier := range m {
 		if w.drafts[earlier].waits && (w.acked == none || earlier > w.acked) {
@@ -176,19 +202,19 @@ func (p places) seal(s *marking, m, date uint8) {
 	s.count++
 }
 
-func (p places) goBack(s *marking, restored bool) {
+func (p places) putBack(s *marking) {
 	s.now, s.rollbacks = s.backup, s.rollbacks+1
-	s.now.afterBreak = true
 	if s.rollbacks == p.rollbacks {
 		s.backup = writer{}
 	}
+}
+
+func (p places) goBack(s *marking) {
+	p.putBack(s)
+	s.now.afterBreak = true
 	for m := range s.now.drafts {
 		d := &s.now.drafts[m]
-		switch d.inCopy = d.waits; {
-		case !d.waits || d.timing == timed:
-		case restored && p.without != backupIsEarliest:
-			d.timing, d.written = timed, slow
-		case !restored && p.without != copyIsUntimed:
+		if d.inCopy = d.waits; d.waits && d.timing != timed && p.without != copyIsUntimed {
 			d.timing = untimed
 		}
 	}
@@ -196,24 +222,29 @@ func (p places) goBack(s *marking, restored bool) {
 
 // isProved is followsAllShown of package inbox. No date is taken to be ahead, since any may have passed.
 func (p places) isProved(s *marking, l note) bool {
-	vouched := l.timing == timed && (l.afterBreak || !l.again)
+	sinceJoin := l.timing == timed && l.written > s.joinedAt
 	switch {
 	case s.tip == none:
 		return true
 	case l.names == s.tip:
-		return !s.unplaced || p.without == doubtIsInherited || (vouched && l.written > s.joinedAt) || (l.follows && (l.timing == guessed || !l.afterBreak))
-	case l.timing == untimed, !l.afterBreak:
-		return !l.afterBreak && p.without == branchNeedsBreak
-	case !vouched:
-		return s.joinedAt == 0 || p.without == guessNeedsOneJoin
+		return s.unplaced == 0 || (sinceJoin && (l.afterBreak || !l.again)) || (l.backlog > 0 && l.backlog <= s.unplaced) ||
+			p.without == doubtIsInherited || (l.follows && p.without == backlogEndsDoubt)
+	case !l.afterBreak:
+		return p.without == branchNeedsBreak
+	case l.timing != timed:
+		return l.timing == guessed && s.joinedAt == 0 && p.without == guessIsNoProof
 	}
-	return !s.joinedOnGuess || l.written > s.joinedAt || p.without == timeBeatsGuess
+	return sinceJoin || !s.joinedOnGuess || p.without == timeBeatsGuess
 }
 
 func (p places) show(s *marking, l note) (f fault) {
 	now := s.clock() + messages
 	namesTip := l.names != none && l.names == s.tip
-	late := s.passed.has(l.message) || (l.timing != guessed && l.written < s.highest && !namesTip && !(l.afterBreak && s.joinedOnGuess))
+	highest := s.highest
+	if l.afterBreak && s.joinedOnGuess {
+		highest = s.highestTimed
+	}
+	late := s.passed.has(l.message) || (l.timing != guessed && l.written < highest && !namesTip)
 	skips := l.names != none && !s.shown.has(l.names)
 	if skips {
 		s.passed |= 1 << l.names
@@ -232,13 +263,20 @@ func (p places) show(s *marking, l note) (f fault) {
 	if late {
 		return f
 	}
-	if l.afterBreak || (!proved && !(s.unplaced && namesTip)) {
-		s.joinedAt, s.joinedOnGuess = now, l.timing != timed || (s.joinedOnGuess && l.written <= s.joinedAt)
+	if proved || !namesTip {
+		s.unplaced = 0
 	}
-	if l.timing == timed && l.afterBreak && namesTip && l.written >= s.highest {
-		s.joinedOnGuess = false
+	if !proved {
+		s.unplaced++
 	}
+	if l.timing != timed || s.unplaced == 1 {
+		s.joinedAt = now
+	}
+	if l.timing == timed {
+		s.highestTimed = max(s.highestTimed, min(l.written, now))
+	}
+	s.joinedOnGuess = l.timing != timed || (s.joinedOnGuess && (!proved || l.written < s.highest))
 	s.inTurn |= 1 << l.message
-	s.tip, s.unplaced, s.highest = l.message, !proved, max(s.highest, min(l.written, now))
+	s.tip, s.highest = l.message, max(s.highest, min(l.written, now))
 	return f
 }
