@@ -323,7 +323,7 @@ func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date, guesse
 	if m.stream.ackedPos < m.pos && !isExact {
 		m.writtenAt = max(m.writtenAt, m.stream.ackedWritten+1)
 	}
-	if before := m.stream.before(m.pos); before != nil {
+	if before := m.stream.before(m.pos); before != nil && (!isExact || before.timedByRelays()) {
 		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
 	}
 	m.writtenAt = min(m.writtenAt, l.Date)

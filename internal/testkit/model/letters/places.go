@@ -158,10 +158,7 @@ func (p places) steps(s *marking, next func(step, *marking, fault)) {
 
 func (p places) seal(s *marking, m, date uint8) {
 	w, d, isGuess := &s.now, &s.now.drafts[m], date != s.clock()
-	floor := w.floor
-	if d.timing == timed && d.written > slow {
-		floor = 0
-	}
+	isExact := d.timing == timed
 	if d.timing == untimed {
 		d.written = date
 	}
@@ -170,13 +167,17 @@ func (p places) seal(s *marking, m, date uint8) {
 			d.timing = timed
 		}
 		if !isGuess && w.afterBreak && !d.inCopy { // by the machine's uptime; after a reboot it stays a guess
-			d.written, floor = 8*m+8, 0
+			d.written, isExact = 8*m+8, true
 		}
 	}
 	if d.sealed = true; d.timing != untimed {
 		own := d.written
 		for _, earlier := range w.drafts[:m] {
-			d.written = max(d.written, earlier.written+1, floor+1)
+			if !isExact {
+				d.written = max(d.written, earlier.written+1, w.floor+1)
+			} else if earlier.timing == timed {
+				d.written = max(d.written, earlier.written+1)
+			}
 		}
 		if !isGuess {
 			d.written = min(d.written, date+m)
