@@ -10,7 +10,7 @@ import (
 
 // An owner that was cut off brings old mail again, so the lost store's last acks are of messages that the backup has.
 func TestAcksOfRepeatsHideNoGap(t *testing.T) {
-	for _, c := range []struct{ repeats, lost, gaps int }{{1, 1, 1}, {30, 1, 1}, {3, 0, 0}} {
+	for _, c := range []struct{ repeats, lost, restores, gaps int }{{1, 1, 1, 1}, {30, 1, 1, 1}, {3, 0, 1, 0}, {1, 1, 2, 1}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			n, from, to := sim.Script(t, sim.Config{Cells: 1})
 			n.ByCommand = true
@@ -33,7 +33,13 @@ func TestAcksOfRepeatsHideNoGap(t *testing.T) {
 			fromCell.Heal()
 			n.Run(3 * minute)
 
-			to.Restore(backup)
+			offline := n.Confine(to)
+			for range c.restores {
+				to.Restore(backup)
+				n.Run(sim.Soon)
+				backup = sim.BackUpAndRestart(to)
+			}
+			offline.Heal()
 			n.Run(minute)
 			if gaps := to.Gaps(); len(gaps) != c.gaps {
 				t.Errorf("the gaps are %v", gaps)

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/budget"
@@ -92,7 +93,8 @@ func (s *survey) save() {
 // begin starts afresh, and takes in what an earlier survey had left to do.
 func (s *survey) begin(at fork) {
 	lost := at.lost
-	if s.others, s.hidden, s.descent = at.others, 0, 0; s.lost != (wire.Leap{}) {
+	s.others, s.hidden, s.descent = cmp.Or(s.others, at.others), 0, 0
+	if s.lost != (wire.Leap{}) {
 		lost = wire.Leap{First: min(lost.First, s.lost.First), Last: max(lost.Last, s.lost.Last)}
 	}
 	s.lost, s.pages, s.asked, s.unheard, s.looks = lost, nil, nil, 0, 0
