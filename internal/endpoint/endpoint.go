@@ -394,6 +394,8 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.legacy.TakeAcks(p, f)
 	case *wire.Leftovers:
 		e.recovery.TakePage(p, f)
+	case *wire.Reply:
+		e.recovery.TakeReply(p, f)
 	case *wire.Cards:
 		e.cards.TakeCards(p, f)
 	case *wire.Unknown:

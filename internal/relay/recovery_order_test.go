@@ -57,3 +57,26 @@ func TestARecoveredMessageDoesNotAwaitAFileThatTheLostPhoneHadFetched(t *testing
 	from.Start()
 	n.Await("its sender to bring it again", 10*minute, shows(report.Complete))
 }
+
+func TestAFileThatIsKeptForAnotherRecipientBringsNoDeliveredMessageBack(t *testing.T) {
+	for _, thirdIsDown := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 1})
+		away := sim.Bystander(n, from, to)
+		away.Kill()
+		to.SetFetchLimit(10_000)
+		m := from.SendFiles([]int{sim.PhotoSize}, to, away)[0]
+		n.AwaitReceived(minute, m)
+		backup := sim.BackUpAndRestart(to)
+		to.SetFetchLimit(0)
+		sim.AwaitDelivered(n, m)
+		next := replaced(n, to)
+		if thirdIsDown {
+			next.Home()[1].Kill()
+		}
+		next.Unwatched = true
+		next.Start()
+		if got, err := next.Recover(to, backup); got != (report.Recovered{}) || err != nil {
+			t.Errorf("it gives %+v, %v", got, err)
+		}
+	}
+}

@@ -7,7 +7,6 @@
 **Cause.** `addAwaited` asked for all the files of the message alike, also those that the backup showed as fetched or declined.
 
 **Fix.** A declined file is not asked for. A fetched one shows as `lost` as soon as two owners lack it, as [after a restore](a-restored-phone-waited-for-files-it-had-fetched.md). It still comes if its sender sends it again.
-
-**Left.** Of a file that was fetched after the backup, the backup shows nothing. It looks like an unfinished upload, and keeps the usual 72 hours. [Calling those lost sooner](restored-phone-gave-up-files.md) has erased timed mail.
+Of a file that was fetched after the backup, [the owners tell](recover-brought-a-delivered-message-back.md).
 
 **Test.** `TestARecoveredMessageDoesNotAwaitAFileThatTheLostPhoneHadFetched`.

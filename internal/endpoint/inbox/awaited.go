@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -47,6 +48,25 @@ func (a *Awaited) id() (id wire.ID) {
 	id = a.message.LongID
 	copy(id[:], a.message.ID[:])
 	return id
+}
+
+// Claims lists those on the files that had yet to come, and names their sender.
+func (a *Awaited) Claims() (from string, ids []wire.ID) {
+	for _, file := range a.files {
+		ids = append(ids, letter.ClaimID(a.sender, a.id(), file.Blob))
+	}
+	return a.message.Peer, ids
+}
+
+// Fetched takes the news that some of those came after the backup.
+func (a *Awaited) Fetched(came func(claim wire.ID) bool) {
+	a.files = slices.DeleteFunc(a.files, func(file blob.Secret) bool {
+		if !came(letter.ClaimID(a.sender, a.id(), file.Blob)) {
+			return false
+		}
+		a.fetched = append(a.fetched, file.Blob)
+		return true
+	})
 }
 
 // TakeAwaited is Leftover.Take for such a message. Its file stands for a body.

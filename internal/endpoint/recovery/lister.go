@@ -32,9 +32,13 @@ type given struct {
 	by *links.Path
 }
 
+func (r *Run) pathTo(l *lister) *links.Path {
+	return lists.Find(r.links.Ranked(), func(p *links.Path) bool { return p.Relay().Key == l.owner && p.Ready() })
+}
+
 // ask requests an owner's next page, once the last is used up.
 func (r *Run) ask(l *lister) {
-	p := lists.Find(r.links.Ranked(), func(p *links.Path) bool { return p.Relay().Key == l.owner && p.Ready() })
+	p := r.pathTo(l)
 	if p == nil || l.last || len(l.letters) > 0 || (l.asked == p && r.env.Now() < l.againAt) {
 		return
 	}

@@ -43,7 +43,7 @@ type Run struct {
 	keys  *grants.FormerKeys // nil once it has ended
 	done  func(report.Recovered, error)
 
-	awaited []*inbox.Awaited
+	awaited []*inquiry
 	cramped error     // set if one of those did not fit
 	listers [3]lister // by seat
 	decided wire.Bookmark
@@ -78,7 +78,10 @@ const mostMissed, mostBodiless = 1 << 16, 1 << 10
 
 // Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
 func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, backup *Backup, done func(report.Recovered, error)) *Run {
-	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, awaited: backup.awaited, done: done, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
+	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, done: done, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
+	for _, a := range backup.awaited {
+		r.awaited = append(r.awaited, &inquiry{Awaited: a})
+	}
 	r.advance()
 	return r
 }
@@ -221,15 +224,21 @@ func (r *Run) missOne(m message, why miss) {
 	}
 }
 
+// awaitedAtOnce is as many bodies as one key may have under way.
+const awaitedAtOnce = 8
+
 // takeAwaited asks about several at once, and holds up no letter, since it takes seconds to learn that a file is gone.
 func (r *Run) takeAwaited() {
-	const atOnce = 8 // as many bodies as one key may have under way
 	asking := 0
-	r.awaited = slices.DeleteFunc(r.awaited, func(a *inbox.Awaited) (decided bool) {
-		if asking == atOnce {
+	r.awaited = slices.DeleteFunc(r.awaited, func(q *inquiry) (decided bool) {
+		if asking == awaitedAtOnce {
 			return false
 		}
-		switch r.inbox.TakeAwaited(a) {
+		if !r.inquire(q) {
+			asking++
+			return false
+		}
+		switch r.inbox.TakeAwaited(q.Awaited) {
 		case inbox.AwaitsBody:
 			asking++
 			return false
