@@ -72,3 +72,26 @@ func TestAnAwaitedFileThatDoesNotFitKeepsNoTextFromARecovery(t *testing.T) {
 		t.Errorf("it gives %+v and %v", got, err)
 	}
 }
+
+func TestAFileThatTheLostPhoneDeclinedIsNotSaidToHaveCome(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	aminasDir := n.Folder("amina")
+	amina, lost := dt.Open(t, aminasDir, device.Options{}), dt.Open(t, n.Folder("bilal"), device.Options{FetchLimit: 1000})
+	var files []device.File
+	for range 2 {
+		files = append(files, dt.Must(amina.Attachments().Store(ctx, device.About{Name: "map"}, bytes.NewReader(noise(5000)))).File)
+	}
+	sent := dt.Must(amina.SendWith(ctx, "bilal", []byte("two maps"), device.Terms{Attachments: files}))
+	dt.Must(amina.Wait(ctx, sent.Pos, device.Saved))
+	dt.Next(t, lost, 0)
+	var backup bytes.Buffer
+	dt.Check(errors.Join(amina.Close(), lost.Attachments().Decline(ctx, 1, 0), lost.Folder().Backup(&backup, device.Secret{}, device.Secret{}), lost.Close()))
+
+	next := dt.Open(t, replacement(t, n, "bilal"), device.Options{})
+	dt.Must(next.Recover(ctx, dt.Must(devicedir.ReadBackup(bytes.NewReader(backup.Bytes()), int64(backup.Len()))), device.Secret{}))
+	got := dt.Must(dt.Open(t, aminasDir, device.Options{}).Wait(ctx, sent.Pos, device.Delivered)).Attachments
+	if got[0].State != device.Lost || got[1].State != device.Complete {
+		t.Errorf("its sender shows %+v", got)
+	}
+}

@@ -10,4 +10,6 @@
 
 **Script.** `cases/bug-mail-recovered-message-says-a-declined-file-came`.
 
-Open.
+**Fix.** A recovered message leaves the trace of each file that was declined.
+
+**Test.** `TestAFileThatTheLostPhoneDeclinedIsNotSaidToHaveCome`.

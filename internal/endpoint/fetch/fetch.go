@@ -259,11 +259,14 @@ func (f *Fetcher) Hold(b wire.Blob, from string, pos uint64) {
 func (f *Fetcher) Release(b wire.Blob, pos uint64) {
 	if w := f.wants[b]; w != nil {
 		f.removeWaiter(w, pos)
-		f.env.PutTrace(rows.GivenUpKey(b), rows.Trace{}, nil)
+		f.GiveUp(b)
 		f.settle(w)
 	}
 	f.shelf.Release(b)
 }
+
+// GiveUp notes that a blob is declined or deleted before it has come, so that no claim on it is answered as fetched.
+func (f *Fetcher) GiveUp(b wire.Blob) { f.env.PutTrace(rows.GivenUpKey(b), rows.Trace{}, nil) }
 
 // gaveUp reports whether a blob that is no longer wanted never came whole.
 func (f *Fetcher) gaveUp(b wire.Blob) bool { return f.env.Store.Get(rows.GivenUpKey(b)) != nil }

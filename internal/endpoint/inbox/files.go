@@ -216,6 +216,8 @@ func (f *Files) hold(pos uint64, m *rows.Message) {
 	for i, a := range m.Fields.Attachments() {
 		if !m.Skips(i) {
 			f.Hold(a.Blob, m.Peer, pos)
+		} else if !f.shelf.Whole(a.Blob) { // a former phone has declined it
+			f.GiveUp(a.Blob)
 		}
 	}
 }
