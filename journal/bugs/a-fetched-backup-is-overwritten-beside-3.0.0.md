@@ -11,4 +11,6 @@ The next `backup` replaces that file, and the mail that only it had.
 
 **Script.** `cases/bug-ops-a-fetched-backup-is-overwritten-beside-3.0.0`.
 
-Open.
+**Fix.** The command notes beside the socket which run made which file, by their exact times and sizes. It vouches for no other file.
+
+**Test.** Only the script, since it takes the real 3.0.0.

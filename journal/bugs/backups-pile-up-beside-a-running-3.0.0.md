@@ -11,7 +11,7 @@ may have lost mail. A timer would fill the disk with them, and they keep mail th
 
 **Script.** `cases/bug-ops-backups-pile-up-beside-a-running-3.0.0`.
 
-**Fix.** The command looks for other evidence that nothing was lost. The same program must have run since before the earlier backup, which is under six days old. It must report no damage, and have had the room without which it looks for none.
+**Fix.** The command looks for other evidence that nothing was lost. The same run of the program must have made the earlier backup, which is under six days old. It must report no damage, and have had the room without which it looks for none.
 
 **Cost.** Such a device still keeps one more file after each restart, and at each backup on a full disk.
 
