@@ -7,14 +7,29 @@ Anything else is marked, and mail that the device goes on without gives a gap. S
 
 | Question | Choice | What lost |
 | --- | --- | --- |
-| How does a letter say that its date is a guess? | By a `waited` of zero, or above the date. | A new bit: the header has none left, and relays of 3.0.0 refuse what they do not know. Leaving out `break`: the owners would then not be asked. |
+| How does a letter say that its date is a guess? | By the form of its `waited`. | A new bit: the header has none left, and relays of 3.0.0 refuse what they do not know. Leaving out `break`: the owners would then not be asked. |
 | How is order kept behind a fast clock? | No date is saved until two clocks bear it out. | Owners could note when each letter came. That knowledge ends with a move, and the queue would need a second order. |
-| Is a guessed date always marked? | No. It is newer than all that came before its break, so only a second break within 30 days earns the mark. | Always: every restore in a camp would earn one. |
+| Is a guessed date always marked? | Yes, unless its letter names the tip. | Sparing a name's only break: [another copy may have written since](bugs/guesses-passed-for-proof-of-order.md), and not know it. |
+| How does a doubt end with no relay's time? | The letter says how many messages awaited their acks at its writing. If fewer did than are in doubt, one of those had been shown. | Any letter that follows an ack: it may have been written long before. |
 | Is a date that lies ahead a sign of `late`? | Only past the roster's expiry. | Any: a restored phone's fast clock then made its correction look older than its order. |
-| Were the waits merged into one? | No. Each guards exactly-once or a bound on a liar, and has its own tests. The clauses that decided marks were replaced. | |
+| Were the waits merged into one? | No, but [one stopwatch bounds them together](bugs/waits-for-earlier-mail-added-up.md). | One wait alone: a dead owner would then cost each letter minutes, and not 3 s once. |
 
-**The model.** `model/letters/places.go` lets any letter be shown at any time, from a sender that has any clock, cancels and goes back twice. Every message that follows a later one is marked, unless that one was called `late`, and it fails without each of its clauses.
+**The model.** `model/letters/places.go` lets any letter be shown at any time, from a sender that has any clock, cancels and goes back twice, with or without finding out. Every message that follows a later one is marked, unless that one was called `late`, and it fails without each of its clauses.
 It found two faults in the first version. A guess that was too high made the next store's true message `late`. And a slow clock could time a correction before the order that was cancelled for it. The main model keeps the order of saved mail, and loses it without the rule on saved dates.
 
-**Outside the rule.** A sender that went back and has met no relay since does not know that its letters follow a break. The first that does not name the tip is marked. But its clock is still taken for a sign,
-so a wrong one can give `late` where `order_unknown` is due, or hide that another lost store's letter comes behind its own.
+**What the rule takes on trust.** A sender of 3.0.0 does not say which of its times are guesses. And for a sender that knows of no break, its own clock and one relay that agrees with it count as the relays' time.
+
+## What no recipient can tell
+
+Two excuses remain in the checks. Each covers two runs that look the same to the recipient.
+
+**A needless `late`** (`lateByAClock` in the model). A new phone writes a message offline, and is backed up and restored. The message says 10:00 by that phone's clock, and the recipient has shown one that relays timed at 10:30.
+In one run the clock was right, and the lost store cancelled the message and wrote the other. In the second the clock was an hour slow, and the former phone wrote the other. The manual promises `late` in the first run, so the second gets it too.
+Only `order_unknown` in both would avoid that, and it would weaken that promise. The model's other excuse, `lateNeedlessly`, is for a model that has dates and no times of writing. The model of places has those, and lacks the excuse.
+
+**A late repeat inside a gap** (T7, `fillsUnprovenGap`). A restored phone is brought an old letter, and no relay that runs has an ack of it. In one run its lost store took the message, and the ack is on relays that are burned or down.
+In the other no store ever took it, and those relays never come back. To drop it, or to wait, loses saved mail in the second run. So it is shown, marked.
+
+## A test that failed once
+
+`TestCopiesInACalmNetworkMoveNoLeadAndOvertakeNothing` passes 1,500 seeds at 1120191b, and 150 runs of its own seed. Its one failure left no output, and the cause was not found.

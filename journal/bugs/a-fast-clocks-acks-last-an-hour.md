@@ -1,15 +1,13 @@
-# A fast clock's acks last an hour
+# A fast clock's acks lasted an hour
 
-**Who found it.** An independent test of the fixes to mail.
+**Who found it.** An independent test of restores, with `cases/bug-order-a-fast-clocks-acks-last-an-hour`.
 
-**Promise.** MSG-3: relays keep acks for 30 days. BAK-4 and MSG-7: a restored device names each gap, or says that there may be one.
+**How it showed.** A laptop whose clock was three days fast took an order by stick. After a restore it lacked the order, and reported no gap.
 
-**How it shows.** A laptop in a camp boots with a clock that is three days fast, and takes an order by stick. Its sender sees `delivered`.
-The laptop later connects with the right time, and is then restored from an earlier backup. It lacks the order, and reports no gap.
+**Cause.** Owners kept an answer that was dated over a day ahead only while it was its key's newest.
 
-**Cause.** With no link, `answers.sign` takes an answer's day from the device's own clock. `TakeAnswer` pins one that is over a day ahead, and `reviewPins` drops it within the hour, once the key has a newer one.
-The device has forgotten it by then. By reading, the mark of a cancel goes the same way, and a new phone can be given such mail again.
+**Fix.** A device dates no answer past its roster's expiry, and owners keep answers up to that day, or 30 days ahead if that is sooner.
 
-**Script.** `cases/bug-order-a-fast-clocks-acks-last-an-hour`.
+**Cost.** Such answers are kept for longer. Dating them by the roster instead would have cut a week off the 30 days of every ack in a camp.
 
-Open.
+**Test.** `TestAFastClocksAcksAreKept`.

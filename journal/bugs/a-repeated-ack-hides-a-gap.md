@@ -1,15 +1,15 @@
-# A repeated ack hides a gap
+# A repeated ack hid a gap
 
-**Who found it.** An independent test of the core.
+**Who found it.** An independent check of the record of requests, with `cases/bug-order-a-repeated-ack-hides-a-gap`.
 
-**Promise.** BAK-4 and MSG-7: a restored device names each gap, or says that there may be one.
+**How it showed.** A restored phone had an order, lacked its correction, and reported no gap.
 
-**How it shows.** A relay is cut off while it holds an order. The phone takes the order from the others, is backed up, and takes a correction.
-It restarts, and reaches that relay, which offers the order again. Later the phone is restored. It has the order, lacks the correction, and reports no gap.
+**Cause.** Owners list only the lost store's last ack to each name. That store had last acknowledged an old message again, which the backup has.
 
-**Cause.** `survey.note` in `relay/ingress` keeps only the ack with the highest serial for each name. The device infers that it lacks nothing if it knows that message.
-But `answers.sign` gives a repeated ack a new serial, and owners keep the later of two. By reading, `answeredElsewhere` and the acks of nearby mail are signed afresh too.
+**Fix.** If that ack is from after the backup and shows no gap, the survey asks again below it (`lookBehind`). After eight such rounds it reports an `unsure` gap. Relays of 3.0.0 can answer this.
 
-**Script.** `cases/bug-order-a-repeated-ack-hides-a-gap`.
+**A second fix.** A second restore, before the survey had run, forgot where the first had parted. An independent test of the fix found that (`cases/bug-order-a-second-restore-hides-a-gap`).
 
-Open.
+**Cost.** Up to eight more rounds, and a needless `unsure` gap if the lost store answered more repeats than that. The survey after a twin has stopped does not look behind, since the two copies' serials are mixed.
+
+**Test.** `TestAcksOfRepeatsHideNoGap`.

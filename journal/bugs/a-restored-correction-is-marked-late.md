@@ -1,14 +1,13 @@
-# A restored correction is marked late
+# A restored correction was marked late
 
-**Who found it.** An independent test of the core.
+**Who found it.** An independent check of the record of requests. `cases/bug-order-a-restored-correction-is-marked-late` shows it.
 
-**Promise.** MSG-8 and BAK-12. `late` says that a message was sent before one that is ahead of it, and colleagues see no change when a phone is moved by backup and restore.
+**How it showed.** A new phone wrote a correction offline, and was moved by backup and restore. The correction came in order, marked `late`.
 
-**How it shows.** An order is delivered, and its sender's phone is replaced. The new phone writes a correction out of reach, and is backed up and restored before it connects.
-The two arrive in order, but the correction is marked `late`, so its reader takes the order for the last word. A phone that is restored twice does the same.
+**Cause.** `restore` gave it the earliest time that its stream allowed. The stream knew nothing of the former phone's mail.
 
-**Cause.** `Outbox.Restored` gives an untimed message the earliest time, and `settleWriting` then calls that time `Timed`. The letter cannot name the order, so `showsLater` takes the made-up time as a sign.
+**Fix.** While a name has yet to get over an earlier break, such a message keeps the time of its own clock, and its letter says so. It comes as `order_unknown`.
 
-**Script.** `cases/bug-order-a-restored-correction-is-marked-late`.
+**Test.** `TestANewPhonesOfflineCorrectionIsNotLateForBeingRestored`.
 
-Open.
+**Still open.** A slow clock can make it `late` all the same (`TestKnownASlowClockMakesNoBackupsCorrectionLate`). [Two runs](../order.md#what-no-recipient-can-tell) show why.

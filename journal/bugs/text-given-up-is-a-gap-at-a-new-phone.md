@@ -1,6 +1,4 @@
-# A text that was given up is a gap at a new phone
-
-Open.
+# A text that was given up was a gap at a new phone
 
 **Who found it.** An independent test of long texts that are given up.
 
@@ -10,6 +8,11 @@ Open.
 
 **Script.** `cases/bug-client-text-given-up-is-a-gap-at-a-new-phone`.
 
-**Test.** `TestKnownATextThatWasGivenUpIsNoGapAtANewPhone`.
+**Fix.** A replacement that reads the notice leaves a mark with its owners, who then leave the text out of that list. They do so only if the former phone's mailbox holds the same notice, or the new phone has refused the text itself.
+So whoever steals the sender's key afterwards cannot hide a gap by a notice. While the notice may still be unread, they list nothing of that sender.
 
-**Not tried yet.** The owners' list names senders and no letters, so the new phone cannot match the notice with it. A fix must add the letters to that list, and must not let a thief hide a true gap.
+**Cost.** One more ack. Relays of 3.0.0 ignore it, and `revoke` still counts the letter.
+
+**Tests.** `TestATextThatWasGivenUpIsNoGapAtANewPhone`, `TestANoticeHidesNoGapOfMailThatWasSaved` and `TestAChainThatComesAgainHidesNoGapOfAnother`.
+
+**Still open.** A restored recipient has lost the notice, and its refusal lapses. The owners then count the letter as waiting again (`TestKnownATextThatWasGivenUpStaysSoAtARestoredPhone`). No fix has been tried.
