@@ -30,6 +30,8 @@ Only `order_unknown` in both would avoid that, and it would weaken that promise.
 **A late repeat inside a gap** (T7, `fillsUnprovenGap`). A restored phone is brought an old letter, and no relay that runs has an ack of it. In one run its lost store took the message, and the ack is on relays that are burned or down.
 In the other no store ever took it, and those relays never come back. To drop it, or to wait, loses saved mail in the second run. So it is shown, marked.
 
+Two reports about release 3.0.0 end only with its upgrade. Its letters carry no `--id`, so a standby's repeat looks like a second message. And a restored phone that still runs it reports no gap for refused mail.
+
 ## A test that failed once
 
 `TestCopiesInACalmNetworkMoveNoLeadAndOvertakeNothing` passes 1,500 seeds at 1120191b, and 150 runs of its own seed. Its one failure left no output, and the cause was not found.
