@@ -65,9 +65,9 @@ func (s *storm) rage(chosen []func(*storm)) {
 	s.span = length / time.Duration(1+s.IntN(4))
 	if s.OneIn(3) || s.sly {
 		for _, cell := range s.Bundle.Roster.Cells {
-			// Setting up can take long enough for a move to cost a cell a disk, which is its one fault.
-			hasLostADisk := slices.ContainsFunc(s.Relays, func(r *Relay) bool { return r.Cell == cell.Name && r.meddledWith })
-			if r := pick(s, s.Cell(cell.Name)); !hasLostADisk || s.mayLose(r) {
+			// Setting up can take long enough for a move to cost a cell a disk or a relay, which is its one fault.
+			hadAFault := slices.ContainsFunc(s.Relays, func(r *Relay) bool { return r.Cell == cell.Name && (r.meddledWith || !r.Seated()) })
+			if r := pick(s, s.Cell(cell.Name)); !hadAFault || s.mayLose(r) {
 				s.turn(r)
 			}
 		}

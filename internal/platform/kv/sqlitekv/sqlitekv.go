@@ -234,7 +234,9 @@ func Open(path string, options Options) (*DB, error) {
 	if errors.Is(err, kv.ErrDamaged) && db.main != nil {
 		_, err = db.salvage(err)
 	}
-	err = cmp.Or(err, db.refuseGoingBack())
+	if err == nil {
+		err = db.refuseGoingBack()
+	}
 	if err == nil && db.wentBack && db.Repair != nil && db.readOnly == nil {
 		db.wentBack = false
 		err = db.Repair(db)
