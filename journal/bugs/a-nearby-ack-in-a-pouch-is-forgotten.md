@@ -11,4 +11,5 @@ The sender has stayed in the camp. The phone lacks the order, and reports no gap
 
 **Script.** `cases/bug-ways-a-nearby-ack-in-a-pouch-is-forgotten`.
 
-Open.
+Open, with `TestKnownANearbyAckThatFullRelaysRefusedIsGivenAgain`. No fix has been tried. Asking about every ack could overfill a reply, and unconfirmed acks would then keep later ones out of each pouch.
+A field in the reply that says that all were stored would not.
