@@ -250,3 +250,9 @@ Two expected failures that tried seeds until one failed, for 300 relays and for 
 ## A missed file may be set aside
 
 In `TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage` the owners now say that they lack the file, since it is lost only then. What it asserts is unchanged, as [a review](review-of-changed-checks-last.md) has checked.
+
+## A guess proves no place
+
+- `TestASlowClockDoesNotMakeARestoredPhonesTextLate`, and "the first guessed" in `TestOnlyTheRelaysTimeOrdersTwoStoresThatBothBrokeOff`, now require `order_unknown` on a guessed letter that is in order. [It looks the same as one that is not](bugs/guesses-passed-for-proof-of-order.md).
+- The model of places follows that rule, and has a sender that never finds out that it went back. A backup's earliest time is no longer among its rules, since such mail is always marked.
+- The simulation [no longer takes every `Shown` for the answer to a greeting](bugs/a-new-phone-trusted-its-senders-question.md). That allows `may_repeat` in more runs.

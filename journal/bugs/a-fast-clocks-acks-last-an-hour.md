@@ -1,6 +1,6 @@
 # A fast clock's acks lasted an hour
 
-**Who found it.** An independent test of restores, with `cases/bug-order-a-fast-clocks-acks-last-an-hour`.
+**Who found it.** An independent test of the fixes to mail, with `cases/bug-order-a-fast-clocks-acks-last-an-hour`.
 
 **How it showed.** A laptop whose clock was three days fast took an order by stick. After a restore it lacked the order, and reported no gap.
 

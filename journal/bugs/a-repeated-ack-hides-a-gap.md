@@ -1,6 +1,6 @@
 # A repeated ack hid a gap
 
-**Who found it.** An independent check of the record of requests, with `cases/bug-order-a-repeated-ack-hides-a-gap`.
+**Who found it.** An independent test of the core, with `cases/bug-order-a-repeated-ack-hides-a-gap`.
 
 **How it showed.** A restored phone had an order, lacked its correction, and reported no gap.
 

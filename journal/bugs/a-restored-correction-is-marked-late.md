@@ -1,6 +1,6 @@
 # A restored correction was marked late
 
-**Who found it.** An independent check of the record of requests. `cases/bug-order-a-restored-correction-is-marked-late` shows it.
+**Who found it.** An independent test of the core. `cases/bug-order-a-restored-correction-is-marked-late` shows it.
 
 **How it showed.** A new phone wrote a correction offline, and was moved by backup and restore. The correction came in order, marked `late`.
 

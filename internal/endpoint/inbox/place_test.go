@@ -330,9 +330,13 @@ func TestOnlyAMessageThatWasWrittenAfterADoubtEndsIt(t *testing.T) {
 func TestAnUnshownLetterLendsNoProofThatItLacks(t *testing.T) {
 	r := start(t)
 	bilal := r.writer("bilal")
-	r.comes(bilal.writes("correction"))
-	notice := bilal.givesUp(wire.ID{1}, offline(1))
-	r.comes(notice, bilal.writes("order", after(notice), offline(2)))
+	keyed := label.Label{Data: []byte("hello"), Fields: label.Fields{{Kind: label.Once, Value: make([]byte, len(label.SendTag{}))}}}
+	hello := bilal.seals(keyed)
+	r.comes(hello, bilal.writes("correction", after(hello)))
+	keyed.Sent++
+	resend := bilal.seals(keyed, offline(1))
+	r.comes(resend, bilal.writes("order", after(resend), offline(2)))
+	r.has("hello", "correction", "order")
 	r.hasUnplaced("order")
 }
 
