@@ -53,3 +53,5 @@ These were only read. The weaker ones stand as their authors left them.
 | The model of places | Stricter. A copy may never find out that it went back. |
 | The tests of cuts, of a ledger's pages, of a roster behind a backlog, of a given-up text at a new phone, and the lab's liar | Stricter, or no longer expected to fail. |
 | The tests of `merge`, of the outbox's rig and of the console | As strict. They follow new types, stamps and words. |
+| A storm's first hostile relays | As strict within the promises. It now also spares a cell whose burn is not yet safe, by the rule that later faults follow. |
+| `TestAnUnshownLetterLendsNoProofThatItLacks` | Its verdict is stricter, but a resend has taken the place of the notice that it tried. |
