@@ -52,3 +52,16 @@ func TestANewcomerLearnsThatHerManagerHadBeenDismissed(t *testing.T) {
 	w.post(w.outsider, "Hello")
 	w.Await("her to be out", spread, func() bool { return w.team(w.outsider).State == report.Removed })
 }
+
+func TestAManagerAsksForTheListOfAPosterWhomSheHasNeverHeardOf(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	old := w.list(w.a)
+	w.offer(w.a, w.outsider, append(old.Changes, w.signAfter(old.Heads(), w.a, team.Add, w.outsider))...)
+	w.a.Destroy()
+	w.a = w.replace(w.a)
+	w.save(w.manager, team.Update{Remove: just(w.b)})
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	w.post(w.outsider, "Hello")
+	w.settleDoubt(w.manager, w.awaitDoubt(w.manager), false)
+	w.Await("her to be out", spread, func() bool { return w.team(w.outsider).State == report.Removed })
+}

@@ -93,6 +93,11 @@ func (s *Set) correct(h *held, from string, theirs team.Ref) {
 	case team.IsCutVersion(theirs.Version) && h.ref.Version < theirs.Version: // her cut does not count here, and she would never ask
 		s.answer(h, from)
 	case h.ref.Version <= theirs.Version || !s.mayHint(h.list, from):
+	case !h.has(from) && s.manages(h) && theirs.Serial == 0 && h.list.Farewell(from) == nil:
+		// Only she has the change that added her. Her version is the lower, so no other rule would ask for it.
+		if question := (team.Ref{ID: h.ref.ID}); s.maySay(saying{to: from, ref: question}) {
+			s.tell(question, nil, from)
+		}
 	case !h.has(from):
 		s.answer(h, from)
 	case theirs.Serial == 0 && s.maySay(saying{to: from, ref: h.ref}):
