@@ -167,7 +167,7 @@ func (s *Set) ask(h *held, w *want) {
 		ref.Version = 0
 	}
 	// A question that is still on its way needs no second.
-	if (w.asked == 0 || !s.outbox.Owes(w.from)) && s.maySay(saying{to: w.from, ref: ref}) {
+	if (w.asked == 0 || !s.outbox.Owes(w.from)) && s.maySayOften(saying{to: w.from, ref: ref, asks: true}, mostAnswers) {
 		s.tell(ref, nil, w.from)
 		maps.DeleteFunc(s.awaited, func(_ team.ID, until time.Duration) bool { return until <= s.env.Now() })
 		s.awaited[ref.ID] = s.env.Now() + askAfter

@@ -52,6 +52,7 @@ type saying struct {
 	to       string
 	ref      team.Ref
 	withList bool
+	asks     bool
 }
 
 // compare follows word of which list a sender holds. Whichever of the two is behind will ask the other.
@@ -122,7 +123,7 @@ func (s *Set) answer(h *held, to string) {
 	byAnother := func(c *team.Change) bool { return c.Signer() != to || s.hasEndedKey(c) }
 	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.self()) || !slices.ContainsFunc(h.list.Heads(), byAnother))
 	switch {
-	case h.packed == nil || (h.has(to) && !vouches) || !s.maySayOften(saying{to, h.ref, true}, min(max(share/sharesOfSupply, mostRepeats), mostAnswers)):
+	case h.packed == nil || (h.has(to) && !vouches) || !s.maySayOften(saying{to: to, ref: h.ref, withList: true}, min(max(share/sharesOfSupply, mostRepeats), mostAnswers)):
 	case !h.hasFarewell() && !h.has(to):
 		if h.list.Manages(s.self()) || h.list.Managers == nil {
 			s.sayFarewell(h.list, to, h.list.Credentials(to)...) // her list may be from before those appointments

@@ -281,7 +281,7 @@ func (s *Set) hearNothingNew(h *held, n *news) {
 
 // showTheDoor is for a sender who is not on the list. She may have removed the managers, and would not believe them.
 func (s *Set) showTheDoor(list *team.List, n *news) {
-	if !list.Has(n.from) && n.ref.Version != 0 && s.mayHint(list, n.from) && s.maySay(saying{n.from, list.Ref, true}) {
+	if !list.Has(n.from) && n.ref.Version != 0 && s.mayHint(list, n.from) && s.maySay(saying{to: n.from, ref: list.Ref, withList: true}) {
 		s.sayFarewell(list, n.from)
 	}
 }
