@@ -65,3 +65,45 @@ func TestAManagerAsksForTheListOfAPosterWhomSheHasNeverHeardOf(t *testing.T) {
 	w.settleDoubt(w.manager, w.awaitDoubt(w.manager), false)
 	w.Await("her to be out", spread, func() bool { return w.team(w.outsider).State == report.Removed })
 }
+
+func TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	old := w.list(w.a)
+	for _, d := range []*sim.Device{w.manager, w.b, w.c} {
+		d.Kill()
+	}
+	removal := w.signAfter(old.Heads(), w.manager, team.Remove, w.a)
+	his := old.With(removal, w.signAfter([]*team.Change{removal}, w.manager, team.Add, w.a))
+	give := func(ref team.Ref, changes ...*team.Change) {
+		w.On(w.a, func() {
+			w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, ref, team.Batch{Changes: changes}.Bytes())
+		})
+		w.Run(minute)
+	}
+	w.Must(w.update(w.a, team.Update{Remove: just(w.manager)}))
+	hers := w.list(w.a)
+	give(team.Ref{ID: old.ID}, removal)
+	if give(his.Ref, his.Changes...); w.includes(w.a, w.manager) {
+		t.Fatal("she lists someone whom she has removed")
+	}
+	declining, err := his.Plan(his.With(hers.Changes...).Declining(his), w.manager.Card, 1, 0)
+	w.Must(err)
+	declining[0].Sign(sim.NetworkName, w.manager.Identity)
+	his = his.With(declining...)
+	if give(his.Ref, his.Changes...); !w.includes(w.a, w.a) {
+		t.Error("she stays out, though her change has been declined")
+	}
+}
+
+func TestADeviceThatHasOftenToldOfItsListStillAsksForANewerOne(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	old := w.list(w.b)
+	for range 3 {
+		w.On(w.manager, func() { w.manager.Endpoint.Teams().TakePost(w.a.Identity.Name, team.Ref{ID: old.ID, Version: 1}) })
+	}
+	w.Run(minute)
+	w.offer(w.manager, w.a, w.signAfter(old.Heads(), w.manager, team.Remove, w.c))
+	w.post(w.a, "Hello")
+	w.b.Kill()
+	w.awaitList(w.a, w.manager)
+}

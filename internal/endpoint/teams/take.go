@@ -133,9 +133,10 @@ func (s *Set) awaitParents(h *held, n *news, fresh []*team.Change) {
 // it does not show that its signer is a manager.
 func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) {
 	if slices.ContainsFunc(fresh, (*team.Change).Gives) {
-		list := team.Merge(n.ref.ID, slices.Concat(fresh, h.changes())...)
+		sent := team.Merge(n.ref.ID, fresh...)
+		list := sent.With(slices.DeleteFunc(h.changes(), sent.HasDeclined)...)
 		s.join(h, n.from, list)
-		work = list.Work()
+		work = max(sent.Work(), list.Work())
 	}
 	if h.hasFarewell() && n.ref.Version != 0 {
 		s.answer(h, n.from)

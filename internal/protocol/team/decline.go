@@ -30,9 +30,12 @@ func (l *List) Declining(other *List) (u Update) {
 
 // Declines reports whether managers in office have declined all that a merged list has beyond this one.
 func (l *List) Declines(merged *List) bool {
-	return !slices.ContainsFunc(merged.Beyond(l), func(c *Change) bool {
-		return !slices.ContainsFunc(l.did[declineOf(c)], func(at int) bool { return l.gives[at] })
-	})
+	return !slices.ContainsFunc(merged.Beyond(l), func(c *Change) bool { return !l.HasDeclined(c) })
+}
+
+// HasDeclined is Declines for one change.
+func (l *List) HasDeclined(c *Change) bool {
+	return slices.ContainsFunc(l.did[declineOf(c)], func(at int) bool { return l.gives[at] })
 }
 
 // Withdrawal returns the unsigned change by which a phone declines all that it has itself signed of this list.

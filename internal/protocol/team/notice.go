@@ -26,16 +26,13 @@ func (l *List) Farewell(name string) (changes []*Change) {
 }
 
 // Keepsake returns what someone who is out keeps: her farewell, and then the removals that it had not seen. Whoever adds her again
-// may still lack those, and she would then list people whom she knew to be out. It has none that dismisses a signer of the farewell.
+// may still lack those, and she would then list people whom she knew to be out.
 func (l *List) Keepsake(name string) []*Change {
 	farewell := l.Farewell(name)
 	kept, room := slices.Clone(farewell), maxFarewell
 	for at, c := range slices.Backward(l.Changes) {
 		saw := func(by *Change) bool { return l.follows(l.places[by.Hash()], at) }
-		dismissed := func(by *Change) bool {
-			return l.does(at, action{Remove, by.Signer()}) || l.does(at, action{Demote, by.Signer()})
-		}
-		if farewell != nil && c.Takes() && !c.Gives() && c.Cutoff == 0 && c.size <= room && !slices.ContainsFunc(farewell, saw) && !slices.ContainsFunc(farewell, dismissed) {
+		if farewell != nil && c.Takes() && !c.Gives() && c.Cutoff == 0 && c.size <= room && !slices.ContainsFunc(farewell, saw) {
 			kept, room = append(kept, c), room-c.size
 		}
 	}
