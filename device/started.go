@@ -86,9 +86,9 @@ func (u Unsent) hurry(caller string) {
 	}
 }
 
-// awaitsList reports whether the relays may be about to show that a team's list has someone who was removed. With no link, a post goes by the list as it is.
+// awaitsList reports whether the relays may be about to show that a team's list has someone who was removed.
 func (u Unsent) awaitsList(id string) bool {
-	links := len(u.d.core.Status().Connected)
-	awaitsHome := links < 2 && time.Since(u.d.opened) < listWait
-	return links > 0 && (awaitsHome || !u.d.core.Teams().HasJudgedAll(id))
+	status := u.d.core.Status()
+	awaitsHome := !u.d.offline && len(status.Connected) < 2 && !status.CutOff && time.Since(u.d.opened) < listWait
+	return awaitsHome || (len(status.Connected) > 0 && !u.d.core.Teams().HasJudgedAll(id))
 }

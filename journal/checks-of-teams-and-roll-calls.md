@@ -47,10 +47,31 @@ Seeds 532, 535 and 543 pass all 20 runs. In 3.0.0 each failed because a device d
 | 59102 | A cell never settled. | A power cut undid the deletion of the file that had filled a disk. | The file is deleted again. |
 | 59002 | Lists differed. | Two managers had demoted each other, and no user answered the doubt. | A user confirms a doubt after 20 s. A doubt with no dismissal or lost phone behind it fails the run. |
 | 59012 | Messages left an inbox. | They came after the last listing. | The record of reading ends at that listing. |
-| 59114 | A device that lacked nothing had a gap. | It did lack a long text, whose sender was destroyed during the upload. | The checker knows that gap as true. |
+| 59114, 59122 | A device that lacked nothing had a gap. | It did lack a long text, whose sender was destroyed during the upload. | The checker takes one gap for each such text as true. |
 | 59115 | A phone lacked a question. | Its copy had taken that, and was stopped 54 s before the last look. The manual gives the other about a minute. | The run waits 75 s after a copy's end. |
 
 The record of 58101 had not been kept, and that seed passed when it was run again. A listing that truly breaks off does not look whole: the API's answer lacks its end, and `outbox` goes on from its last row.
+
+### Later runs
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| a146a630 | `FAULTS=ordinary,phones,copies`, 59021 to 59025 | All pass. |
+| a146a630 | `FAULTS=all`, 59121 to 59125 | Three pass. 59122 had a true gap, and 59124 [a bug](bugs/a-farewell-that-could-not-be-believed.md). |
+| a146a630 | `load-and-trace`, 59201 to 59203 | All pass. Each `LIMIT` has a cause, and no saved mail is lost once the backups are used. |
+| a146a630 | The same with `UPGRADE=1`, 59301 | The lists agree. It fails on six cancels that were made under 3.0.0, which leaves no mark of one. |
+| 1120191b | 58202, 4101 and 7101 again | Their old failures did not come again, and their records had not been kept. So those are **not traced**. |
+
+One `LIMIT` has no proven cause. In seed 59111, a folder that was put back by hand sent a text which had been cancelled 1.4 s before the first folder's end.
+It may have uploaded that before it [found that it went back](bugs/a-backup-sent-a-cancelled-message.md).
+
+### Leads that were closed by reading
+
+| Lead | Verdict |
+| --- | --- |
+| Lists never agreed after an upgrade in which the founder was replaced. | It did not come again. No user answered doubts in that rig, which would explain it. |
+| A repeated `rollcall start` shows again at a restored recipient. | A restored phone that lacks a roll call is meant to be asked again. |
+| Each post takes 20 s while the cell of a newcomer's signer is down. | That is the wait for word of a stolen phone, and it stays. |
 
 ## The page's rows
 

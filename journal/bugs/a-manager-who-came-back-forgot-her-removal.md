@@ -11,3 +11,6 @@ Found by the random test of teams, on seed 810530.
 **Cost.** Up to 256 KiB more for a team that the device is out of.
 
 **Test.** `TestAManagerWhoIsRemovedAndAddedAgainStillKnowsWhomSheRemoved`.
+
+**Again, on seed 922765.** The one whom she had removed was the other manager himself, and she did not keep that removal. She now does, so she stays out until a manager has declined it.
+The test is `TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim`.

@@ -11,4 +11,4 @@ The post reached the removed person. Without the answer it waited, and did not.
 
 **Script.** `cases/bug-team-answer-hurries-a-post-to-someone-removed`.
 
-Open.
+**Fix.** A post that is waiting for the first links after a start stays unsent too. The script shows it; no Go test does.

@@ -12,7 +12,7 @@
 
 **Cost.** Such a message goes by the keys that the device knows.
 
-**A post that waits for its team's list** was still overtaken. It now stays unsent, and says why. With no link it goes first, by the list that the device has.
+**A post that waits for its team's list** was still overtaken. It now stays unsent, and says why. On a device that is cut off it goes first, by the list that the device has.
 
 | Also designed | Why not |
 | --- | --- |

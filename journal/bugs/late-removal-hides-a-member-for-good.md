@@ -11,4 +11,6 @@ The first removal reached the member last. At the managers' own version, his lis
 
 **Script.** `cases/bug-team-late-removal-hides-a-member-for-good`.
 
-Open.
+**Fix.** If the list has removed her since the cut, and listed her again, the late removal is not sure. A member ignores it, and a manager is asked.
+
+**Test.** `TestARemovalThatMayHaveBeenUndoneIsNotSure`.

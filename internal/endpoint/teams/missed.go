@@ -51,7 +51,8 @@ func (all misses) update(sure bool) (u team.Update, signer string) {
 // followMisses comes before a team's row goes to another list.
 func (s *Set) followMisses(h *held, list *team.List) {
 	h.missed = slices.DeleteFunc(h.missed, func(m team.Miss) bool { return list.Settles(m, h.list) })
-	h.missed.add(list.Missed(h.list, s.cards.Own()))
+	h.missed.add(list.Missed(h.list, s.cards.Own(), s.mayLackTeams()))
+	h.missed.add(list.Crossed(h.list))
 }
 
 // noteLateRemovals is for changes that a manager has just made, perhaps without having heard of a cut.
@@ -74,7 +75,7 @@ func (s *Set) repeatMissed(h *held) {
 	if err := s.publish(h.list, h.list, u, 0); err != nil {
 		s.env.Log.Warn("could not repeat a change to a team", "error", err)
 		for i, m := range h.missed {
-			h.missed[i].Sure = m.Verb == team.Remove
+			h.missed[i].Sure = m.Sure && m.Verb == team.Remove
 		}
 		s.store(h)
 		s.notify(h.ref.ID)

@@ -113,7 +113,9 @@ func (h *held) has(name string) bool { return h.open() && h.list.Has(name) }
 
 // leavesOut reports whether this device takes someone for out of the team, though the list has her.
 func (h *held) leavesOut(name string) bool {
-	return slices.Contains(h.unwitnessed.shunned, name) || h.missed.has(team.Remove, name)
+	return slices.Contains(h.unwitnessed.shunned, name) || slices.ContainsFunc(h.missed, func(m team.Miss) bool {
+		return m.Sure && m.Verb == team.Remove && m.Name == name
+	})
 }
 
 func (s *Set) describe(h *held) report.Team {

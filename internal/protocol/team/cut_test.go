@@ -151,8 +151,33 @@ func TestARestatementLosesNobodyWhoWasAddedAgainMeanwhile(t *testing.T) {
 		c.rename("amina")
 		before := hers
 		hers = hers.With(c.list.Beyond(hers)...)
-		if missed := hers.Missed(before, &card.Card{Name: "bilal"}); !hers.Has("chen") && (len(missed) != 1 || !missed[0].Sure) {
+		if missed := hers.Missed(before, &card.Card{Name: "bilal"}, false); !hers.Has("chen") && (len(missed) != 1 || !missed[0].Sure) {
 			t.Errorf("the addition is gone, and what was missed is %v", missed)
 		}
+	}
+}
+
+func TestAnAdditionThatComesAfterARestatementIsMissedToo(t *testing.T) {
+	c := newChronicle(t)
+	c.do("amina", Update{Remove: []string{"chen"}})
+	addition := c.plan("bilal", Update{Add: []Member{{Name: "chen"}}})
+	c.renameUntil("amina", func() bool { return len(c.list.restatements()) > 0 })
+	if missed := c.list.With(addition...).Crossed(c.list); len(missed) != 1 {
+		t.Errorf("what was missed is %v", missed)
+	}
+}
+
+func TestARemovalThatMayHaveBeenUndoneIsNotSure(t *testing.T) {
+	c := newChronicle(t)
+	late := c.plan("bilal", Update{Remove: []string{"dara"}})
+	c.do("amina", Update{Remove: []string{"chen"}})
+	backup := c.list
+	c.do("amina", Update{Add: []Member{{Name: "chen"}}})
+	c.renameUntil("amina", c.isCut)
+	c.do("amina", Update{Remove: []string{"dara"}})
+	c.do("amina", Update{Add: []Member{{Name: "dara"}}})
+	missed := append(c.list.Missed(backup, &card.Card{Name: "amina"}, true), c.list.MissedOf("bilal", late)...)
+	if len(missed) != 2 || missed[0].Sure || missed[1].Sure {
+		t.Errorf("what was missed is %v", missed)
 	}
 }

@@ -18,8 +18,8 @@ type Miss struct {
 	Sure bool
 }
 
-// Missed is for a phone that has gone from an earlier list to this one.
-func (l *List) Missed(earlier *List, phone *card.Card) (missed []Miss) {
+// Missed is for a phone that has gone from an earlier list to this one. A forgetful one has lost a store, which may have undone its removals.
+func (l *List) Missed(earlier *List, phone *card.Card, forgetful bool) (missed []Miss) {
 	restatement := l.newRestatement(earlier)
 	if restatement == nil {
 		return nil
@@ -34,7 +34,7 @@ func (l *List) Missed(earlier *List, phone *card.Card) (missed []Miss) {
 	for _, c := range crossed {
 		for _, e := range c.Edits {
 			if earlier.shows(e) && !l.shows(e) && (!isWhole || uncut.shows(e)) {
-				missed = append(missed, Miss{e, c.Signer(), e.Verb < Add || (isWhole && c.Card.Key == phone.Key)})
+				missed = append(missed, Miss{e, c.Signer(), (e.Verb < Add && (isWhole || !forgetful)) || (isWhole && c.Card.Key == phone.Key)})
 			}
 		}
 	}
@@ -80,7 +80,34 @@ func (l *List) MissedOf(sender string, sent []*Change) (missed []Miss) {
 		}
 		for _, e := range c.Edits {
 			if e.Verb == Remove && l.Has(e.Name) && !l.Manages(e.Name) {
-				missed = append(missed, Miss{e, sender, true})
+				missed = append(missed, Miss{e, sender, !l.isBackSinceCut(e.Name)})
+			}
+		}
+	}
+	return missed
+}
+
+// isBackSinceCut reports whether a member has been removed since the cut. That may have been the repeat of a removal which comes only now.
+func (l *List) isBackSinceCut(name string) bool {
+	return slices.ContainsFunc(l.did[action{Remove, name}], func(at int) bool { return l.follows(at, l.places[l.base.Hash()]) })
+}
+
+// Crossed returns the additions that an earlier list lacks, and that only a restatement's repeated removals have undone.
+func (l *List) Crossed(earlier *List) (missed []Miss) {
+	if l.did[action{Demote, restated}] == nil || earlier.Changes == nil {
+		return nil
+	}
+	repeated := repeatedRemovals(l.Changes)
+	for at, c := range l.Changes {
+		if earlier.Holds(c.Hash()) || !l.gives[at] {
+			continue
+		}
+		overrules := func(removal int) bool {
+			return !l.saw(at, removal) && (l.follows(removal, at) || !repeated[l.Changes[removal].Hash()])
+		}
+		for _, e := range c.Edits {
+			if removals := l.did[action{Remove, e.Name}]; e.Verb == Add && removals != nil && !l.Has(e.Name) && !l.isSpent() && !slices.ContainsFunc(removals, overrules) {
+				missed = append(missed, Miss{e, c.Signer(), false})
 			}
 		}
 	}
