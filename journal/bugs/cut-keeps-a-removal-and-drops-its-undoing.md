@@ -11,4 +11,8 @@ For the same reason, a display name that she gave meanwhile is lost.
 
 **Script.** `cases/bug-team-cut-keeps-a-removal-and-drops-its-undoing`.
 
-Open.
+**Fix.** A manager who has repeated the removal is shown the later addition as a change in doubt.
+
+**Left.** Display names that were given offline across a cut are still lost.
+
+**Test.** `TestTheUndoingOfARepeatedRemovalIsMissedToo`.

@@ -12,6 +12,6 @@ Only the adding manager's own phone makes up for that, and 3.0.0 does not. The r
 
 **Script.** `cases/bug-team-restatement-undoes-an-old-managers-addition`.
 
-**Fix.** An addition that only repeated removals have undone is shown to each upgraded manager as a change in doubt. She is out until one confirms it.
+**Fix.** An addition that only repeated removals have undone is signed again by the phone that made those. Other managers see it as a change in doubt until then.
 
 **Test.** `TestAnAdditionThatComesAfterARestatementIsMissedToo`.

@@ -52,7 +52,7 @@ func (all misses) update(sure bool) (u team.Update, signer string) {
 func (s *Set) followMisses(h *held, list *team.List) {
 	h.missed = slices.DeleteFunc(h.missed, func(m team.Miss) bool { return list.Settles(m, h.list) })
 	h.missed.add(list.Missed(h.list, s.cards.Own(), s.mayLackTeams()))
-	h.missed.add(list.Crossed(h.list))
+	h.missed.add(list.Crossed(h.list, s.cards.Own()))
 }
 
 // noteLateRemovals is for changes that a manager has just made, perhaps without having heard of a cut.

@@ -162,7 +162,7 @@ func TestAnAdditionThatComesAfterARestatementIsMissedToo(t *testing.T) {
 	c.do("amina", Update{Remove: []string{"chen"}})
 	addition := c.plan("bilal", Update{Add: []Member{{Name: "chen"}}})
 	c.renameUntil("amina", func() bool { return len(c.list.restatements()) > 0 })
-	if missed := c.list.With(addition...).Crossed(c.list); len(missed) != 1 {
+	if missed := c.list.With(addition...).Crossed(c.list, &card.Card{Name: "amina"}); len(missed) != 1 || !missed[0].Sure {
 		t.Errorf("what was missed is %v", missed)
 	}
 }
@@ -178,6 +178,17 @@ func TestARemovalThatMayHaveBeenUndoneIsNotSure(t *testing.T) {
 	c.do("amina", Update{Add: []Member{{Name: "dara"}}})
 	missed := append(c.list.Missed(backup, &card.Card{Name: "amina"}, true), c.list.MissedOf("bilal", late)...)
 	if len(missed) != 2 || missed[0].Sure || missed[1].Sure {
+		t.Errorf("what was missed is %v", missed)
+	}
+}
+
+func TestTheUndoingOfARepeatedRemovalIsMissedToo(t *testing.T) {
+	c := newChronicle(t)
+	away := *c
+	away.do("bilal", Update{Remove: []string{"dara"}})
+	c.renameUntil("amina", c.isCut)
+	c.do("amina", Update{Remove: []string{"dara"}})
+	if missed := c.list.MissedOf("bilal", away.plan("bilal", Update{Add: []Member{{Name: "dara"}}})); len(missed) != 1 || missed[0].Sure {
 		t.Errorf("what was missed is %v", missed)
 	}
 }

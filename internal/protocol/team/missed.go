@@ -72,7 +72,7 @@ func (l *List) uncut(earlier *List) *List {
 	return placed(l.ID, earlier.base, changes, 1).finished()
 }
 
-// MissedOf returns the removals that come too late for the cut, among the latest of some changes that their signer has just sent.
+// MissedOf returns the removals, and the undoings of those, that come too late for the cut, among the latest of some changes that their signer has just sent.
 func (l *List) MissedOf(sender string, sent []*Change) (missed []Miss) {
 	for _, c := range sent {
 		if l.base == nil || c.Signer() != sender || c.Made != sent[len(sent)-1].Made || !l.Manages(sender) || l.Holds(c.Hash()) {
@@ -80,20 +80,23 @@ func (l *List) MissedOf(sender string, sent []*Change) (missed []Miss) {
 		}
 		for _, e := range c.Edits {
 			if e.Verb == Remove && l.Has(e.Name) && !l.Manages(e.Name) {
-				missed = append(missed, Miss{e, sender, !l.isBackSinceCut(e.Name)})
+				missed = append(missed, Miss{e, sender, !l.wasRemovedSinceCut(e.Name)})
+			} else if e.Verb == Add && !l.Has(e.Name) && l.wasRemovedSinceCut(e.Name) { // it may undo a removal that has been repeated
+				missed = append(missed, Miss{e, sender, false})
 			}
 		}
 	}
 	return missed
 }
 
-// isBackSinceCut reports whether a member has been removed since the cut. That may have been the repeat of a removal which comes only now.
-func (l *List) isBackSinceCut(name string) bool {
+// wasRemovedSinceCut reports whether a name has been removed since the cut. That may have been the repeat of a removal which comes only now.
+func (l *List) wasRemovedSinceCut(name string) bool {
 	return slices.ContainsFunc(l.did[action{Remove, name}], func(at int) bool { return l.follows(at, l.places[l.base.Hash()]) })
 }
 
 // Crossed returns the additions that an earlier list lacks, and that only a restatement's repeated removals have undone.
-func (l *List) Crossed(earlier *List) (missed []Miss) {
+// The phone that has signed those removals puts that right by itself.
+func (l *List) Crossed(earlier *List, phone *card.Card) (missed []Miss) {
 	if l.did[action{Demote, restated}] == nil || earlier.Changes == nil {
 		return nil
 	}
@@ -107,7 +110,8 @@ func (l *List) Crossed(earlier *List) (missed []Miss) {
 		}
 		for _, e := range c.Edits {
 			if removals := l.did[action{Remove, e.Name}]; e.Verb == Add && removals != nil && !l.Has(e.Name) && !l.isSpent() && !slices.ContainsFunc(removals, overrules) {
-				missed = append(missed, Miss{e, c.Signer(), false})
+				isOwn := l.Changes[removals[len(removals)-1]].Card.Key == phone.Key
+				missed = append(missed, Miss{e, c.Signer(), isOwn && l.Manages(c.Signer()) && !slices.Contains(l.whole, false)})
 			}
 		}
 	}
