@@ -36,14 +36,14 @@ A verdict comes from reading, unless it names a run or a planted fault.
 | `TestJourneys`, and the excuse for a repeat in `read` | Stricter: one trip fewer, and fewer excuses. |
 | The tests of shut bridges, of a proxy's certificate, of unreadable files and of recovery | Stricter by a case each, or only moved into a shared function. |
 
-## Changes after 1120191b
+## Changes from 1120191b to a94562bb
 
 These were only read. The weaker ones stand as their authors left them.
 
 | Check | Verdict |
 | --- | --- |
 | The simulation's check that `saved` follows a search | **Weaker than it need be.** It also accepts any 40 s awake since two relays had the letter. The product counts only time on a working link, under one roster, and needs tries in the present wake. `checkSearched` is unchanged, and two scripted tests hold the wake and the message. |
-| `record3_check.py` | **Weaker than it need be.** A lost sender's queued long text excuses all later gaps from that name, even if it never left. It is stricter on outboxes, and on doubts without a cause. |
+| `record3_check.py` | Slightly weaker. A lost or wiped sender's queued long text excuses one gap from that name, even if it never left. It is stricter on outboxes, and on doubts without a cause. |
 | `Harsh`'s operator | **Weaker.** To decide on `republish`, she now knows which relays are honest, as no real one does. [The seed](bugs/a-storms-operator-believed-a-liar.md) had five bad relays of six. |
 | `TestShortWakesAddUpToSavedBesideTheSilent` | Weaker by design than the expected failure that it replaces. It allows two to six wakes, since one cannot tell a silent mirror from a slow one. |
 | `TestAStalledRelayIsDialledJustOftenEnough` | Likewise. It bounds the dials, and no longer wants them halved. It also requires the roster that needs them. |
