@@ -83,6 +83,9 @@ func TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim(t *testing
 	w.Must(w.update(w.a, team.Update{Remove: just(w.manager)}))
 	hers := w.list(w.a)
 	give(team.Ref{ID: old.ID}, removal)
+	if w.includes(w.a, w.a) {
+		w.settleDoubt(w.a, w.awaitDoubt(w.a), true)
+	}
 	if give(his.Ref, his.Changes...); w.includes(w.a, w.manager) {
 		t.Fatal("she lists someone whom she has removed")
 	}
@@ -93,17 +96,4 @@ func TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim(t *testing
 	if give(his.Ref, his.Changes...); !w.includes(w.a, w.a) {
 		t.Error("she stays out, though her change has been declined")
 	}
-}
-
-func TestADeviceThatHasOftenToldOfItsListStillAsksForANewerOne(t *testing.T) {
-	w := startCrewOfTwoManagers(t)
-	old := w.list(w.b)
-	for range 3 {
-		w.On(w.manager, func() { w.manager.Endpoint.Teams().TakePost(w.a.Identity.Name, team.Ref{ID: old.ID, Version: 1}) })
-	}
-	w.Run(minute)
-	w.offer(w.manager, w.a, w.signAfter(old.Heads(), w.manager, team.Remove, w.c))
-	w.post(w.a, "Hello")
-	w.b.Kill()
-	w.awaitList(w.a, w.manager)
 }

@@ -13,6 +13,6 @@ For the same reason, a display name that she gave meanwhile is lost.
 
 **Fix.** A manager who has repeated the removal is shown the later addition as a change in doubt.
 
-**Left.** Display names that were given offline across a cut are still lost.
+**Left.** The script still fails, since it confirms nothing. That doubt has been seen only in the unit test. Display names that were given offline across a cut are still lost.
 
 **Test.** `TestTheUndoingOfARepeatedRemovalIsMissedToo`.

@@ -12,6 +12,6 @@ It asks about the additions among them, but calls each removal `Sure`, though it
 
 **Script.** `cases/bug-team-restored-manager-repeats-an-undone-removal`.
 
-**Fix.** For 30 days after it has lost a store, a phone that lacks part of the history asks its user before it repeats a removal.
+**Fix.** A phone that lacks part of the history asks its user before it repeats a removal from before its restore.
 
 **Test.** `TestARemovalThatMayHaveBeenUndoneIsNotSure`.

@@ -51,7 +51,8 @@ func (all misses) update(sure bool) (u team.Update, signer string) {
 // followMisses comes before a team's row goes to another list.
 func (s *Set) followMisses(h *held, list *team.List) {
 	h.missed = slices.DeleteFunc(h.missed, func(m team.Miss) bool { return list.Settles(m, h.list) })
-	h.missed.add(list.Missed(h.list, s.cards.Own(), s.mayLackTeams()))
+	lostAt, _ := s.lastLoss()
+	h.missed.add(list.Missed(h.list, s.cards.Own(), uint64(lostAt)))
 	h.missed.add(list.Crossed(h.list, s.cards.Own()))
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/testkit/known"
 )
 
 // A chronicle is a team, and every change that was ever made to it.
@@ -151,7 +152,7 @@ func TestARestatementLosesNobodyWhoWasAddedAgainMeanwhile(t *testing.T) {
 		c.rename("amina")
 		before := hers
 		hers = hers.With(c.list.Beyond(hers)...)
-		if missed := hers.Missed(before, &card.Card{Name: "bilal"}, false); !hers.Has("chen") && (len(missed) != 1 || !missed[0].Sure) {
+		if missed := hers.Missed(before, &card.Card{Name: "bilal"}, 0); !hers.Has("chen") && (len(missed) != 1 || !missed[0].Sure) {
 			t.Errorf("the addition is gone, and what was missed is %v", missed)
 		}
 	}
@@ -176,7 +177,7 @@ func TestARemovalThatMayHaveBeenUndoneIsNotSure(t *testing.T) {
 	c.renameUntil("amina", c.isCut)
 	c.do("amina", Update{Remove: []string{"dara"}})
 	c.do("amina", Update{Add: []Member{{Name: "dara"}}})
-	missed := append(c.list.Missed(backup, &card.Card{Name: "amina"}, true), c.list.MissedOf("bilal", late)...)
+	missed := append(c.list.Missed(backup, &card.Card{Name: "amina"}, 1000), c.list.MissedOf("bilal", late)...)
 	if len(missed) != 2 || missed[0].Sure || missed[1].Sure {
 		t.Errorf("what was missed is %v", missed)
 	}
@@ -190,5 +191,16 @@ func TestTheUndoingOfARepeatedRemovalIsMissedToo(t *testing.T) {
 	c.do("amina", Update{Remove: []string{"dara"}})
 	if missed := c.list.MissedOf("bilal", away.plan("bilal", Update{Add: []Member{{Name: "dara"}}})); len(missed) != 1 || missed[0].Sure {
 		t.Errorf("what was missed is %v", missed)
+	}
+}
+
+func TestKnownACutLosesNoDisplayName(t *testing.T) {
+	known.Bug(t, "A team's long history can lose a display name", "the display name is lost")
+	c := newChronicle(t)
+	hers := c.list.With(c.plan("bilal", Update{Add: []Member{{"chen", "Chen Wei"}}})...)
+	c.renameUntil("amina", c.isCut)
+	merged := hers.With(c.list.Changes...)
+	if chen, _ := merged.Find("chen"); chen.DisplayName == "" && len(merged.Missed(hers, &card.Card{Name: "bilal"}, 0)) == 0 {
+		t.Error("the display name is lost")
 	}
 }

@@ -18,8 +18,8 @@ type Miss struct {
 	Sure bool
 }
 
-// Missed is for a phone that has gone from an earlier list to this one. A forgetful one has lost a store, which may have undone its removals.
-func (l *List) Missed(earlier *List, phone *card.Card, forgetful bool) (missed []Miss) {
+// Missed is for a phone that has gone from an earlier list to this one. A store that it lost at some time may have undone the removals from before that.
+func (l *List) Missed(earlier *List, phone *card.Card, lostAt uint64) (missed []Miss) {
 	restatement := l.newRestatement(earlier)
 	if restatement == nil {
 		return nil
@@ -34,7 +34,7 @@ func (l *List) Missed(earlier *List, phone *card.Card, forgetful bool) (missed [
 	for _, c := range crossed {
 		for _, e := range c.Edits {
 			if earlier.shows(e) && !l.shows(e) && (!isWhole || uncut.shows(e)) {
-				missed = append(missed, Miss{e, c.Signer(), (e.Verb < Add && (isWhole || !forgetful)) || (isWhole && c.Card.Key == phone.Key)})
+				missed = append(missed, Miss{e, c.Signer(), (e.Verb < Add && (isWhole || c.Made >= lostAt)) || (isWhole && c.Card.Key == phone.Key)})
 			}
 		}
 	}
