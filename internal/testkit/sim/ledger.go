@@ -56,7 +56,9 @@ type Letter struct {
 	leftAt  time.Duration
 	synced  []*Relay // that have ever had this very sealing on their disks
 
-	senderHadRun time.Duration // when the second did
+	senderHadRun time.Duration // when the second did, plus the time since that does not count; see noteWaits
+	waitedUnder  uint64
+	unlinked     bool
 }
 
 // A parcel is a message on its way to one phone. Any of its sealings for that phone will bring it there.

@@ -113,6 +113,7 @@ func (n *Network) audit() {
 		return
 	}
 	n.notePaths()
+	n.noteWaits()
 	var safe func(cell int) bool
 	var destroyable []*Relay
 	for _, m := range n.Messages {

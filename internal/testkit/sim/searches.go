@@ -48,11 +48,36 @@ func (n *Network) notePaths() {
 	n.pathsSince = open
 }
 
-// hasWaitedForTheSilent reports whether its sender has been awake for a silent mirror's whole time since two relays had the letter.
+// noteWaits counts the time for which each message that two relays have has been waiting, at a sender that is awake
+// and has a link. A new roster begins that again.
+func (n *Network) noteWaits() {
+	linked := make(map[*Device]bool)
+	for _, m := range n.Messages {
+		d := m.From
+		if m.Saved || m.Delivered || !d.Up() || d.Paused() {
+			continue
+		}
+		l := m.current()
+		if l == nil || len(l.synced) < 2 {
+			continue
+		}
+		if _, known := linked[d]; !known {
+			linked[d] = len(d.Status().Connected) > 0
+		}
+		if l.waitedUnder != d.version {
+			l.waitedUnder, l.senderHadRun = d.version, max(l.senderHadRun, d.Ran()-auditEvery)
+		} else if !linked[d] && l.unlinked { // for all the time since the last look
+			l.senderHadRun += auditEvery
+		}
+		l.unlinked = !linked[d]
+	}
+}
+
+// hasWaitedForTheSilent reports whether that makes a silent mirror's whole time, and its sender's present wake has had time for a search.
 func (m *Message) hasWaitedForTheSilent() bool {
-	const wholeTime = 40 * time.Second
+	const wholeTime, leastSearch = 40 * time.Second, 3 * time.Second
 	l := m.current()
-	return l != nil && m.From.Ran() >= l.senderHadRun+wholeTime
+	return l != nil && m.From.Ran() >= l.senderHadRun+wholeTime && m.From.Awake() >= leastSearch
 }
 
 // checkSearched fails if a message is called saved after its sender has had an honest path for P3's minute.

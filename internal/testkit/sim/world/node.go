@@ -50,6 +50,7 @@ type Node struct {
 	booted  time.Duration
 	wokeAt  time.Duration  // when its program last started or was woken
 	ran     time.Duration  // before that
+	awakeAt time.Duration  // when it last started or ended a sleep
 	dark    bool           // it has no power, so it does not even refuse connections
 	tickets map[*Node]bool // whom it has one for; each is used once, and outlasts a restart
 }
@@ -90,7 +91,7 @@ func (n *Node) Start(build func(*Process) host.Machine) {
 		n.boots++
 	}
 	p := &Process{node: n, world: n.world, began: n.world.now, fetched: make(map[string][]byte)}
-	p.Store, n.process, n.wokeAt = openStore(p), p, n.world.now
+	p.Store, n.process, n.wokeAt, n.awakeAt = openStore(p), p, n.world.now, n.world.now
 	p.machine = build(p)
 	p.Store.seal()
 }
@@ -157,6 +158,9 @@ func (n *Node) noteRan() {
 
 const longestStall = 4 * time.Second
 
+// Awake is how long its present wake has lasted.
+func (n *Node) Awake() time.Duration { return n.world.now - n.awakeAt }
+
 // Ran is how long its programs have been awake, in all. A pause of up to longestStall is no sleep.
 func (n *Node) Ran() time.Duration {
 	if !n.Up() || n.Paused() {
@@ -174,6 +178,8 @@ func (n *Node) Resume() {
 	n.world.Logf("%s is woken", n)
 	if paused := n.world.now - n.RanUntil; paused <= longestStall {
 		n.ran += paused
+	} else {
+		n.awakeAt = n.world.now
 	}
 	overdue := p.overdue
 	p.paused, p.overdue, n.wokeAt = false, nil, n.world.now
