@@ -256,3 +256,8 @@ In `TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage` the owner
 - `TestASlowClockDoesNotMakeARestoredPhonesTextLate`, and "the first guessed" in `TestOnlyTheRelaysTimeOrdersTwoStoresThatBothBrokeOff`, now require `order_unknown` on a guessed letter that is in order. [It looks the same as one that is not](bugs/guesses-passed-for-proof-of-order.md).
 - The model of places follows that rule, and has a sender that never finds out that it went back. A backup's earliest time is no longer among its rules, since such mail is always marked.
 - The simulation [no longer takes every `Shown` for the answer to a greeting](bugs/a-new-phone-trusted-its-senders-question.md). That allows `may_repeat` in more runs.
+
+## Acks of a fast clock
+
+`TestAnAnswerOfAWrongDayDeletesAndIsKeptOnlyIfALetterNamesIt` required an ack that is dated three days ahead to be dropped, which is [the bug](bugs/a-fast-clocks-acks-last-an-hour.md).
+It now requires that one to be kept, and one of 40 days to be dropped. Nobody else has checked this.

@@ -90,7 +90,7 @@ func TestAnAnswerGoesOnlyWhenBothTheClockAndTheRosterCallItOld(t *testing.T) {
 }
 
 func TestAnAnswerOfAWrongDayDeletesAndIsKeptOnlyIfALetterNamesIt(t *testing.T) {
-	for _, off := range []int{-40, 3} {
+	for off, withinTheRoster := range map[int]bool{-40: false, 3: true, 40: false} {
 		l := enrolled(t, 2, mailbox.Limits{})
 		alone, named := l.Write(0, 1, nil), l.Write(0, 1, nil)
 		waiting := l.Write(0, 1, named)
@@ -101,7 +101,7 @@ func TestAnAnswerOfAWrongDayDeletesAndIsKeptOnlyIfALetterNamesIt(t *testing.T) {
 			l.Take(ack, mailbox.Arrival{Date: of.Date})
 		}
 		expectWaiting(t, l, waiting)
-		if isKept(l, alone) || !isKept(l, named) {
+		if isKept(l, alone) != withinTheRoster || !isKept(l, named) {
 			t.Errorf("%d days off, kept: the one alone %v, the named %v", off, isKept(l, alone), isKept(l, named))
 		}
 	}
