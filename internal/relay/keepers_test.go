@@ -252,3 +252,50 @@ func TestAStoreThatHasEveryCardSuppliesNewCells(t *testing.T) {
 		}
 	}
 }
+
+// Only the newer cells keep the name. One of them is heard through a liar and a store that never had the card.
+func TestAnEmptyStoreDoesNotSpeakForWhatItsCellWasGiven(t *testing.T) {
+	for _, burned := range []bool{true, false} {
+		n, from, _ := sim.Script(t, sim.Config{Cells: 3})
+		for range 3 {
+			n.AddCell("")
+		}
+		n.Publish()
+		sim.AwaitSettled(n)
+		r, staff := n.Bundle.Roster, absentStaff(from, 200)
+		n.PublishCards(staff[slices.IndexFunc(staff, func(c *card.Card) bool { return slices.Min(r.Keepers(c.Name)) == 3 })])
+		n.Run(minute)
+
+		own, heard, away := n.Cell(r.Cells[3].Name), n.Cell(r.Cells[4].Name), n.Cell(r.Cells[5].Name)
+		want := own[0].Status().Cards
+		sim.Tally(n, func(source, _ *world.Node, f wire.Frame) int {
+			if cards, ok := f.(*wire.Cards); ok && source == heard[1].Node {
+				cards.Cards = nil
+			}
+			return 0
+		})
+		slow := slices.Concat(own[1:], heard[2:], away)
+		for _, r := range slow {
+			r.Pause()
+		}
+		if burned {
+			heard[0].Destroy()
+			n.Burn(heard[0])
+		} else {
+			heard[0].LoseDisk()
+			heard[0].Start()
+		}
+		own[0].Destroy()
+		fresh := n.Burn(own[0])
+		n.Publish()
+		n.Run(minute)
+		if status := fresh.Status(); !status.LacksCards {
+			t.Errorf("burned=%v: it vouches with %d of %d cards", burned, status.Cards, want)
+		}
+		heard[2].Resume()
+		n.Await("it to vouch, once an honest keeper is heard", 2*minute, func() bool { return !fresh.Status().LacksCards })
+		if has := fresh.Status().Cards; has != want {
+			t.Errorf("burned=%v: it ends with %d of %d cards", burned, has, want)
+		}
+	}
+}

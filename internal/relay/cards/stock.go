@@ -130,7 +130,7 @@ func vouches(f *wire.FirstCardsOffered, cells []string) bool {
 func (d *Directory) suppliedBy(cells []string) bool {
 	eachHasAll := max(len(cells), len(d.placed.cells)) <= roster.KeepingCells
 	// A name that was enrolled since may have only keepers that are not among those cells.
-	othersCount := eachHasAll || (d.heardAKeeperOfEach(cells) && len(d.silentCells()) < roster.KeepingCells)
+	othersCount := eachHasAll || (d.heardAKeeperOfEach(cells) && d.cellsWithMoreToTell() < roster.KeepingCells)
 	w := witnesses{offers: make(map[roster.Key]wire.RecordsOffered)}
 	for key, f := range d.suppliers.offers {
 		behind := len(f.Retired) > 0
@@ -138,6 +138,33 @@ func (d *Directory) suppliedBy(cells []string) bool {
 		w.offers[key] = wire.RecordsOffered{Complete: counts && vouches(f, cells), Lost: f.Lost || behind}
 	}
 	return w.suffice(d.node.Roster(), d.node.Cell(), d.HasLostAStore())
+}
+
+// cellsWithMoreToTell counts the seated cells that may have been given a card which no honest relay has offered.
+// Until it is stocked, a lost store or a replacement says nothing of what its seat was given. A roster does not say
+// which relay is the replacement, so after a burn only those that vouch count, unless the whole cell has offered.
+func (d *Directory) cellsWithMoreToTell() (count int) {
+	r, w := d.node.Roster(), witnesses{offers: make(map[roster.Key]wire.RecordsOffered)}
+	for key, f := range d.suppliers.offers {
+		w.offers[key] = f.RecordsOffered
+	}
+	burned := make(map[string]bool)
+	for _, left := range w.byDeparture(r) {
+		burned[left.Cell] = left.relays < len(roster.Cell{}.Relays)
+	}
+	for cell, heard := range w.bySeat(r) {
+		others, telling := heard.relays, heard.sound
+		if cell == d.node.Cell() {
+			others--
+		}
+		if burned[r.Cells[cell].Name] {
+			telling = heard.vouched
+		}
+		if telling < 2 && heard.offered < others {
+			count++
+		}
+	}
+	return count
 }
 
 // silentCells lists the seated cells of which no two relays have made any offer.
