@@ -9,3 +9,6 @@
 **Fix.** It runs through both (`countLag`). All waits together now end within six minutes, beyond the time that mail which really comes would take at 1 kbit/s.
 
 **Tests.** `TestWaitsOfSeveralKindsShareOneBound` and `TestAnotherNamesTrickleDoesNotProlongTheWait`.
+
+**Still open.** That bound is above the two minutes which the simulation allows after its faults have healed. In `Random` 62000118, near e39a70a0, saved mail waits behind a lost store's unsaved long text, which a lying owner says that it is mending.
+A shorter wait would break the order that `TestARestoredPhoneWaitsForTheLastHolderOfABody` requires.
