@@ -211,7 +211,7 @@ func (d *driftwood) serveMirror(ctx context.Context, b *roster.Bundle) error {
 func (d *driftwood) sign(ctx context.Context, r *plan.Roster) (*roster.Bundle, error) {
 	mirrors, recovery := d.watchedURLs()
 	job := &child.SignerJob{
-		Dir: filepath.Join(d.disks, "signer"), Out: d.rosterPath(r.Version), Life: r.Life,
+		Dir: filepath.Join(d.disks, "signer"), Out: d.rosterPath(r.Version), Version: r.Version, Life: r.Life,
 		Plan:     signer.Plan{Mirrors: mirrors, Enrollers: []roster.Key{roster.KeyOf(d.plan.Seed.EnrollerKey())}},
 		LoseRoot: r.Step != nil && r.Step.Step.Op == workload.LoseRoot, Recovery: recovery,
 	}

@@ -24,6 +24,7 @@ type SignerJob struct {
 	Dir      string // holds a root and its successors for each generation
 	Last     string // the file of the last roster; empty for the first
 	Out      string
+	Version  uint64
 	LoseRoot bool
 
 	Plan              signer.Plan
@@ -37,6 +38,10 @@ func (j *SignerJob) run() error {
 		return err
 	}
 	defer s.Close()
+	// A power cut can come between the signing and the writing, and the job is then run again.
+	if last := s.Last(); last != nil && last.Roster.Version == j.Version {
+		return durable.WriteFile(j.Out, last.Bytes(), 0o600)
+	}
 	if err := s.Unlock(passphrase); err != nil {
 		return err
 	}
