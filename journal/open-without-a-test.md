@@ -19,4 +19,4 @@ A seed replays only at its commit.
 
 - On a cramped link, uploads stand still for about 7 s in every 15.
 - The first few key marks of a run are not confirmed. A running copy's repeated ack may hide a gap.
-- `merge` copies another relay's attachments, though it refuses its store. A restore with `key` moved away replaces a `secrets.db` that is only locked.
+- `merge` copies another relay's attachments, though it refuses its store.

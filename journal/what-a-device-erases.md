@@ -16,7 +16,7 @@ truncation. The folder, the store, files and keys were read in full. For the las
 | The key file | `key.go`, `restoreLock` | The present secret. A restore replaces only one that is unprotected or damaged. |
 | An identity that a restore cannot open | `restoreKeys` | The key file is there, and the backup is this device's. Without that file it is [kept](bugs/folder-put-back-after-a-new-passphrase-does-not-open.md). |
 | The plain files of 1.0.0 | `convert.go` | Their sealed selves are on disk. |
-| `secrets.db` | `sparekv` | `mail.db` is there, and has taken all that it lacked. One that cannot be read stops a damaged store. |
+| `secrets.db` | `sparekv` | `mail.db` is there, and has taken all that it lacked. One that cannot be read stops a damaged or restored store. **Was a guess:** [one that no key opens](bugs/a-locked-file-was-taken-for-a-damaged-one.md). |
 
 ## The store
 

@@ -35,7 +35,7 @@ func (h *held) openToRun(own *card.Identity) (_ *sparekv.Store, err error) {
 		}
 	}
 	if errors.Is(err, sparekv.ErrUnread) {
-		err = fmt.Errorf("%s may have lost its keys for protected mail, and %w\nMake %s readable. Or move it away, and go on without the saved mail that only it can open", mailFile, err, h.path(secretsFile))
+		err = fmt.Errorf("%s may lack some keys for protected mail, and %w\nMake %s readable. Or move it away, and go on without the saved mail that only it can open", mailFile, err, h.path(secretsFile))
 	}
 	return nil, err
 }
@@ -43,7 +43,8 @@ func (h *held) openToRun(own *card.Identity) (_ *sparekv.Store, err error) {
 func (h *held) keepSecrets(mail *sqlitekv.DB) (*sparekv.Store, error) {
 	var damaged bool
 	err := withStore(mail, func(store host.Store) {
-		damaged = store.Get(rows.Salvaged.Key()) != nil || store.Get([]byte{rows.CalendarTable}) == nil
+		rewound := store.Get(rows.Salvaged.Key()) != nil || store.Get(rows.Restored.Key()) != nil
+		damaged = rewound || store.Get([]byte{rows.CalendarTable}) == nil
 	})
 	if err != nil {
 		return nil, err

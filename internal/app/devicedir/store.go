@@ -64,6 +64,9 @@ func addChecksums(mail *sqlitekv.DB) error {
 }
 
 func adviseOnMail(err error) error {
+	if errors.Is(err, sqlitekv.ErrLocked) {
+		err = fmt.Errorf("%w\nIf you have put this %s back, put back the %s and its copy of that time too", err, mailFile, keyFile)
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) && !durable.Full(err) && !durable.ReadOnly(err) {
 		return fmt.Errorf("%w\nMove any %[2]s away, and restore a backup in this folder. If there is none, move %[2]s away and join with the same pass again, to go on with an empty inbox and outbox", err, mailFile)
 	}

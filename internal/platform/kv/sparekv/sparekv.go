@@ -2,6 +2,7 @@
 //
 // The spare follows the store within a moment, and forgets what the store has deleted. One that cannot follow is
 // destroyed, and made again when the disk allows. So a spare never holds up a commit, and never outlasts an erasure.
+// One that the keys do not open is set aside instead (locked.go).
 package sparekv
 
 import (
@@ -57,6 +58,7 @@ type Store struct {
 	// following is held for any use of the spare, and is taken first.
 	following sync.Mutex
 	inStep    bool      // the spare lacks only the pending writes
+	locked    bool      // the spare's place is taken by one that has yet to be set aside
 	failedAt  time.Time // when one could last not be made
 	closed    bool
 
@@ -85,18 +87,34 @@ func Open(db *sqlitekv.DB, damaged bool, config Config) (*Store, error) {
 		return nil, err
 	}
 	// A spare that only cannot be used just now may have the last copy of what a damaged store has lost.
-	if damaged && err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, kv.ErrDamaged) {
+	if damaged && err != nil && !isOfNoUse(err) {
 		return nil, fmt.Errorf("%w: %w", ErrUnread, err)
+	}
+	s.locked = errors.Is(err, sqlitekv.ErrLocked)
+	recovered, err := s.recoverUnlocked()
+	if err != nil {
+		return nil, err
 	}
 	if err := s.follow(); errors.Is(err, sqlitekv.ErrRestart) {
 		return nil, err
 	}
+	// They go last, so that a crash before the new spare is made has the next start make it.
+	for _, path := range recovered {
+		remove(config.Options.Disk, path)
+	}
 	return s, nil
 }
 
-// withSpare has the file open only while it is used, since closing it erases what was deleted.
-func (s *Store) withSpare(use func(*sqlitekv.DB) error) error {
-	spare, err := sqlitekv.Open(s.config.Path, s.config.Options)
+// isOfNoUse reports an error with which a spare would fail again, whatever the state of the disk.
+func isOfNoUse(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) && !durable.Full(err)
+}
+
+func (s *Store) withSpare(use func(*sqlitekv.DB) error) error { return s.withFile(s.config.Path, use) }
+
+// withFile has the file open only while it is used, since closing it erases what was deleted.
+func (s *Store) withFile(path string, use func(*sqlitekv.DB) error) error {
+	spare, err := sqlitekv.Open(path, s.config.Options)
 	if err != nil {
 		return err
 	}
@@ -167,6 +185,9 @@ func (s *Store) follow() error {
 	if _, gone := os.Stat(s.config.StorePath); s.inStep || s.closed || gone != nil {
 		return nil // without the store, the spare is either the last copy or has been wiped
 	}
+	if s.locked = s.locked && s.setAside() != nil; s.locked {
+		return nil // it gives no row to whoever has the store's keys
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.failedAt) > retryAfter {
@@ -181,7 +202,7 @@ func (s *Store) follow() error {
 		}
 		s.failedAt = time.Now()
 	}
-	return Destroy(s.config.Options.Disk, s.config.Path)
+	return remove(s.config.Options.Disk, s.config.Path)
 }
 
 func (s *Store) takePending() []kv.Write {
@@ -209,8 +230,16 @@ func (s *Store) hasRoom(size int64) bool {
 	return s.config.Options.Disk.Free(filepath.Dir(s.config.Path)) >= size+leftFree
 }
 
-// Destroy removes all the files of a spare, whether or not there is one.
-func Destroy(disk durable.Disk, path string) (err error) {
+// Destroy removes a spare, whether or not there is one, and all that were set aside.
+func Destroy(disk durable.Disk, path string) error {
+	aside, err := listAside(path)
+	for _, path := range append(aside, path) {
+		err = errors.Join(err, remove(disk, path))
+	}
+	return err
+}
+
+func remove(disk durable.Disk, path string) (err error) {
 	for _, name := range []string{path, path + sqlitekv.LogSuffix, path + ".new", path + ".new" + sqlitekv.LogSuffix} {
 		if _, absent := os.Lstat(name); !errors.Is(absent, fs.ErrNotExist) {
 			if failure := disk.Remove(name); !errors.Is(failure, fs.ErrNotExist) {

@@ -59,3 +59,19 @@ func TestAListOfAgesFromBeforeASalvageCostsNoRow(t *testing.T) {
 	age(t, db, "after", 30)
 	expectNoLossBeside(t, db, stale)
 }
+
+func TestAStoreThatIsOpenedWithoutItsKeyKeepsItsLog(t *testing.T) {
+	t.Parallel()
+	db := open(t, create(t), durabletest.Hasty{})
+	age(t, db, "old", 2)
+	must(t, db.Commit([]kv.Write{noise("only in the log", 8)}))
+	killed := spoiled(t, db.dir(), "store", func(data []byte) []byte { return data })
+	options := optionsIn(killed, durabletest.Hasty{})
+	options.Key, options.Repair = box.NewKey(), func(*DB) error { return nil }
+	if _, err := Open(storeIn(killed), options); err == nil {
+		t.Fatal("another key opens it")
+	}
+	if got, _ := repaired(t, killed); !maps.Equal(got, contents(t, db)) {
+		t.Errorf("under its own key it then has %d rows", len(got))
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"sync"
@@ -69,6 +70,9 @@ var settings = fmt.Sprintf(`
 
 // ErrWentBack reports a store that may lack its last commits. It opens as it once was if its log and its ages are removed.
 var ErrWentBack = errors.New("it has gone back to an earlier moment")
+
+// ErrLocked reports a store of which the keys open nothing. It may be whole under another key, so it is left as it is.
+var ErrLocked = errors.New("it is under another key, or all of it is spoiled")
 
 var (
 	errNewerFormat = errors.New("it was written by a newer version: run that version")
@@ -231,7 +235,7 @@ func Open(path string, options Options) (*DB, error) {
 	db := newDB(path, options)
 	db.dropDraft() // Erase tries again
 	err := db.open()
-	if errors.Is(err, kv.ErrDamaged) && db.main != nil {
+	if errors.Is(err, kv.ErrDamaged) && db.main != nil && !errors.Is(err, ErrLocked) {
 		_, err = db.salvage(err)
 	}
 	if err == nil {
@@ -266,10 +270,25 @@ func (db *DB) open() error {
 	if db.main.count == 0 {
 		return kv.Damaged(errors.New("the file is empty"))
 	}
+	if db.isLocked() {
+		return kv.Damaged(ErrLocked)
+	}
 	if err := db.measureLog(); err != nil {
 		return err
 	}
 	return db.load()
+}
+
+// isLocked asks the log too, since a power cut in a checkpoint can tear every page of a small store.
+func (db *DB) isLocked() bool {
+	page := make([]byte, pageRoom)
+	for number := range writtenPages(db.main.count) {
+		if _, err := db.main.readAnyAge(number, page); !errors.Is(err, box.ErrForged) {
+			return false
+		}
+	}
+	_, err := db.log.read(page[:logHeaderSize], 0)
+	return errors.Is(err, box.ErrForged) || errors.Is(err, io.EOF)
 }
 
 func (db *DB) load() error {
