@@ -21,8 +21,6 @@ import (
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/platform/live"
-	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
@@ -171,15 +169,6 @@ func TestAPositionWhoseMessageAnEarlierReleaseDeletedStaysGood(t *testing.T) {
 	})
 }
 
-// deaf is a device whose links lose every letter.
-type deaf struct{ host.Machine }
-
-func (d deaf) Received(link host.Link, frame wire.Frame) {
-	if _, isLetter := frame.(*wire.Deliver); !isLetter {
-		d.Machine.Received(link, frame)
-	}
-}
-
 func TestHalfAMessageIsListedUntilItsRestComes(t *testing.T) {
 	eachSite(t, func(s *site, _ string) {
 		if s.hasTeam() {
@@ -188,7 +177,7 @@ func TestHalfAMessageIsListedUntilItsRestComes(t *testing.T) {
 		dt.Check(s.device("bilal").Close())
 		s.start = s.start.Add(2 * time.Hour)
 		s.runRelays(nil)
-		bilal := s.deviceBehind("bilal", func(h host.Host, start func(host.Host) host.Machine) host.Machine { return deaf{start(h)} })
+		bilal := s.deviceThatLoses("bilal", isLetter)
 		half := dt.Next(s, bilal, 2)
 		if half.Unreadable != device.Incomplete || half.From != "amina" || half.Body != nil {
 			s.Errorf("it is listed as %+v", half)

@@ -58,11 +58,13 @@ func (s *site) redeem() []byte {
 }
 
 func TestDevicesListWhatTheyHeld(t *testing.T) {
-	eachSite(t, func(s *site, set string) {
-		if got, want := s.contents(), dt.Must(os.ReadFile(filepath.Join(set, contentsName))); got != string(want) {
-			s.Errorf("the devices hold\n%s\nand they held\n%s", got, want)
-		}
-	})
+	eachSite(t, (*site).expectContents)
+}
+
+func (s *site) expectContents(set string) {
+	if got, want := s.contents(), dt.Must(os.ReadFile(filepath.Join(set, contentsName))); got != string(want) {
+		s.Errorf("the devices hold\n%s\nand they held\n%s", got, want)
+	}
 }
 
 // The sender stays off, so the mail can come only from the relays' disks.
@@ -139,6 +141,10 @@ func TestASetHasEveryTableAndCommitsToReplay(t *testing.T) {
 			devices = append(devices, "hana", "idris", "jamal", "kofi", "lena")
 			onDevices = "CDEGIKLPRTXYZabdfgikmnox\x80\x81\x82\x90\x92\x94\x97\x98\x9a\xa9\xb0\xb1\xc0\xc1\xd0\xd1\xd8\xdb\xdc\xdd\xde\xe0\xe1\xe2\xe8\xe9\xea\xeb\xf0"
 			atRelays, letters = "ABFIKMNPRafksv\x80\x81\x82\x83\x84\x90", "\x81"
+		}
+		if filepath.Base(set) >= "4.0.0" {
+			devices = append(devices, "maya", "nuri", "omar", "rana", "upgraded/amina")
+			onDevices, atRelays = onDevices+"M\x83\x84\x85\x9b\x9c\xaf\xb8\xbc\xdf\xe7", atRelays+"T\x88"
 		}
 		has("the devices", s.deviceTables(devices...), onDevices)
 

@@ -77,6 +77,12 @@ func frames() map[string]wire.Frame {
 		"LegacyAcks":     &wire.LegacyAcks{Edition: 5, Items: []wire.LegacyAck{{To: "bilal", Subject: ref.ID, ToKey: route.ToKey, From: "amina", Count: 3}}, Next: []byte{1}},
 		"WantLegacyAcks": &wire.WantLegacyAcks{Edition: 5, Next: []byte{1}},
 
+		"Hello.recall":       &wire.Hello{Greeting: &wire.Greeting{Start: wire.StartID{1}, Serial: 3, Recall: 2}},
+		"Reply.takeover":     &wire.Reply{Question: 5, Takeover: wire.Takeover{Incomplete: true}},
+		"OfferClaim.body":    &wire.OfferClaim{Claim: claim, Nonce: 5, Body: true},
+		"ClaimManifest.body": &wire.ClaimManifest{Round: 5, Items: []wire.HandedClaim{{Claim: claim}, {Claim: claim, Body: true}}},
+		"Chunks.claimed":     &wire.Chunks{Handle: 5, Have: 70, Claimed: true},
+
 		"Version":                  &wire.Version{Version: 300, Sum: [8]byte(run(1, 8)), Whole: true, Crowd: 125},
 		"Roster":                   &wire.Roster{Data: []byte("a roster")},
 		"Hello":                    &wire.Hello{Card: []byte("a card")},

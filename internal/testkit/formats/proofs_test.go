@@ -82,9 +82,20 @@ func proofVectors() vectors {
 		"mail.receipt":     pair.Receipt(ref, 7, proof.Stamps{1, 2}),
 		"mail.want":        pair.Want(&wire.Want{From: "amina", To: "bilal", Refs: []wire.Ref{ref}}, 99),
 		"mail.stamp":       binary.BigEndian.AppendUint32(nil, proof.Stamp(2_000_000_000, 1_000_000_000)),
+
+		"mail.given-up": new(letter.GivenUpMark(senderCard.KeyID(), ref.ID))[:],
+		"mail.warning":  wire.Marshal(nil, box.SealWarning(salt)),
+		"mail.gist":     label.Gist(label.Fields{label.SentOnce(label.SendTag(run(0x40, 8)), [][sha256.Size]byte{sha256.Sum256(page)})}, text),
 	}
 	v["reasons"] = []byte{byte(wire.NotOwner), byte(wire.Gap), byte(wire.BadProof), byte(wire.SenderQuota), byte(wire.MailboxFull), byte(wire.DiskFull),
 		byte(wire.Busy), byte(wire.SenderRevoked), byte(wire.RecipientRevoked), byte(wire.EnrollerRetired), byte(wire.BadCard)}
+	for _, timing := range []letter.Timing{letter.Timed, letter.Guessed, letter.Untimed} {
+		for _, afterBreak := range []bool{false, true} {
+			l := wire.Letter{Date: ref.Date, Again: true, Break: afterBreak}
+			letter.SetWriting(&l, ref.Date-1_000_000, timing, 3)
+			v["mail.writing"] = binary.BigEndian.AppendUint64(v["mail.writing"], uint64(l.Waited))
+		}
+	}
 	var twenty roster.Roster
 	for i := range 20 {
 		twenty.Cells = append(twenty.Cells, roster.Cell{Name: fmt.Sprintf("c%02d", i+1)})

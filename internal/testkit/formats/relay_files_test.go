@@ -79,8 +79,8 @@ func TestAMergeFailsForACopyThatBrokeOffBeforeItsStore(t *testing.T) {
 }
 
 func TestTheBareStoreOfARelayThatWasNeverMetNeedsTheOperatorsWord(t *testing.T) {
-	eachSiteWithATeam(t, func(s *site) {
-		if _, err := os.Stat(s.path("c01-a/store.stamp")); err != nil {
+	eachSite(t, func(s *site, set string) {
+		if _, err := os.Stat(s.path("c01-a/store.stamp")); err != nil || !s.hasTeam() {
 			s.Skip("this release made no stamps")
 		}
 		config := daemon.Config{Dir: s.path("replacement"), Clock: s.clock}
@@ -89,6 +89,12 @@ func TestTheBareStoreOfARelayThatWasNeverMetNeedsTheOperatorsWord(t *testing.T) 
 		merge := func(sure storedir.Assurance) error {
 			_, err := daemon.Merge(s.Context(), config, []string{s.path("c01-a/data")}, sure)
 			return err
+		}
+		if filepath.Base(set) >= "4.0.0" { // whose stores say whose they are
+			if err := merge(storedir.Assurance{Own: true}); err == nil || !strings.Contains(err.Error(), "another relay's") {
+				s.Errorf("even with that word it gives %v", err)
+			}
+			return
 		}
 		if err := merge(storedir.Assurance{Whole: true}); err == nil || !strings.Contains(err.Error(), "--own") {
 			s.Errorf("it gives %v", err)

@@ -85,6 +85,20 @@ func eachNewSite(t *testing.T, check func(*site)) {
 	eachWireSet(t, func(t *testing.T, set string) { check(unpack(t, set)) })
 }
 
+// eachSiteSince opens the sets from one release on, on the day after they were written.
+func eachSiteSince(t *testing.T, first string, check func(*site)) {
+	t.Parallel()
+	for _, set := range sets(t) {
+		if filepath.Base(set) >= first {
+			t.Run(filepath.Base(set), func(t *testing.T) {
+				s := unpack(t, set)
+				s.start = nextDay
+				check(s)
+			})
+		}
+	}
+}
+
 func unpack(t *testing.T, set string) *site {
 	archive := dt.Must(zip.OpenReader(filepath.Join(set, filesName)))
 	defer archive.Close()

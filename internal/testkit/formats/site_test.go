@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
@@ -21,6 +22,7 @@ import (
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/keyfile"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/daemon"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 	"tideline.example/driftwood/roster"
@@ -108,10 +110,28 @@ func (s *site) awaitHandOver() {
 	dt.Check(ops.Client{Dial: s.dial, Patience: dt.Patience}.Watch(dt.Context(s), s.roster("newest.roster"), false, unaware))
 }
 
-func (s *site) device(name string) *device.Device { return s.deviceBehind(name, nil) }
+func (s *site) device(name string) *device.Device { return s.open(name, seam.Seams{}, s.dial) }
 
-func (s *site) deviceBehind(name string, layer host.Layer) *device.Device {
+// deviceThatLoses asks about each frame that comes.
+func (s *site) deviceThatLoses(name string, loses func(wire.Frame) bool) *device.Device {
+	layer := func(h host.Host, start func(host.Host) host.Machine) host.Machine { return &lossy{start(h), loses} }
 	return s.open(name, seam.Seams{Layer: layer}, s.dial)
+}
+
+func isLetter(frame wire.Frame) bool {
+	_, is := frame.(*wire.Deliver)
+	return is
+}
+
+type lossy struct {
+	host.Machine
+	loses func(wire.Frame) bool
+}
+
+func (l *lossy) Received(link host.Link, frame wire.Frame) {
+	if !l.loses(frame) {
+		l.Machine.Received(link, frame)
+	}
 }
 
 // open listens on loopback only, so that a device which is in a camp sends no multicast.
@@ -137,10 +157,18 @@ func (s *site) await(what string, happened func() bool) {
 	}
 }
 
-func (s *site) restoreStandby(backup string) {
-	dt.Check(device.WithBackup(s.path(backup), func(b *device.Backup) error {
-		return device.Restore(s.path("standby"), b, secrets["standby"])
-	}))
+func (s *site) awaitClose(what string, happened <-chan struct{}) {
+	select {
+	case <-happened:
+	case <-dt.Context(s).Done():
+		s.Fatalf("waited in vain for %q", what)
+	}
+}
+
+func (s *site) restoreStandby(backup string) { s.restore("standby", backup) }
+
+func (s *site) restore(name, backup string) {
+	dt.Check(device.WithBackup(s.path(backup), devicedir.Folder{Dir: s.path(name), Secret: secrets["standby"], Clock: s.clock}.Restore))
 }
 
 func (s *site) send(from *device.Device, to, body, key string, state device.State) device.Outgoing {

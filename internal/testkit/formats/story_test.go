@@ -19,7 +19,6 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/keyfile"
 	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/daemon"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -53,6 +52,13 @@ func tellStory(t *testing.T) *site {
 	amina := s.exchangeAndRestore()
 	s.gainSecrecy(newest)
 	s.pitchCamp(newest)
+	s.write("earlier-ledger.db", s.read("desk/ledger.db"))
+	s.putOffFiles(newest)
+	s.giveUpAText(newest)
+	s.doubtAChange(newest)
+	s.leaveMarks()
+	s.replaceAPhone(newest)
+	s.refuseALetter(newest)
 	stop()
 	dt.Check(os.RemoveAll(s.path("burned")))
 	stop = s.runRelays(nil) // a restart moves a store's log into its tables, and what follows stays in the log
@@ -69,6 +75,7 @@ func tellStory(t *testing.T) *site {
 	s.writeOffline(farid)
 	s.dispatchOffline()
 	s.dealBridges()
+	s.upgradeFolders()
 
 	survey := ops.Unasked(newest)
 	survey.Relay("burned").WrittenOff = true
@@ -128,9 +135,13 @@ func (s *site) enrol(b *roster.Bundle) {
 }
 
 func (s *site) issuePass(b *roster.Bundle, name string) []byte {
+	return s.issuePassWith(b, name, desk.Leave{})
+}
+
+func (s *site) issuePassWith(b *roster.Bundle, name string, leave desk.Leave) []byte {
 	s.write(name+".request", dt.Must(device.Init(s.path(name), name)))
 	request := dt.Must(card.ParseRequest(s.read(name + ".request")))
-	pass := card.Pass{Card: dt.Must(s.desk().Enrol(dt.Context(s), b, []*card.Request{request}, desk.Leave{}))[0].Card, Bundle: b}
+	pass := card.Pass{Card: dt.Must(s.desk().Enrol(dt.Context(s), b, []*card.Request{request}, leave))[0].Card, Bundle: b}
 	s.write(name+".pass", pass.Bytes())
 	return pass.Bytes()
 }
@@ -164,27 +175,14 @@ func (s *site) leaveMailAtRelays(amina *device.Device) {
 	s.send(amina, "bilal", saved, "", device.Saved)
 	s.send(amina, "dara", "For a phone that is then revoked", "", device.Saved)
 	arrived := make(chan struct{})
-	bilal := s.deviceBehind("bilal", func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-		return &chunkless{start(h), sync.OnceFunc(func() { close(arrived) })}
+	noteArrived := sync.OnceFunc(func() { close(arrived) })
+	bilal := s.deviceThatLoses("bilal", func(frame wire.Frame) bool {
+		_, bulk := frame.(*wire.Chunks)
+		if bulk {
+			noteArrived()
+		}
+		return bulk
 	})
-	select {
-	case <-arrived:
-	case <-dt.Context(s).Done():
-		panic("no chunk ever came")
-	}
+	s.awaitClose("a chunk", arrived)
 	dt.Check(bilal.Close())
-}
-
-// chunkless is a device whose links lose every chunk.
-type chunkless struct {
-	host.Machine
-	lost func()
-}
-
-func (c *chunkless) Received(link host.Link, frame wire.Frame) {
-	if _, bulk := frame.(*wire.Chunks); bulk {
-		c.lost()
-	} else {
-		c.Machine.Received(link, frame)
-	}
 }

@@ -16,7 +16,10 @@ import (
 
 // The part of the story that 2.0.0 added. Farid manages a team with Gita, and has a passphrase.
 
-var secrets = map[string]device.Secret{"farid": {Passphrase: passphrase.Text}, "standby": {Passphrase: passphrase.Text}}
+var secrets = map[string]device.Secret{
+	"farid": {Passphrase: passphrase.Text}, "standby": {Passphrase: passphrase.Text},
+	"maya": {Key: []byte("a key from Maya's key store")}, "nuri": {Key: []byte("a key from Nuri's key store")},
+}
 
 var place = device.Location{Latitude: 33.5138, Longitude: -0.25}
 
