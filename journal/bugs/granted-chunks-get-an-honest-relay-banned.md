@@ -1,9 +1,15 @@
-# Chunks that were asked for get an honest relay banned
+# Chunks that were asked for got an honest relay banned
 
 **Who found it.** The simulation: `Random` 57000103, at 8a16b88d.
 
-**How it shows.** A device's link is cut for 2 s during two downloads. About 200 kB of chunks, all of which it had asked for, then come at once. 40 ms later it bans their relay for sending too much.
+**How it showed.** A device's link was cut for 2 s during two downloads, and one of them turned to another relay. About 200 kB of chunks, all of which it had asked for, then came at once. 40 ms later it banned their relay for sending too much.
 
-**Likely cause.** `enforceGrant` in `endpoint/links` runs before the device has looked at all those frames. It allows for the chunks of stopped downloads, and not for those of open ones.
+**Cause.** A device allows for the chunks that a stopped download had been granted. It charges bytes before it looks at their frames, so the open download's chunks, which came first, used up that allowance. They then paid for themselves a second time.
 
-Open. No fix has been tried, and it has no scripted test.
+**Fix.** Whatever pays for itself gives the allowance back (`Earned` in `endpoint/links/grant.go`).
+
+**Test.** `TestWantedChunksDoNotUseUpWhatIsAllowedForUnwantedOnes`. The seed passes at its commit with this change alone.
+
+**Cost.** None. New mail already paid for all that its relay had sent.
+
+**Wrong guess.** That the ban came before the device had looked at the frames. It had looked at all of them.

@@ -30,6 +30,7 @@ type grant struct {
 	fetching      map[uint64]chunkRange // by handle: what was asked for, and may still come
 	unwanted      int                   // the bytes of such chunks, for downloads that have stopped
 	unwantedUntil time.Duration
+	lent          int // what unwanted has paid since the relay last brought something new
 
 	overrun host.Alarm
 }
@@ -96,7 +97,7 @@ func (p *Path) noteFetch(f *wire.Fetch) {
 	asked, open := p.fetching[f.Handle]
 	if now := p.set.env.Now(); !open || f.Stop || f.Blob != nil || f.Until <= f.From {
 		if now > p.unwantedUntil {
-			p.unwanted = 0
+			p.unwanted, p.lent = 0, 0
 		}
 		p.unwanted += max(asked.until-asked.from, 0) * wire.ChunkSize * 9 / 8
 		p.unwantedUntil, asked.from = now+timers.LongestQueue, f.From
@@ -187,7 +188,7 @@ func (p *Path) meter() {
 	p.spent, p.read, p.readAt = p.spent+p.latest, read, now
 	if now <= p.unwantedUntil && p.spent > leastOverrun/2 {
 		paid := min(p.unwanted, p.spent)
-		p.spent, p.unwanted = p.spent-paid, p.unwanted-paid
+		p.spent, p.unwanted, p.lent = p.spent-paid, p.unwanted-paid, p.lent+paid
 	}
 	// The frames that these bytes hold may still turn out to be new mail.
 	if p.overruns() && !p.overrun.IsSet() {
@@ -257,5 +258,7 @@ func (p *Path) Earned() {
 		}
 	}
 	p.spent, p.latest = min(p.spent, 0), 0
+	// Bytes are charged before their frames are looked at, so the chunks of a stopped download may be yet to come.
+	p.unwanted, p.lent = p.unwanted+p.lent, 0
 	p.settled()
 }

@@ -46,3 +46,21 @@ func TestASourceThatWasOvertakenMaySendEveryGrantThatItHadNotFilled(t *testing.T
 		r.Expect(a.closed != keepsLink, "with %d chunks brought before, closed is %v", brought, a.closed)
 	}
 }
+
+// After a break, the chunks of an open download come ahead of those of one that has stopped.
+func TestWantedChunksDoNotUseUpWhatIsAllowedForUnwantedOnes(t *testing.T) {
+	for unwanted, keepsLink := range map[int]bool{100: true, 200: false} {
+		r, a, b, c := atHome(t)
+		r.thin()
+		a.Send(&wire.Fetch{Handle: 1, Until: 100})
+		a.Send(&wire.Fetch{Handle: 2, Until: 100})
+		a.Send(&wire.Fetch{Handle: 1, Stop: true})
+		for range 5 {
+			r.bring(a, 20*wire.ChunkSize)
+			a.Earned()
+		}
+		r.bring(a, unwanted*wire.ChunkSize)
+		r.keep(4*second, b, c)
+		r.Expect(a.closed != keepsLink, "after %d unwanted chunks, closed is %v", unwanted, a.closed)
+	}
+}
