@@ -253,49 +253,76 @@ func TestAStoreThatHasEveryCardSuppliesNewCells(t *testing.T) {
 	}
 }
 
-// Only the newer cells keep the name. One of them is heard through a liar and a store that never had the card.
+// Only the newer cells keep the name. None of the relays that have its card, and would give it, is heard.
 func TestAnEmptyStoreDoesNotSpeakForWhatItsCellWasGiven(t *testing.T) {
-	for _, burned := range []bool{true, false} {
-		n, from, _ := sim.Script(t, sim.Config{Cells: 3})
-		for range 3 {
-			n.AddCell("")
-		}
-		n.Publish()
-		sim.AwaitSettled(n)
-		r, staff := n.Bundle.Roster, absentStaff(from, 200)
-		n.PublishCards(staff[slices.IndexFunc(staff, func(c *card.Card) bool { return slices.Min(r.Keepers(c.Name)) == 3 })])
-		n.Run(minute)
-
-		own, heard, away := n.Cell(r.Cells[3].Name), n.Cell(r.Cells[4].Name), n.Cell(r.Cells[5].Name)
-		want := own[0].Status().Cards
-		sim.Tally(n, func(source, _ *world.Node, f wire.Frame) int {
-			if cards, ok := f.(*wire.Cards); ok && source == heard[1].Node {
-				cards.Cards = nil
+	empty := func(r *sim.Relay) { r.LoseDisk(); r.Start() }
+	burn := func(r *sim.Relay) { r.Destroy(); r.Net.Burn(r) }
+	type cells struct{ own, next []*sim.Relay }
+	for name, upset := range map[string]func(*sim.Network, cells) (liar *sim.Relay, slow []*sim.Relay){
+		"a replacement": func(_ *sim.Network, c cells) (*sim.Relay, []*sim.Relay) {
+			burn(c.next[0])
+			return c.next[1], slices.Concat(c.next[2:], c.own[1:])
+		},
+		"a lost disk": func(_ *sim.Network, c cells) (*sim.Relay, []*sim.Relay) {
+			empty(c.next[0])
+			return c.next[1], slices.Concat(c.next[2:], c.own[1:])
+		},
+		"a replacement whose burn is no longer listed": func(n *sim.Network, c cells) (*sim.Relay, []*sim.Relay) {
+			burn(c.next[0])
+			n.Sign(func(r *roster.Roster) { r.Removed, r.FormerRelays = nil, []roster.KeyStart{c.next[0].Key.Start()} })
+			return c.next[1], slices.Concat(c.next[2:], c.own[1:])
+		},
+		"an empty cellmate": func(_ *sim.Network, c cells) (*sim.Relay, []*sim.Relay) {
+			empty(c.own[1])
+			return c.own[2], c.next
+		},
+		"a cell that was replaced": func(n *sim.Network, c cells) (*sim.Relay, []*sim.Relay) {
+			n.ReplaceCell(c.next[0].Cell)
+			return nil, slices.Concat(c.next, c.own[1:])
+		},
+		"a cell that was retired": func(n *sim.Network, c cells) (*sim.Relay, []*sim.Relay) {
+			n.RetireCell(c.next[0].Cell)
+			return nil, slices.Concat(c.next, c.own[1:])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, _ := sim.Script(t, sim.Config{Cells: 3})
+			n.Run(minute)
+			for range 3 {
+				n.AddCell("")
 			}
-			return 0
+			n.Publish()
+			sim.AwaitSettled(n)
+			r, staff := n.Bundle.Roster, absentStaff(from, 200)
+			n.PublishCards(staff[slices.IndexFunc(staff, func(c *card.Card) bool { return slices.Min(r.Keepers(c.Name)) == 3 })])
+			n.Run(minute)
+
+			own, away := n.Cell(r.Cells[3].Name), n.Cell(r.Cells[5].Name)
+			want := own[0].Status().Cards
+			liar, slow := upset(n, cells{own, n.Cell(r.Cells[4].Name)})
+			sim.Tally(n, func(source, _ *world.Node, f wire.Frame) int {
+				if cards, ok := f.(*wire.Cards); ok && liar != nil && source == liar.Node {
+					cards.Cards = nil
+				}
+				return 0
+			})
+			for _, r := range slices.Concat(slow, away) {
+				r.Pause()
+			}
+			own[0].Destroy()
+			fresh := n.Burn(own[0])
+			n.Publish()
+			n.Run(minute)
+			if status := fresh.Status(); !status.LacksCards {
+				t.Fatalf("it vouches with %d of %d cards", status.Cards, want)
+			}
+			for _, r := range away {
+				r.Resume()
+			}
+			n.Await("it to vouch, once an honest keeper is heard", 2*minute, func() bool { return !fresh.Status().LacksCards })
+			if has := fresh.Status().Cards; has < want {
+				t.Errorf("it ends with %d of %d cards", has, want)
+			}
 		})
-		slow := slices.Concat(own[1:], heard[2:], away)
-		for _, r := range slow {
-			r.Pause()
-		}
-		if burned {
-			heard[0].Destroy()
-			n.Burn(heard[0])
-		} else {
-			heard[0].LoseDisk()
-			heard[0].Start()
-		}
-		own[0].Destroy()
-		fresh := n.Burn(own[0])
-		n.Publish()
-		n.Run(minute)
-		if status := fresh.Status(); !status.LacksCards {
-			t.Errorf("burned=%v: it vouches with %d of %d cards", burned, status.Cards, want)
-		}
-		heard[2].Resume()
-		n.Await("it to vouch, once an honest keeper is heard", 2*minute, func() bool { return !fresh.Status().LacksCards })
-		if has := fresh.Status().Cards; has != want {
-			t.Errorf("burned=%v: it ends with %d of %d cards", burned, has, want)
-		}
 	}
 }

@@ -13,14 +13,21 @@ for that asked for two offers of any kind from all cells but two. In both seeds,
 
 So a replacement said that it lacked no card too early. The card was still on its cellmates' disks.
 
-**Fix.** In that guard (`cellsWithMoreToTell`), a lost store counts only once it vouches. So does each relay of a cell that has
-had a burn, since a roster does not name the replacement. A cell of which all have offered counts as before.
+**Fix.** In that guard (`heardOfLaterNames`), a cell has told what it was given only if two of its relays vouch, or if the roster shows that
+its relays came together and two of them have sound stores. A cell that has since been replaced or retired is heard through the relays that left it.
+All cells but two must have told, unless every relay of the others has offered, and so there is nothing to wait for.
 
-**Test.** `TestAnEmptyStoreDoesNotSpeakForWhatItsCellWasGiven`, with a replacement and with a lost disk.
+**A first fix was too narrow.** It doubted a cell only while its burn was listed, and believed any cell of which all had offered. That left four ways:
 
-**Cost.** A new relay waits longer to speak for its names while three cells each have a relay unheard. Delivery does not wait for that.
+- The burn had dropped off the roster.
+- In the relay's own cell, one cellmate lied and the other had lost its disk.
+- A keeper had been replaced whole, and its new relays passed for sound.
+- A keeper had been retired, and was not counted at all.
+
+**Test.** `TestAnEmptyStoreDoesNotSpeakForWhatItsCellWasGiven`, with each of those, a replacement and a lost disk.
+
+**Cost.** A new relay waits longer to speak for its names while three cells cannot vouch and one of their relays is unheard. Delivery does not wait for that.
 
 **Wrong guess.** That a recent change had caused it, since 4,500 earlier seeds had passed. None of the five suspects touches this rule.
 
-**Not checked.** A replacement that is still unstocked when its burn drops off the roster's list counts as before.
-So does a relay's own cell, if one cellmate lies and the other has an empty store.
+**Left as it is.** On the operator's word (`--last-desk`), any two relays of each other cell are enough.

@@ -129,8 +129,7 @@ func vouches(f *wire.FirstCardsOffered, cells []string) bool {
 // suppliedBy reports whether a new store has been offered all that some cells kept between them.
 func (d *Directory) suppliedBy(cells []string) bool {
 	eachHasAll := max(len(cells), len(d.placed.cells)) <= roster.KeepingCells
-	// A name that was enrolled since may have only keepers that are not among those cells.
-	othersCount := eachHasAll || (d.heardAKeeperOfEach(cells) && d.cellsWithMoreToTell() < roster.KeepingCells)
+	othersCount := eachHasAll || d.heardAKeeperOfEach(d.placed.cells) || (d.heardAKeeperOfEach(cells) && d.heardOfLaterNames())
 	w := witnesses{offers: make(map[roster.Key]wire.RecordsOffered)}
 	for key, f := range d.suppliers.offers {
 		behind := len(f.Retired) > 0
@@ -140,31 +139,50 @@ func (d *Directory) suppliedBy(cells []string) bool {
 	return w.suffice(d.node.Roster(), d.node.Cell(), d.HasLostAStore())
 }
 
-// cellsWithMoreToTell counts the seated cells that may have been given a card which no honest relay has offered.
-// Until it is stocked, a lost store or a replacement says nothing of what its seat was given. A roster does not say
-// which relay is the replacement, so after a burn only those that vouch count, unless the whole cell has offered.
-func (d *Directory) cellsWithMoreToTell() (count int) {
+// heardOfLaterNames reports whether the names that were enrolled since this relay's cell came have been offered too.
+// Any three cells may have been given such a card, so all but two must have told what they were given. A store can
+// tell that only if it vouches, or has been in its seat from the start. One that came later says nothing by its silence.
+// If all relays have offered, there is nothing to wait for.
+func (d *Directory) heardOfLaterNames() bool {
 	r, w := d.node.Roster(), witnesses{offers: make(map[roster.Key]wire.RecordsOffered)}
 	for key, f := range d.suppliers.offers {
 		w.offers[key] = f.RecordsOffered
 	}
-	burned := make(map[string]bool)
-	for _, left := range w.byDeparture(r) {
-		burned[left.Cell] = left.relays < len(roster.Cell{}.Relays)
-	}
-	for cell, heard := range w.bySeat(r) {
-		others, telling := heard.relays, heard.sound
-		if cell == d.node.Cell() {
-			others--
-		}
-		if burned[r.Cells[cell].Name] {
-			telling = heard.vouched
-		}
-		if telling < 2 && heard.offered < others {
-			count++
+	departures, since := w.byDeparture(r), startOf(r, d.node.Cell())
+	untold, allHeard := make(map[string]bool), true
+	note := func(cell string, told, heard bool) {
+		if !told {
+			untold[cell], allHeard = true, allHeard && heard
 		}
 	}
-	return count
+	for _, left := range departures {
+		if left.Awaited && left.At.After(since) {
+			note(left.Cell, left.vouched >= 2, left.offered == left.relays)
+		}
+	}
+	for i, seated := range w.bySeat(r) {
+		cell := r.Cells[i]
+		if seated.vouched >= 2 {
+			delete(untold, cell.Name)
+			continue
+		}
+		if i == d.node.Cell() {
+			seated.relays--
+		}
+		note(cell.Name, seated.sound >= 2 && cameTogether(r, cell, departures), seated.offered == seated.relays)
+	}
+	return len(untold) < roster.KeepingCells || allHeard
+}
+
+// cameTogether reports whether the roster shows that none of a cell's relays is younger than the others.
+// It does not name a replacement, and in time it forgets the burn.
+func cameTogether(r *roster.Roster, cell roster.Cell, departures []departure) bool {
+	for _, left := range slices.Backward(departures) {
+		if left.Cell == cell.Name && !left.At.Before(cell.Added) {
+			return left.relays == len(cell.Relays)
+		}
+	}
+	return cell.Added.Equal(r.Issued) || listsAllSince(r, departures, cell.Added)
 }
 
 // silentCells lists the seated cells of which no two relays have made any offer.
@@ -196,15 +214,21 @@ func (d *Directory) unheard(cells []string, counts func(*wire.FirstCardsOffered,
 	return slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return vouched[cell] >= 2 })
 }
 
-// cellsBefore lists the cells that the network had until a cell was added, or was last replaced. Those that came
-// with it or later may not be able to vouch before it does.
-func cellsBefore(r *roster.Roster, own int) (cells []string) {
+// startOf is when a cell was added, or was last replaced.
+func startOf(r *roster.Roster, own int) time.Time {
 	since := r.Cells[own].Added
 	for _, old := range r.Removed {
 		if old.Cell == r.Cells[own].Name && old.Awaited && old.At.After(since) {
 			since = old.At
 		}
 	}
+	return since
+}
+
+// cellsBefore lists the cells that the network had until a cell's start. Those that came
+// with it or later may not be able to vouch before it does.
+func cellsBefore(r *roster.Roster, own int) (cells []string) {
+	since := startOf(r, own)
 	before := func(t time.Time) bool { return t.IsZero() || t.Before(since) }
 	for _, cell := range r.Cells {
 		if before(cell.Added) {

@@ -2,6 +2,7 @@ package cards
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -70,8 +71,7 @@ func (w *witnesses) suffice(r *roster.Roster, home int, lost bool) bool {
 	// A roster does not say in which cell a former relay sat, so this relay may have replaced it.
 	pastListed := cell.Added.IsZero() && len(r.FormerRelays) == 0
 	allBlank := mates.offered == 2 && mates.vouched == 0
-	// Removals expire oldest first, so a list that goes back to the cell's start lacks none of its own.
-	lastKnown := last.relays > 0 || len(r.FormerRelays) == 0 || len(departures) > 0 && !departures[0].At.After(cell.Added)
+	lastKnown := last.relays > 0 || listsAllSince(r, departures, cell.Added)
 	leftSince := func(d departure) bool {
 		return lastKnown && d.vouched >= 2 && d.Version >= last.Version && !d.At.Before(cell.Added)
 	}
@@ -88,6 +88,11 @@ func (w *witnesses) suffice(r *roster.Roster, home int, lost bool) bool {
 		return mates.offered == 2 && lost && othersAllHeard(seated, home, departures, cell.Name)
 	}
 	return earlierWillDo(seated, departures)
+}
+
+// listsAllSince reports whether no later removal can have dropped off the roster. They expire oldest first.
+func listsAllSince(r *roster.Roster, departures []departure, since time.Time) bool {
+	return len(r.FormerRelays) == 0 || len(departures) > 0 && !departures[0].At.After(since)
 }
 
 // othersAllHeard reports whether every relay that sits in another cell, or is listed as having left one, has offered.
