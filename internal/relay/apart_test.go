@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -58,4 +60,36 @@ func TestCellsThatAreApartCarryMailAndReportTheCut(t *testing.T) {
 	n.Run(minute)
 	expectReports(false)
 	n.AwaitReceived(second, from.Send(to, 100))
+}
+
+// Answers to datagrams show that the peer runs, as they do in an overload.
+func TestACutOfTCPAloneIsCrossedAsSoonAsAnyOther(t *testing.T) {
+	for _, datagrams := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 3})
+		n.Confine(from, sim.Parties(from.Home())...)
+		n.Confine(to, sim.Parties(to.Home())...)
+		n.Run(minute)
+		n.DatagramsPassBlocks = datagrams
+		part(n, from.Home(), to.Home())
+		n.AwaitReceived(40*second, from.Send(to, 100))
+	}
+}
+
+func TestARelayThatIsBehindWithAllItsPeersIsSparedDetours(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 3})
+	slow := to.Home()[0]
+	tap := slow.Tap()
+	sim.AwaitSettled(n)
+	n.Run(minute)
+	newLinks := 0
+	tap.Speak = func(l host.Link, f wire.Frame) {
+		if _, greets := f.(*wire.Incarnation); greets {
+			newLinks++
+		}
+		n.After(50*second, func() { l.Send(f) })
+	}
+	n.Run(3 * minute)
+	if newLinks > 0 {
+		t.Errorf("it greeted %d new links", newLinks)
+	}
 }

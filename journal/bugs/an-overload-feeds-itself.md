@@ -23,7 +23,7 @@ After a minute, under 4 messages a second were saved, and a roster took up to 16
 Each figure is of one run, on a machine that had other work too. Seed 1 had a first form of the fix. Both runs with it kept every promise, and neither did before.
 Nothing was run with the 200,000 and the million devices of K25 and K24.
 
-**Cost.** One `Echo` every 20 s on a busy link between relays. If only TCP is cut between two relays, the detour comes when the kernel gives the link up, after a minute or so, and not after 30 s.
+**Cost.** One `Echo` every 20 s on a busy link between relays.
 
 **Dials to a silent relay cannot fall.** It may wake at any moment as the only one with a new roster, on a network that by then passes no datagrams. So promise 3 needs a dial in each minute, which is what it gets.
 `TestAStalledRelayIsDialledJustOftenEnough` holds both sides of that. It replaces an expected failure that wanted the dials halved.

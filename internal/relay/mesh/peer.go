@@ -159,6 +159,8 @@ func (m *Mesh) peerOpened(p *Peer, c *Contact) {
 	if c == p.direct {
 		m.HangUp(p.detour)
 		p.apart = 0
+	} else {
+		m.HangUp(p.contact)
 	}
 	p.contact, p.quiet, p.openedAt = c, 0, m.node.Host.Now()
 	p.Send(new(m.incarnation))

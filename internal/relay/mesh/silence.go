@@ -72,7 +72,8 @@ func (m *Mesh) Housekeep() {
 		}
 	}
 	for _, p := range m.peers {
-		if !p.Open() && p.quiet >= quietToDetour {
+		// A silent link that is kept for a slow peer may instead be cut, which only another way can show.
+		if !p.Open() && p.quiet >= quietToDetour || p.contact == p.direct && p.quiet >= quietToHangUp {
 			m.dialDetour(p)
 		}
 	}
@@ -105,7 +106,8 @@ func (m *Mesh) dialDetour(p *Peer) {
 	p.detour.peer = p
 }
 
-// Carry joins another relay's link to a peer, if this relay has a direct link to that peer.
+// Carry joins another relay's link to a peer, if this relay has a direct link to that peer. One that is silent
+// here too is overloaded or down, not cut off, and is spared the handshake.
 func (m *Mesh) Carry(c *Contact, f *wire.Tunnel) {
 	cell, seat, seated := m.node.Roster().Find(f.To)
 	if !seated || c.dialled || m.cells[cell][seat] == nil || !m.cells[cell][seat].Direct() {

@@ -43,7 +43,7 @@ func (p *Process) Probe(address string, datagram []byte, answered func([]byte)) 
 // carry takes a datagram across both nodes' radios, unless it is lost.
 func (w *World) carry(from, to *Node, size int, arrive func()) {
 	size += datagramHeaders
-	at, lost := w.now, to == nil || from.NoDatagrams || to.NoDatagrams || from.dark || to.dark || w.Blocked(from, to)
+	at, lost := w.now, to == nil || from.NoDatagrams || to.NoDatagrams || from.dark || to.dark || !w.DatagramsPassBlocks && w.Blocked(from, to)
 	cross := func(radio *Radio, free *time.Duration) {
 		if radio.Buffer != 0 && *free > at+radio.Buffer {
 			lost = true

@@ -28,6 +28,8 @@ type World struct {
 
 	// Blocked says whether what one node sends to another vanishes just now.
 	Blocked func(from, to *Node) bool
+	// DatagramsPassBlocks has that hold only for TCP.
+	DatagramsPassBlocks bool
 	// Watch sees each frame as a machine hands it to its host.
 	Watch func(from, to *Node, f wire.Frame)
 	// Called sees each dial, fetch and datagram as it begins, with the node that it goes to first, which may be nil.
