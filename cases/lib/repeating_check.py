@@ -11,6 +11,12 @@ class Strict(Traced):
         for e in record:  # the other checks pass over an order, as they do over a roll call's notes
             for m in [e["it"]] if e["k"] == "read" else e["rows"] if e["k"] == "inbox" else e.get("inbox", []) if e["k"] == "born" else []:
                 m.update({"rollcall": None} if is_order(m) else {})
+        timed = defaultdict(dict)  # a folder whose clock differs from the rig's hides these from the listing at its restore
+        for e in record:
+            if e["k"] == "read" and "expires" in e["it"]:
+                timed[e["life"]][e["it"]["pos"]] = e["it"]
+        for e in [e for e in record if e["k"] == "born" and "source" in e]:
+            e["inbox"] += [m for pos, m in timed[e["life"]].items() if timed[e["source"]].get(pos, {}).get("cursor") == m["cursor"] and not any(o["pos"] == pos for o in e["inbox"])]
         self.allowed = []
         super().__init__(record)
         given_up = {(e["life"], e["pos"]) for e in self.of["cancel"]}
@@ -145,6 +151,8 @@ class Strict(Traced):
             for pos, (t, m) in [item for item in sorted(box.items()) if is_order(item[1][1])]:
                 o, new = orders[m["tag"]], pos not in self.inherited[life]
                 came[m["tag"]] += [(life, pos, t, m)] * new
+                if m["from"] == self.name(life):  # mail to oneself carries nothing by which to know a repeat
+                    continue
                 if here.setdefault(m["tag"], pos) != pos and new:
                     (self.noted["an order twice in one inbox, marked"] if m.get("may_repeat") else self.broken["MAIL-8 an order twice in one inbox"]).append((life, m["tag"], here[m["tag"]], pos, t))
                 elif not m.get("late"):
@@ -159,7 +167,7 @@ class Strict(Traced):
             if not arrivals and not lost_unread and (states & {"saved", "delivered"} or any(e["life"] in self.final for e in made)):
                 self.broken["MAIL-1/MAIL-8 an order never arrived"].append((tag, to, states, [(e["life"], e["t"]) for e in made]))
             for (a, pa, ta, first), (b, _, tb, m) in zip(arrivals, arrivals[1:]):
-                if a != b and first["id"] != m["id"] and not m.get("may_repeat"):
+                if a != b and m["from"] != to and first["id"] != m["id"] and not m.get("may_repeat"):
                     self.noted["an order came to a later folder under another id, unmarked"].append((tag, a, round(self.buried.get(a, NEVER) - self.came(a, pa), 1), b, tb))
             deleted = any(e.get("tag") == tag for e in self.of["delete"] + self.of["decline"])
             if orders[tag]["files"] and arrivals and not deleted and not lost_unread and any(e["life"] in self.final for e in made) and not self.had_file((tag, to), 0):
