@@ -108,6 +108,7 @@ var frameTypes = [...]func() Frame{
 	118: blank[Knock],
 	119: blank[Owing],
 	66:  blank[SignedHandOvers],
+	65:  blank[StrandedNotes],
 
 	120: blank[LegacyAcks],
 	121: blank[WantLegacyAcks],

@@ -28,3 +28,25 @@ type SignedHandOver struct {
 func (f *SignedHandOvers) Code(c *Coder) {
 	List(c, &f.Items, MaxBatch, func(h *SignedHandOver, c *Coder) { c.Fixed(h.Relay[:]); c.Uint(&h.Version); c.Fixed(h.Sig[:]) })
 }
+
+// StrandedNotes gives an owner what its sender has noted of lost phones' mail, before it deleted that. A relay sends them to each
+// owner of those names that holds the same roster, on each new link.
+type StrandedNotes struct{ Items []StrandedNote }
+
+// A StrandedNote says that a name's lost phone never took some saved mail.
+type StrandedNote struct {
+	To, From  string
+	Key       KeyID // as in Sender
+	Converted bool
+	Last      Ref // the last letter of that mail; zero for a file
+}
+
+func (n *StrandedNote) Code(c *Coder) {
+	c.Name(&n.To)
+	c.Name(&n.From)
+	c.Fixed(n.Key[:])
+	c.Flags(&n.Converted)
+	n.Last.Code(c)
+}
+
+func (f *StrandedNotes) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*StrandedNote).Code) }

@@ -140,6 +140,7 @@ func frames() map[string]wire.Frame {
 		"Status.handovers":   &wire.Status{HandOvers: []wire.HandOver{{Relay: key, Version: 6}}},
 		"Finished.handovers": &wire.Finished{Version: 7, HandOvers: []wire.HandOver{{Relay: key, Version: 6}}},
 		"SignedHandOvers":    &wire.SignedHandOvers{Items: []wire.SignedHandOver{{HandOver: wire.HandOver{Relay: key, Version: 6}}}},
+		"StrandedNotes":      &wire.StrandedNotes{Items: []wire.StrandedNote{{To: "bilal", From: "amina", Key: route.FromKey, Last: ref}}},
 		"Stage":              &wire.Stage{Handle: 5, Blob: blob, Entry: [8]byte(run(1, 8))},
 		"Staged":             &wire.Staged{Handle: 5, Have: 6, Rewind: true, Refused: wire.Busy, Wait: time.Second},
 		"Unstage":            &wire.Unstage{Handle: 5},
