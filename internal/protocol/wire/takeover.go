@@ -5,9 +5,10 @@ package wire
 type Owing struct {
 	Version        uint64
 	Letters, Files bool
+	LostStore      bool // so it may have been given mail that it no longer has
 }
 
-func (f *Owing) Code(c *Coder) { c.Uint(&f.Version); c.Flags(&f.Letters, &f.Files) }
+func (f *Owing) Code(c *Coder) { c.Uint(&f.Version); c.Flags(&f.Letters, &f.Files, &f.LostStore) }
 
 // A Takeover says what an owner's "I have none" is worth. The zero value says that it has been handed all
 // that others kept for its mailboxes, so none means none.
