@@ -121,9 +121,11 @@ func TestTheStoreOfARelayThatWasNeverMetIsNotMerged(t *testing.T) {
 		s.awaitStatus("runs", func(*wire.Status) bool { return true })
 		s.stop()
 	}
+	writeBlob(t, c.seats[1].path(dataDir+"/blobs"), "photo")
 	for _, path := range []string{c.seats[1].config.Dir, c.seats[1].path(dataDir)} {
-		if _, err := Merge(t.Context(), c.seats[0].config, []string{path}, storedir.Assurance{}); err == nil || !strings.Contains(err.Error(), "another relay's") {
-			t.Errorf("merging %s: %v", path, err)
+		taken, err := Merge(t.Context(), c.seats[0].config, []string{path}, storedir.Assurance{})
+		if err == nil || !strings.Contains(err.Error(), "another relay's") || taken != nil {
+			t.Errorf("merging %s takes %v: %v", path, taken, err)
 		}
 	}
 }

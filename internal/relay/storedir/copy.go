@@ -48,6 +48,8 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, sure Assuran
 	return m, nil
 }
 
+var errOthersStore = errors.New("another relay's store")
+
 // copyRows closes the source.
 func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend, sure Assurance) (whole bool, err error) {
 	target, err := pebblekv.Open(into, f.storeOptions())
@@ -70,10 +72,10 @@ func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend, s
 			job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())
 		}
 		if err == nil && stamps.IsAnotherRelays(theirs, f.Key) {
-			err = errors.New("it is another relay's store: move it away")
+			err = fmt.Errorf("it is %w: move it away", errOthersStore)
 		}
 		if err == nil && !sure.Own && stamps.IsStrange(theirs, ours, f.Stamp.Last()) {
-			err = errors.New("it may be another relay's store, since this one has no trace of it: if you know that this relay has used it, pass --own")
+			err = fmt.Errorf("it may be %w, since this one has no trace of it: if you know that this relay has used it, pass --own", errOthersStore)
 		}
 	})
 	for done := false; !done && err == nil; {

@@ -12,6 +12,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/relay/blobstore"
+	"tideline.example/driftwood/roster"
 )
 
 // placesInACopy allow for a copy of the data folder, as well as of the relay's whole folder.
@@ -64,6 +65,9 @@ func (f *Folder) Merge(ctx context.Context, root string, sure Assurance) (outcom
 			continue
 		}
 		outcomes = append(outcomes, Outcome{from, m.Whole})
+	}
+	if err := errors.Join(failures...); errors.Is(err, errOthersStore) || errors.Is(err, roster.ErrOtherNetwork) {
+		return outcomes, err // what lies beside such a store is not this relay's either
 	}
 	// Attachments are checked against their names, so they can come from a disk whose store cannot.
 	for _, folder := range folders {
