@@ -114,6 +114,8 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.TakeParcel(c, f)
 	case *wire.Owing:
 		r.replicator.TakeOwing(c, f)
+	case *wire.StrandedNotes:
+		r.mail.TakeNotes(c.Link().Peer(), f.Items)
 	case *wire.AnswerDigests:
 		r.replicator.Answers().TakeDigests(c, f)
 	case *wire.AnswersPage:

@@ -3,7 +3,10 @@ package relay_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/roster/rostertest"
 )
 
 func replaced(n *sim.Network, d *sim.Device) *sim.Device {
@@ -85,4 +88,85 @@ func TestAFileThatALostPhoneAwaitedIsReportedUnlessItComesAgain(t *testing.T) {
 			t.Errorf("its sender stays: %v. The gaps are %+v", senderStays, next.Gaps())
 		}
 	}
+}
+
+// outlive revokes a phone, and lets the time pass for which its mail is kept.
+func outlive(n *sim.Network, lost *sim.Device) {
+	n.Lossy = true // only to spare a month of audits
+	lost.Destroy()
+	n.PublishCards(lost.Revoke())
+	n.Run(minute)
+	n.Config.Life = rostertest.MaxLife
+	for range 2 {
+		n.Renew()
+		n.Publish()
+		n.Run(minute)
+		n.Skip(rostertest.MaxLife/2 + day)
+	}
+	n.Renew()
+	n.Publish()
+	n.Run(minute)
+}
+
+func TestAPhoneThatComesAfterThePurgeIsToldOfStrandedMail(t *testing.T) {
+	settle := func(n *sim.Network) { n.Publish(); sim.AwaitSettled(n) }
+	for name, move := range map[string]func(*sim.Network, *sim.Device){
+		"by the same owners": func(*sim.Network, *sim.Device) {},
+		"in a replaced cell": func(n *sim.Network, d *sim.Device) {
+			old := d.Home()
+			n.ReplaceCell(old[0].Cell)
+			settle(n)
+			sim.DestroyAll(old)
+		},
+		"in an added cell": func(n *sim.Network, d *sim.Device) { sim.AddHomeFor(n, d); settle(n) },
+		"after three burns": func(n *sim.Network, d *sim.Device) {
+			for _, r := range d.Home() {
+				r.Destroy()
+				n.Burn(r)
+				settle(n)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			to.Kill()
+			m := sim.SaveAndVanish(n, from, to, 3)[0]
+			outlive(n, to)
+			if to.Home()[0].Holds(m) {
+				t.Fatal("the mail is not purged")
+			}
+			move(n, to)
+			replaced(n, to).Start()
+			awaitGap(n, n.Bearers[to.Identity.Name])
+		})
+	}
+}
+
+func TestPurgedMailIsNoGapIfItsSenderSendsItAgain(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	m := from.Send(to, 100)
+	n.AwaitSaved(minute, m)
+	outlive(n, to)
+	next := replaced(n, to)
+	n.Run(5 * minute)
+	next.Start()
+	n.AwaitReceived(minute, m)
+	n.Never("a gap was reported", 5*minute, func() bool { return len(next.Gaps()) > 0 })
+}
+
+func TestOneLiarsNoteOfStrandedMailIsNotBelieved(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	note := &wire.StrandedNotes{Items: []wire.StrandedNote{{To: to.Identity.Name, From: from.Identity.Name}}}
+	for _, cell := range n.Bundle.Roster.Cells {
+		n.Cell(cell.Name)[0].Tap().Speak = func(l host.Link, f wire.Frame) {
+			if l.Send(f); n.ByKey[l.Peer()] != nil {
+				l.Send(note)
+			}
+		}
+	}
+	n.Run(minute)
+	next := replaced(n, to)
+	next.Start()
+	n.Never("a gap was reported", 2*minute, func() bool { return len(next.Gaps()) > 0 })
 }

@@ -12,4 +12,11 @@ A file that the lost phone still awaited goes the same way.
 
 **Script.** `cases/bug-record-late-replacement-is-told-of-no-gap`.
 
-Open.
+**Fix.** Before the purge, an owner notes each sender of that mail (`relay/mailbox/notes.go`), and `Stranded` lists those too. A note goes to each new owner in `StrandedNotes`,
+and is believed from two relays of one cell. It ends when the message is sent again and taken, or a roster's longest life after a phone first asked.
+
+**Tests.** `TestAPhoneThatComesAfterThePurgeIsToldOfStrandedMail`, with moves and burns, `TestPurgedMailIsNoGapIfItsSenderSendsItAgain` and `TestOneLiarsNoteOfStrandedMailIsNotBelieved`.
+
+**Cost.** About 200 bytes for each such sender, for as long as the name has no phone. Relays thus know for longer who wrote to a lost phone. A noted file is reported as a possible gap even if its sender brings it again.
+
+**Left.** What 3.0.0 has already purged left no trace.

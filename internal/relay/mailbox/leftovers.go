@@ -50,9 +50,12 @@ func (m *Mailbox) letterAfter(mark wire.Bookmark) (first *Queue, next Entry) {
 
 // wasTaken reports whether any of the recipient's phones has acknowledged a letter's message while it had the name.
 func (q *Queue) wasTaken(ref wire.Ref) bool {
-	s, name := q.to.store, q.to.address.Name
+	return q.to.store.wasTaken(q.to.address.Name, q.from, ref.ID)
+}
+
+func (s *Store) wasTaken(name, from string, id wire.ID) bool {
 	return slices.ContainsFunc(s.cards.View(name).Keys(), func(key wire.KeyID) bool {
-		k := s.Ack(Address{name, key}, q.from, ref.ID)
+		k := s.Ack(Address{name, key}, from, id)
 		return k != nil && k.Counts && k.Answer.Kind == wire.Acked
 	})
 }

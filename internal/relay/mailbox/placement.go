@@ -229,8 +229,12 @@ func (s *Store) purge() {
 	}
 	read := 0
 	for _, m := range doomed {
-		if m.gone && s.node.Outlived(m.aside.since) {
-			s.node.Store.Put(m.address.row(node.PurgedTable), []byte{outlived})
+		row := m.address.row(node.PurgedTable)
+		if m.gone && s.node.Outlived(m.aside.since) && !slices.Equal(s.node.Store.Get(row), []byte{outlived}) {
+			if m.Owned() { // a former owner does not hear what the name's phones have taken since
+				m.noteStranded()
+			}
+			s.node.Store.Put(row, []byte{outlived})
 		}
 		for len(m.queues)+len(m.refused) > 0 {
 			if read >= purgedATurn {

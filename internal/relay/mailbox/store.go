@@ -19,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/relay/hashtree"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
 )
 
 // An Observer follows the store's changes, none of which may be on disk yet. It must not add or remove letters
@@ -73,6 +74,7 @@ type Store struct {
 	busySenders int        // names that forgetIdleSenders last left
 	purgeMarks  []wire.Ref // see purgeStretch
 
+	notes    notebook
 	refusals refusals
 	matching matching
 	dropping map[*Queue]*dropping
@@ -100,6 +102,7 @@ func New(c Config) *Store {
 		senders:   make(map[string][]*sender),
 		ledgers:   make(map[nameHash]*ledger),
 		dropping:  make(map[*Queue]*dropping),
+		notes:     notebook{heard: make(map[roster.Key]map[wire.StrandedNote]bool)},
 		refusals:  refusals{recalls: make(map[Address]*recall)},
 	}
 }

@@ -13,7 +13,7 @@ import (
 // Only the lost phone's keys open what the owners hold. The list is in the order
 // of the names, starts after one, and ends with the name that takes it to the given length.
 func (s *Store) Stranded(to Address, after string, most int) []wire.Sender {
-	senders := slices.Concat(s.strandedLetters(to, after, most), s.strandedFiles(to.Name, after))
+	senders := slices.Concat(s.strandedLetters(to, after, most), s.strandedFiles(to.Name, after), s.notedSenders(to, after))
 	slices.SortStableFunc(senders, func(a, b wire.Sender) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), slices.Compare(a.Key[:], b.Key[:]))
 	})
@@ -29,16 +29,18 @@ func (s *Store) Stranded(to Address, after string, most int) []wire.Sender {
 // strandedFiles is for messages whose letters a lost phone took, and whose files it did not.
 func (s *Store) strandedFiles(name, after string) (senders []wire.Sender) {
 	for _, m := range s.mailboxes[name] {
-		if !m.Lost() {
-			continue
-		}
-		for _, item := range s.pins.StrandedFiles(m.address) {
-			if from := s.sender(item.From, item.Key); item.From > after && from != nil && m.mayStrand(from) {
-				senders = append(senders, item)
-			}
+		if m.Lost() {
+			senders = append(senders, m.strandedFiles()...)
 		}
 	}
-	return senders
+	return slices.DeleteFunc(senders, func(item wire.Sender) bool { return item.From <= after })
+}
+
+func (m *Mailbox) strandedFiles() []wire.Sender {
+	return slices.DeleteFunc(m.store.pins.StrandedFiles(m.address), func(item wire.Sender) bool {
+		from := m.store.sender(item.From, item.Key)
+		return from == nil || !m.mayStrand(from)
+	})
 }
 
 // mayStrand reports whether a key's mail for a lost phone is worth telling its replacement of by now.
@@ -62,7 +64,7 @@ func (s *Store) strandedLetters(to Address, after string, most int) (senders []w
 			break
 		}
 		for _, share := range q.shares {
-			item, stranded := q.stranded(share.from, &budget)
+			item, _, stranded := q.stranded(share.from, &budget)
 			if stranded && !slices.Contains(senders, item) {
 				senders = append(senders, item)
 			}
@@ -84,27 +86,27 @@ func (s *Store) MayStrandMore(name string) bool {
 	return slices.ContainsFunc(s.mailboxes[name], func(m *Mailbox) bool { return m.revoked && m.hasMail() && m.awaitsSenders() })
 }
 
-func (q *Queue) stranded(from *sender, budget *int) (item wire.Sender, stranded bool) {
+func (q *Queue) stranded(from *sender, budget *int) (item wire.Sender, last wire.Ref, stranded bool) {
 	if !q.to.mayStrand(from) {
-		return item, false
+		return item, last, false
 	}
 	ends := slices.DeleteFunc(q.chainEnds(from, budget), wire.Ref.IsKeyLetter)
 	if len(ends) > 1 && q.presentQueue().HoldsMessage(ends[len(ends)-1]) {
-		return item, false // the present phone has yet to read whether the other chains were given up
+		return item, last, false // the present phone has yet to read whether the other chains were given up
 	}
 	for _, last := range ends {
 		if q.sentAgain(last) || q.wasGivenUp(from, last, budget) {
 			continue
 		}
 		if l := q.Read(last); l == nil || l.Form != wire.Converted {
-			return wire.Sender{From: q.from, Key: from.id}, true
+			return wire.Sender{From: q.from, Key: from.id}, last, true
 		}
 		// A converted letter is sent again under another id, so any mail for the present phone must stand for it.
 		if q.presentQueue().shareOf(from) == nil {
-			return wire.Sender{From: q.from, Key: wire.KeyID(from.card.Key[:]), Converted: true}, true
+			return wire.Sender{From: q.from, Key: wire.KeyID(from.card.Key[:]), Converted: true}, last, true
 		}
 	}
-	return item, false
+	return item, last, false
 }
 
 // chainEnds lists a key's letters that no other names. A sender seals its messages again in order, so each speaks for its chain.

@@ -37,6 +37,7 @@ const (
 	UndecidedTable  = 0x87 // the key of an answer that may yet come to count
 	RefusedTable    = 0x88
 	UnmatchedTable  = 0x89 // a pair that may have letters whose acks are here
+	NoteTable       = 0x8a // a name, and a note of its lost phone's mail
 )
 
 // The tables of package legacy.

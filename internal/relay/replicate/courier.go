@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -108,6 +109,7 @@ func (c *courier) restart() {
 	c.ends, c.pastSent, c.cardsOffered = nil, 0, cardComparison{}
 	c.forgetConfirmation()
 	c.answers.copied, c.owing = 0, wire.Owing{}
+	c.sendNotes()
 	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
 	c.answers.due = newLinkOrRoster
@@ -116,6 +118,15 @@ func (c *courier) restart() {
 	}
 	c.startRound()
 	c.offerFirstCards()
+}
+
+// sendNotes comes ahead of all else, so whatever the peer then confirms from its disk shows that it has been given them.
+func (c *courier) sendNotes() {
+	if c.peer.Version() == c.node.Version() {
+		for notes := range slices.Chunk(c.mail.NotesFor(c.peer.Cell()), wire.MaxBatch) {
+			c.peer.Contact().Send(&wire.StrandedNotes{Items: notes})
+		}
+	}
 }
 
 func (c *courier) startRound() {
