@@ -49,7 +49,8 @@ func Harsh(t *testing.T, config Config) *Network {
 		republish := sync.OnceFunc(s.Republish)
 		for _, wait := range []time.Duration{0, 10 * time.Second, 30 * time.Second} { // a loss may be found late
 			s.After(wait, func() {
-				if len(s.Survey().Undelivering()) > 0 && !s.someCellKnowsTheEnds() {
+				undelivering := len(s.Survey().Undelivering())
+				if undelivering == len(s.Bundle.Roster.Cells) || (undelivering > 0 && s.everyCellHasTwoFaults()) {
 					republish()
 				}
 			})
@@ -351,13 +352,14 @@ func (s *storm) exile() {
 	}
 }
 
-// someCellKnowsTheEnds reports whether two honest relays of one cell do. A liar may say that it does, and offer them to nobody.
-func (s *storm) someCellKnowsTheEnds() bool {
-	knowing := make(map[string]int)
-	return slices.ContainsFunc(s.Seated(), func(r *Relay) bool {
+// everyCellHasTwoFaults reports whether each has two relays that lie or have lost the ends. That is beyond promise 2, and no
+// operator could see it, since a liar may say that it knows them. The storm then gives her the answer, so as to go on checking all else.
+func (s *storm) everyCellHasTwoFaults() bool {
+	sound := make(map[string]int)
+	return !slices.ContainsFunc(s.Seated(), func(r *Relay) bool {
 		if status := r.Status(); r.Honest() && (!status.LacksRecords || !status.Ready) {
-			knowing[r.Cell]++
+			sound[r.Cell]++
 		}
-		return knowing[r.Cell] == 2
+		return sound[r.Cell] == 2
 	})
 }
