@@ -59,3 +59,41 @@ func TestAnOwnerWaitsForMailThatItsPredecessorNeverGot(t *testing.T) {
 		})
 	}
 }
+
+// Of the mail's two holders, one has lost its disk and the other is slow. The third relay never had it.
+func TestALostStoresWordEndsNoTakeover(t *testing.T) {
+	for name, move := range map[string]func(n *sim.Network, to *sim.Device){
+		"a retired cell": func(n *sim.Network, to *sim.Device) { n.RetireCell(to.Home()[0].Cell) },
+		"an added cell":  func(n *sim.Network, to *sim.Device) { sim.AddHomeFor(n, to) },
+	} {
+		stage := func(t *testing.T) (n *sim.Network, next *sim.Device, holder *sim.Relay) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			old := to.Home()
+			to.Kill()
+			old[0].Kill()
+			sim.SaveAndVanish(n, from, to, 1)
+			next = replaced(n, to)
+			old[1].Pause()
+			old[2].LoseDisk()
+			old[2].Start()
+			old[0].Start()
+			move(n, next)
+			n.Publish()
+			n.Run(sim.Soon)
+			return n, next, old[1]
+		}
+		t.Run(name+" is not yet heard", func(t *testing.T) {
+			n, next, _ := stage(t)
+			if word := askForTakeover(t, sim.Steal(n, next), next.Identity.Name); !word.Incomplete {
+				t.Errorf("before the mail has come, the owner says %+v", word)
+			}
+		})
+		t.Run(name+" brings a gap", func(t *testing.T) {
+			n, next, holder := stage(t)
+			next.Start()
+			n.Run(minute)
+			holder.Resume()
+			n.Await("a gap to be reported", 2*minute, func() bool { return len(next.Gaps()) > 0 })
+		})
+	}
+}

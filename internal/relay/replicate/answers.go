@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -132,28 +131,44 @@ func (r *Replicator) HasAllAnswers() bool {
 	if r.hasAllAnswers {
 		return true
 	}
-	unheard := make(map[string]int)
+	removed := make(map[string][]roster.Key)
 	for _, old := range r.node.Roster().Removed {
-		if old.Awaited && !r.HasAllFrom(old.Key) {
-			unheard[old.Cell]++
+		if old.Awaited {
+			removed[old.Cell] = append(removed[old.Cell], old.Key)
 		}
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(unheard)), func(relays int) bool { return relays > 1 }) {
-		return false
+	for _, relays := range removed {
+		if !r.enoughHaveAnswered(relays, 1) {
+			return false
+		}
 	}
-	for cell := range r.node.Roster().Cells {
-		heard := 0
-		for _, p := range r.mesh.Cell(cell) {
-			if p != nil && r.answers.HasCopied(p.Key()) {
-				heard++
+	for _, cell := range r.node.Roster().Cells {
+		var others []roster.Key
+		for _, relay := range cell.Relays {
+			if relay.Key != r.node.Key {
+				others = append(others, relay.Key)
 			}
 		}
-		if heard < 2 {
+		if !r.enoughHaveAnswered(others, len(others)-2) {
 			return false
 		}
 	}
 	r.hasAllAnswers = true
 	return true
+}
+
+// enoughHaveAnswered reports whether all but a spare few of some relays have given their answers. A lost store is one of
+// those few, unless there is nobody else to wait for.
+func (r *Replicator) enoughHaveAnswered(relays []roster.Key, spare int) bool {
+	unheard, lost := 0, 0
+	for _, relay := range relays {
+		if !r.HasAllFrom(relay) {
+			unheard++
+		} else if r.takeover.said[relay].lost {
+			lost++
+		}
+	}
+	return unheard == 0 || unheard+lost <= spare
 }
 
 // HasAllFrom reports whether a relay of another cell has given this one all it has under this roster, or has been removed and has handed over.

@@ -13,7 +13,8 @@ import (
 
 // An owner serves a mailbox from the moment that a roster gives it one, while the mail may still be with others. So its
 // "I have none" means none only once those have said that they owe it nothing. Saved mail is on two relays of a cell, so it
-// takes the word of all but one in each. That is stored, since a relay that is down later changes nothing about it.
+// takes the word of all but one in each. A lost store may have been one of the two, so its word counts only if all have given theirs.
+// That is stored, since a relay that is down later changes nothing about it.
 
 // A cargo is a kind of mail that is handed over by itself.
 type cargo byte
@@ -33,6 +34,7 @@ type takeover struct {
 // A debt is another relay's last word on what it owes this one.
 type debt struct {
 	owes [cargoes]bool
+	lost bool
 	link *mesh.Contact
 }
 
@@ -72,7 +74,7 @@ func (r *Replicator) tellOwing() {
 	for _, p := range r.mesh.Peers() {
 		c := r.couriers[p]
 		supplies := c.toMate() || c.handingOff()
-		owing := wire.Owing{Version: version, Letters: supplies && c.confirmed != version, Files: supplies && r.blobs.Owes(p)}
+		owing := wire.Owing{Version: version, Letters: supplies && c.confirmed != version, Files: supplies && r.blobs.Owes(p), LostStore: r.stamps.StoreLost()}
 		if p.Version() == version && owing != c.owing {
 			c.owing = owing
 			p.Contact().Send(&owing)
@@ -83,7 +85,7 @@ func (r *Replicator) tellOwing() {
 // TakeOwing hears what another relay owes this one.
 func (r *Replicator) TakeOwing(from *mesh.Contact, f *wire.Owing) {
 	if from.MayHandIn() && f.Version == r.node.Version() {
-		r.takeover.said[from.Link().Peer()] = debt{[cargoes]bool{letters: f.Letters, files: f.Files}, from}
+		r.takeover.said[from.Link().Peer()] = debt{[cargoes]bool{letters: f.Letters, files: f.Files}, f.LostStore, from}
 		r.noteTakeover()
 	}
 }
@@ -112,9 +114,10 @@ func (r *Replicator) takeoverOf(kind cargo, name string) (state wire.Takeover) {
 	}
 	hasAll := true
 	for _, group := range r.holdersSince(r.takeover.doneUnder[kind]) {
-		owing, silent := r.countOwing(group, kind)
-		hasAll = hasAll && owing <= group.spare
-		if owing > group.spare && r.mayHaveHad(group, name) {
+		owing, silent, lost := r.countOwing(group, kind)
+		heard := owing == 0 || owing+lost <= group.spare
+		hasAll = hasAll && heard
+		if !heard && r.mayHaveHad(group, name) {
 			inTouch := owing > 1 && silent <= group.spare && waited < timers.LongestTakeover
 			state = wire.Takeover{Incomplete: true, UnderWay: state.UnderWay || inTouch || waited < timers.TakeoverSilence}
 		}
@@ -134,13 +137,16 @@ func (r *Replicator) mayHaveHad(group holders, name string) bool {
 	return name == anyName || !slices.ContainsFunc(group.rivals, func(cells []string) bool { return !slices.ContainsFunc(cells, outranks) })
 }
 
-// countOwing counts the relays that may owe this one some mail, and those of them that are not in touch. One of
-// release 3.0.0 never says what it owes, but offers its answers only after its letters.
-func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent int) {
+// countOwing counts the relays that may owe this one some mail, and those of them that are not in touch. Lost counts
+// those that owe nothing from a lost store. One of release 3.0.0 never says what it owes, but offers its answers only after its letters.
+func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent, lost int) {
 	for _, relay := range group.relays {
 		said, spoke := r.takeover.said[relay]
 		old := r.node.Removed(relay)
 		if (spoke && !said.owes[kind]) || (!spoke && r.answers.HasCopied(relay)) || (old != nil && r.hasHandedOver(*old)) {
+			if said.lost {
+				lost++
+			}
 			continue
 		}
 		owing++
@@ -148,7 +154,7 @@ func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent int) {
 			silent++
 		}
 	}
-	return owing, silent
+	return owing, silent, lost
 }
 
 // holdersSince lists who may have mail for a relay that had all under some roster. A new store may be that of a new cell,
