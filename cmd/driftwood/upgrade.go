@@ -134,9 +134,12 @@ func (c *upgradeCommand) readOutline() error {
 // holderPatience is for the program that has the folder open.
 const holderPatience = 10 * time.Second
 
+// holderIsUpgraded goes by the folder's format, since release 3.0.0 speaks today's protocol too.
 func holderIsUpgraded(ctx context.Context) bool {
-	upgraded, _ := share.HolderIsUpgraded(ctx)
-	return upgraded
+	ctx, cancel := context.WithTimeout(ctx, holderPatience)
+	defer cancel()
+	status, err := localapi.One[localapi.Status](ctx, share.Client(), http.MethodGet, "/v1/status", nil)
+	return err == nil && status.Format > 0
 }
 
 func askHolder(ctx context.Context) (changeover.Device, error) {

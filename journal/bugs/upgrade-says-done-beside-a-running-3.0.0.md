@@ -1,7 +1,5 @@
 # `upgrade` says that it is done beside a running 3.0.0
 
-Open.
-
 **Who found it.** An independent test of the upgrade from 3.0.0.
 
 **The promise.** A command that exits with 0 has done its job.
@@ -11,3 +9,7 @@ Open.
 **Cause.** `share.HolderIsUpgraded` takes any program of protocol 3 for this release. `backup` and `passphrase` tell the two apart by the status's `format`.
 
 **Script.** `cases/bug-ops-upgrade-says-done-beside-a-running-3.0.0`.
+
+**Fix.** `upgrade` goes by the format that the running program reports. Beside 3.0.0 it exits with 1, and says to stop that. The changelog's step says to restart the service.
+
+**Test.** `TestAFolderThatRelease3StillRunsIsNotCalledUpgraded`.

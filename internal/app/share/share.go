@@ -164,8 +164,8 @@ func Attach(ctx context.Context, need Need, options device.Options) (*Hold, erro
 // and opening the folder would upgrade it for good, ahead of its relays.
 func leaveAlone(Need, device.Options) (*Hold, error) { return nil, device.ErrInUse }
 
-// HolderIsUpgraded reports whether the program that has the folder open speaks today's protocol.
-func HolderIsUpgraded(ctx context.Context) (bool, error) {
+// holderSpeaksProtocol reports whether the program that has the folder open speaks today's protocol.
+func holderSpeaksProtocol(ctx context.Context) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	status, err := localapi.One[localapi.Status](ctx, Client(), http.MethodGet, "/v1/status", nil)
@@ -224,7 +224,7 @@ func Use(ctx context.Context, need Need, options device.Options, work func(*loca
 			return err
 		}
 		if h == nil {
-			if upgraded, err := HolderIsUpgraded(ctx); err == nil {
+			if upgraded, err := holderSpeaksProtocol(ctx); err == nil {
 				heldByOld = !upgraded
 			}
 		}
