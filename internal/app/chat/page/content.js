@@ -14,6 +14,8 @@ import { fromDevice, words } from "./words.js";
 /** How many characters of a text are shown at first, and with each "Read more". */
 const [firstChars, moreChars] = [1500, 50_000];
 const pictureTypes = ["image/jpeg", "image/png", "image/gif", "image/webp"];
+/** A picture takes four bytes for each pixel once it is drawn, however small its file is. */
+const mostPixels = 32_000_000;
 
 /**
  * Splits a text so that the browser lays out only what is in view. A long one would freeze the tab for minutes.
@@ -61,7 +63,7 @@ export function fetchedBody(url) {
     const body = await download(url);
     const content = await textOf(body);
     if (content !== undefined) return textBody(content);
-    return pictureTypes.includes(body.type) ? picture(url, words.photo) : fileLink(url, words.file, body.size);
+    return pictureTypes.includes(body.type) ? picture(url, words.photo, body.size) : fileLink(url, words.file, body.size);
   };
   const watcher = new IntersectionObserver(async (entries) => {
     if (!entries.some((entry) => entry.isIntersecting)) return;
@@ -76,19 +78,29 @@ export function fetchedBody(url) {
 /**
  * @param {string} url
  * @param {string} name
+ * @param {number} bytes
  * @param {HTMLCanvasElement} [preview] gives the picture's shape before it has loaded
  */
-function picture(url, name, preview) {
+function picture(url, name, bytes, preview) {
   const image = element("img", { src: url, alt: name, loading: "lazy" });
   image.style.aspectRatio = preview?.style.aspectRatio ?? "";
+  image.style.visibility = "hidden"; // so the browser reads only its size
   const enlarge = () => {
     const { dialog } = sheet(name, element("img", { src: url, alt: name }), element("a", { className: "solid", href: url, download: name }, words.save));
     dialog.classList.add("viewer");
     closeWith(dialog, made);
   };
-  const made = element("button", { className: "picture", onclick: enlarge }, image);
-  image.onerror = () => setChildren(made, box("card", icon("file"), text("who", name)));
-  return made;
+  const made = element("button", { className: "picture" }, image);
+  const place = box("", made);
+  place.style.display = "contents";
+  const offerAsFile = () => setChildren(place, fileLink(url, name, bytes));
+  image.onerror = offerAsFile;
+  image.onload = () => {
+    if (image.naturalWidth * image.naturalHeight > mostPixels) return offerAsFile();
+    image.style.visibility = "";
+    made.onclick = enlarge;
+  };
+  return place;
 }
 
 /**
@@ -120,7 +132,7 @@ export function attachmentPart(attachment, url, received) {
   const content = () => {
     const blurred = preview ? drawPreview(preview) : undefined;
     if (isHere && type.startsWith("audio/")) return player(url, () => fileLink(url, name, attachment.size));
-    if (isHere) return pictureTypes.includes(type) ? picture(url, name, blurred) : fileLink(url, name, attachment.size);
+    if (isHere) return pictureTypes.includes(type) ? picture(url, name, attachment.size, blurred) : fileLink(url, name, attachment.size);
     return blurred ? box("picture", blurred) : box("card", icon("file"), text("who", name));
   };
   return {
