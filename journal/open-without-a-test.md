@@ -17,6 +17,5 @@ A seed replays only at its commit.
 
 ## Leads that nobody has followed
 
-- On a cramped link, uploads stand still for about 7 s in every 15.
 - The first few key marks of a run are not confirmed. A running copy's repeated ack may hide a gap.
 - `merge` copies another relay's attachments, though it refuses its store.

@@ -17,6 +17,10 @@
 
 **Fix.** Credit allows for two round trips, and only a thin link's chunks wait for room. A round trip must be over 6 s, not 3, to make a link cramped.
 
-**Not traced.** While a link was cramped, its upload also stood still for about 7 s in every 15. And at a round trip of 3.5 s the larger photo takes over 80 s, as it does with 3.0.0.
+**Uploads that stood still.** Before the fix, a cramped link's upload also stood still for about 7 s in every 15. That was looked for again, in a build that takes every thin link for cramped.
+In 18 simulated uploads of a minute, at 8 and 16 kbit/s, no pause between chunks was over 4.8 s, and each took 70 to 82 s, as with the usual build. With chunks held to the ledger as before, half took 120 to 194 s.
+That build's real programs pass the second script below. The pauses of 7 s themselves did not show under either rule.
+
+**Not traced.** At a round trip of 3.5 s the larger photo takes over 80 s, as it does with 3.0.0.
 
 **Tests.** `TestALongLinkIsNotHeldToItsFirstBytes`, `cases/bug-link-photo-crawls-on-a-long-round-trip` and `cases/bug-link-photos-crawl-on-a-steady-thin-link`.

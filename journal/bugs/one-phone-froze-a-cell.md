@@ -32,7 +32,7 @@ It now goes through `relay/sweep`, or looks at a stated number. With 1,000 and 1
 `TestPassesOverClaimsAndFilesGoInShortTurns` also counts allocations and looks at the clock.
 `turns_room_test.go` has `TellSenders`, a pouch's reply, the clearing, the weeding, `Purged`, `GiveUpRoom` and disputes. All but the last were seen to fail with their bounds lifted, and a dispute has no bound to lift.
 
-After a disk fault, a relay also searched all the claims whose files had failed in one turn. It now keeps their counts by mailbox and sender. That search touched no rows and allocated nothing, so no test counts it.
+After a disk fault, a relay also searched all the claims whose files had failed in one turn. It now keeps their counts by mailbox and sender. That search touched no rows and allocated nothing, so `TestShortClaimsAreCountedByMailboxAndSenderWhateverTheirNumber` counts the entries that are walked in its place.
 
 **What is left.** Made-up old acks that are already stored stay, and make replies about their own subject partial.
 
