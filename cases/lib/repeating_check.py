@@ -34,6 +34,9 @@ class Strict(Traced):
         self.allowed += [(name, sender, t)] * bool(count)
         return count
 
+    def late(self, case):
+        return "its sender had given it up" if "abandoned" in case[-1] else super().late(case)
+
     def allowance(self):
         """The gap for a lost sender's unfinished text is `unsure`."""
         for e in [e for e in self.of["event"] if e["kind"] == "gap" and (self.name(e["life"]), e["it"]["from"], e["t"]) in self.allowed]:
@@ -157,7 +160,7 @@ class Strict(Traced):
                     (self.noted["an order twice in one inbox, marked"] if m.get("may_repeat") else self.broken["MAIL-8 an order twice in one inbox"]).append((life, m["tag"], here[m["tag"]], pos, t))
                 elif not m.get("late"):
                     before = latest.get(m["from"])
-                    if new and before and sends[m["tag"]] and sends[m["tag"]][0]["t"] < before["made"] and not m.get("order_unknown"):
+                    if new and before and sends[m["tag"]] and sends[m["tag"]][0]["t"] < before["made"] and not m.get("order_unknown") and not m.get("may_repeat"):
                         self.broken["MAIL-1/MSG-8 an order came behind a later one, unmarked"].append((life, pos, t, m["tag"], m.get("may_repeat"), "after", before["tag"]))
                     latest[m["from"]] = o
         for tag, made in [item for item in sends.items() if item[1]]:
