@@ -163,7 +163,7 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 		return s.describe(h), err
 	}
 	if missed, found := s.missesInDoubt(h); found && doubt == missed.ID {
-		err := s.settleMisses(h, missed.Update, take)
+		err := s.settleMisses(h, take)
 		return s.describe(h), err
 	}
 	same := slices.DeleteFunc(s.doubtsOf(h.ref.ID), func(n *news) bool { return n.id != doubt })

@@ -20,46 +20,44 @@ func (all *misses) Code(c *wire.Coder) {
 		m.Edit.Code(c)
 		c.Name(&m.Signer)
 		c.Flags(&m.Sure)
+		wire.List(c, &m.Removals, team.MostRemovals, func(tag *team.Tag, c *wire.Coder) { c.Fixed(tag[:]) })
 	})
 }
 
-// add lets a removal win over whatever the same person was given.
+// add lets a removal win over whatever the same person was given, and a later display name replace an earlier one.
 func (all *misses) add(more []team.Miss) {
-	for _, m := range more {
-		if len(*all) < mostMisses && !all.has(m.Verb, m.Name) {
+	for _, m := range more[:min(len(more), mostMisses)] {
+		isSame := func(old team.Miss) bool {
+			return old.Verb == m.Verb && old.Name == m.Name && (m.Verb != team.Remove || slices.Equal(old.Removals, m.Removals))
+		}
+		if at := slices.IndexFunc(*all, isSame); at >= 0 {
+			(*all)[at] = m
+		} else if len(*all) < mostMisses {
 			*all = append(*all, m)
 		}
 	}
-	*all = slices.DeleteFunc(slices.Clone(*all), func(m team.Miss) bool { return m.Verb != team.Remove && all.has(team.Remove, m.Name) })
+	*all = slices.DeleteFunc(slices.Clone(*all), func(m team.Miss) bool { return m.Verb != team.Remove && all.removes(m.Name) })
 }
 
-func (all misses) has(verb team.Verb, name string) bool {
-	return slices.ContainsFunc(all, func(m team.Miss) bool { return m.Verb == verb && m.Name == name })
+func (all misses) removes(name string) bool {
+	return slices.ContainsFunc(all, func(m team.Miss) bool { return m.Verb == team.Remove && m.Name == name })
 }
 
-// update returns what repeats those that are sure, or else the others, and who had signed one of them. That is empty if there are none.
-func (all misses) update(sure bool) (u team.Update, signer string) {
-	var edits []team.Edit
-	for _, m := range all {
-		if m.Sure == sure {
-			edits, signer = append(edits, m.Edit), m.Signer
-		}
-	}
-	return team.UpdateOf(edits), signer
+// that returns those that are sure, or else the others.
+func (all misses) that(areSure bool) misses {
+	return slices.DeleteFunc(slices.Clone(all), func(m team.Miss) bool { return m.Sure != areSure })
 }
 
 // followMisses comes before a team's row goes to another list.
 func (s *Set) followMisses(h *held, list *team.List) {
 	h.missed = slices.DeleteFunc(h.missed, func(m team.Miss) bool { return list.Settles(m, h.list) })
-	lostAt, _ := s.lastLoss()
-	h.missed.add(list.Missed(h.list, s.cards.Own(), uint64(lostAt)))
-	h.missed.add(list.Crossed(h.list, s.cards.Own()))
+	h.missed.add(list.Missed(h.list, s.cards.Own()))
 }
 
-// noteLateRemovals is for changes that a manager has just made, perhaps without having heard of a cut.
-func (s *Set) noteLateRemovals(h *held, from string, sent []*team.Change) {
+// noteLate is for changes that a manager has sent, and may have made without having heard of a cut.
+func (s *Set) noteLate(h *held, from string, sent []*team.Change) {
 	if late := h.list.With(sent...).MissedOf(from, sent); late != nil {
-		h.missed.add(slices.DeleteFunc(late, func(m team.Miss) bool { return !h.has(m.Name) }))
+		h.missed.add(late)
 		s.store(h)
 		s.notify(h.ref.ID)
 	}
@@ -69,11 +67,11 @@ func (s *Set) manages(h *held) bool { return h.state == report.Accepted && h.lis
 
 // repeatMissed signs the sure ones again. If it cannot, removals wait for the next news or the next start, and the user is asked about the rest.
 func (s *Set) repeatMissed(h *held) {
-	u, signer := h.missed.update(true)
-	if signer == "" || !s.manages(h) {
+	sure := h.missed.that(true)
+	if len(sure) == 0 || !s.manages(h) {
 		return
 	}
-	if err := s.publish(h.list, h.list, u, 0); err != nil {
+	if err := s.publish(h.list, h.list, team.Repeating(sure), 0); err != nil {
 		s.env.Log.Warn("could not repeat a change to a team", "error", err)
 		for i, m := range h.missed {
 			h.missed[i].Sure = m.Sure && m.Verb == team.Remove
@@ -85,15 +83,19 @@ func (s *Set) repeatMissed(h *held) {
 
 // missesInDoubt describes the others. Their id is not the list's version, which is that of its newcomers.
 func (s *Set) missesInDoubt(h *held) (doubt report.Doubt, found bool) {
-	u, signer := h.missed.update(false)
-	return report.Doubt{ID: h.ref.Version + 1, From: signer, Update: u}, signer != "" && s.manages(h)
+	var edits []team.Edit
+	for _, m := range h.missed.that(false) {
+		edits, doubt.From = append(edits, m.Edit), m.Signer
+	}
+	doubt.ID, doubt.Update = h.ref.Version+1, team.UpdateOf(edits)
+	return doubt, edits != nil && s.manages(h)
 }
 
-func (s *Set) settleMisses(h *held, u team.Update, take bool) error {
+func (s *Set) settleMisses(h *held, take bool) error {
 	if take {
-		return s.publish(h.list, h.list, u, 0)
+		return s.publish(h.list, h.list, team.Repeating(h.missed.that(false)), 0)
 	}
-	h.missed = slices.DeleteFunc(h.missed, func(m team.Miss) bool { return !m.Sure })
+	h.missed = h.missed.that(true)
 	s.store(h)
 	s.notify(h.ref.ID)
 	return nil

@@ -30,9 +30,8 @@ func (s *Set) judge(n *news) (work int) {
 		return work
 	}
 	fresh = slices.DeleteFunc(fresh, s.unproven(h))
-	// A whole list may be an old one, of a restored manager. Only a device that can put the team right again acts on that.
-	if n.standing == unjudged && (batch.Partial || s.manages(h)) && team.IsCutVersion(h.ref.Version) && !s.isContested(h, n, fresh) {
-		s.noteLateRemovals(h, n.from, fresh)
+	if n.standing == unjudged && team.IsCutVersion(h.ref.Version) && !s.isContested(h, n, fresh) {
+		s.noteLate(h, n.from, fresh)
 	}
 	// A farewell may come ahead of its signer's appointment.
 	byUnknownManager := func(c *team.Change) bool { return !h.list.Holds(c.Hash()) && c.Takes() }

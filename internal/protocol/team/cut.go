@@ -219,7 +219,7 @@ func (l *List) restatement(generation int) [][]Edit {
 	for _, c := range append(l.picked(l.frame(l.governs)), l.Heads()...) {
 		given = append(given, c.Edits...)
 	}
-	everyone := []Edit{{Demote, Member{restated, strconv.Itoa(generation)}}}
+	everyone := append([]Edit{{Demote, Member{restated, strconv.Itoa(generation)}}}, seeing(l.seen())...)
 	for _, m := range l.Members {
 		everyone = append(everyone, Edit{Add, m})
 	}

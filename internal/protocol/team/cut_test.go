@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/roster"
 )
 
 // A chronicle is a team, and every change that was ever made to it.
@@ -27,7 +27,7 @@ func newChronicle(t *testing.T) *chronicle {
 
 func (c *chronicle) plan(by string, u Update) []*Change {
 	c.t.Helper()
-	changes, err := c.list.Plan(u, &card.Card{Name: by, Serial: 1}, uint64(len(c.all)), 0)
+	changes, err := c.list.Plan(u, cardOf(by), uint64(len(c.all)), 0)
 	if err != nil {
 		c.t.Fatalf("after %d changes: %v", len(c.all), err)
 	}
@@ -144,15 +144,69 @@ func TestRelease3BringsNobodyBackByMergingAnOldListWithACutOne(t *testing.T) {
 	}
 }
 
+// A phone is a manager's list, and her misses.
+type phone struct {
+	*chronicle
+	name   string
+	missed []Miss
+}
+
+func (c *chronicle) phoneOf(name string) *phone { return &phone{chronicle: new(*c), name: name} }
+
+func cardOf(name string) *card.Card {
+	return &card.Card{Name: name, Serial: 1, Key: roster.Key{name[0]}}
+}
+
+// hear takes changes as a device does, and repeats the misses that are sure.
+func (p *phone) hear(from string, changes ...*Change) {
+	earlier := p.list
+	p.list = earlier.With(changes...)
+	p.missed = slices.DeleteFunc(p.missed, func(m Miss) bool { return p.list.Settles(m, earlier) })
+	p.missed = slices.Concat(p.missed, p.list.MissedOf(from, changes), p.list.Missed(earlier, cardOf(p.name)))
+	if sure := slices.DeleteFunc(slices.Clone(p.missed), func(m Miss) bool { return !m.Sure }); len(sure) > 0 {
+		p.hear("", p.plan(p.name, Repeating(sure))...)
+	}
+}
+
+// act makes a change, and returns it.
+func (p *phone) act(u Update) []*Change {
+	changes := p.plan(p.name, u)
+	p.all = append(p.all, changes...)
+	p.hear("", changes...)
+	return changes
+}
+
+// meet has some phones exchange their lists until they agree.
+func meet(t *testing.T, phones ...*phone) {
+	t.Helper()
+	differs := func(p *phone) bool { return p.list.Version != phones[0].list.Version }
+	for turn := 0; slices.ContainsFunc(phones, differs); turn++ {
+		if turn == 4 {
+			t.Fatal("the lists do not agree")
+		}
+		for _, to := range phones {
+			for _, from := range phones {
+				if from.list.Version != to.list.Version {
+					to.hear(from.name, from.list.Changes...)
+				}
+			}
+		}
+	}
+}
+
+func adding(name, displayName string) Update { return Update{Add: []Member{{name, displayName}}} }
+
+func removing(name string) Update { return Update{Remove: []string{name}} }
+
 func TestARestatementLosesNobodyWhoWasAddedAgainMeanwhile(t *testing.T) {
 	c := newChronicle(t)
-	c.do("amina", Update{Remove: []string{"chen"}})
-	hers := c.list.With(c.plan("bilal", Update{Add: []Member{{Name: "chen"}}})...)
+	c.do("amina", removing("chen"))
+	hers := c.list.With(c.plan("bilal", adding("chen", ""))...)
 	for hers.Has("chen") {
 		c.rename("amina")
 		before := hers
 		hers = hers.With(c.list.Beyond(hers)...)
-		if missed := hers.Missed(before, &card.Card{Name: "bilal"}, 0); !hers.Has("chen") && (len(missed) != 1 || !missed[0].Sure) {
+		if missed := hers.Missed(before, cardOf("bilal")); !hers.Has("chen") && (len(missed) != 1 || !missed[0].Sure) {
 			t.Errorf("the addition is gone, and what was missed is %v", missed)
 		}
 	}
@@ -160,47 +214,144 @@ func TestARestatementLosesNobodyWhoWasAddedAgainMeanwhile(t *testing.T) {
 
 func TestAnAdditionThatComesAfterARestatementIsMissedToo(t *testing.T) {
 	c := newChronicle(t)
-	c.do("amina", Update{Remove: []string{"chen"}})
-	addition := c.plan("bilal", Update{Add: []Member{{Name: "chen"}}})
+	c.do("amina", removing("chen"))
+	addition := c.plan("bilal", adding("chen", ""))
 	c.renameUntil("amina", func() bool { return len(c.list.restatements()) > 0 })
-	if missed := c.list.With(addition...).Crossed(c.list, &card.Card{Name: "amina"}); len(missed) != 1 || !missed[0].Sure {
+	if missed := c.list.With(addition...).Missed(c.list, cardOf("amina")); len(missed) != 1 || !missed[0].Sure {
 		t.Errorf("what was missed is %v", missed)
 	}
 }
 
-func TestARemovalThatMayHaveBeenUndoneIsNotSure(t *testing.T) {
+func TestWhatARestatementHasSeenIsNeverRepeated(t *testing.T) {
 	c := newChronicle(t)
-	late := c.plan("bilal", Update{Remove: []string{"dara"}})
-	c.do("amina", Update{Remove: []string{"chen"}})
-	backup := c.list
-	c.do("amina", Update{Add: []Member{{Name: "chen"}}})
+	c.do("bilal", Update{Remove: []string{"chen"}, Add: []Member{{"dara", "Old name"}, {Name: "elif"}}})
+	old := c.list
+	c.do("amina", Update{Remove: []string{"elif"}, Add: []Member{{Name: "chen"}, {"dara", "New name"}}})
+	for generation := 1; generation <= 2; generation++ {
+		c.renameUntil("amina", func() bool { return c.isCut() && c.list.base.generation() == generation })
+		if missed := append(c.list.Missed(old, cardOf("bilal")), c.list.MissedOf("bilal", old.Changes)...); missed != nil {
+			t.Errorf("after cut %d, what was missed is %v", generation, missed)
+		}
+	}
+}
+
+func TestALateRemovalIsRepeatedOnceThoughItComesAgain(t *testing.T) {
+	c := newChronicle(t)
+	late := c.plan("bilal", removing("dara"))
 	c.renameUntil("amina", c.isCut)
-	c.do("amina", Update{Remove: []string{"dara"}})
-	c.do("amina", Update{Add: []Member{{Name: "dara"}}})
-	missed := append(c.list.Missed(backup, &card.Card{Name: "amina"}, 1000), c.list.MissedOf("bilal", late)...)
-	if len(missed) != 2 || missed[0].Sure || missed[1].Sure {
+	amina := c.phoneOf("amina")
+	if amina.hear("bilal", late...); amina.list.Has("dara") {
+		t.Fatal("the removal is lost")
+	}
+	amina.act(adding("dara", ""))
+	for generation := 1; generation <= 2; generation++ {
+		amina.renameUntil("amina", func() bool { return amina.list.base.generation() == generation })
+		if amina.hear("bilal", late...); !amina.list.Has("dara") || len(amina.missed) > 0 {
+			t.Errorf("after cut %d it has counted again, or left %v", generation, amina.missed)
+		}
+	}
+}
+
+func TestALateChangeIsAskedAboutOnceTheRestatementMayHaveForgottenIt(t *testing.T) {
+	c := newChronicle(t)
+	forgotten := c.plan("bilal", removing("dara"))
+	c.renameUntil("amina", c.isCut)
+	c.list.base.Edits = slices.DeleteFunc(c.list.base.Edits, func(e Edit) bool { return e.Name == seenChanges })
+	tags := make([]Tag, mostSeen)
+	for i := range tags {
+		tags[i] = Hash{byte(i), byte(i >> 8)}.tag()
+	}
+	c.list.base.Edits = append(c.list.base.Edits, seeing(tags)...)
+	c.list = Merge(c.list.ID, c.list.Changes...)
+	late := c.plan("bilal", removing("chen"))
+	c.renameUntil("amina", func() bool { return c.list.base.generation() == 2 })
+	if missed := c.list.MissedOf("bilal", append(forgotten, late...)); len(missed) != 2 || missed[0].Sure || !missed[1].Sure {
 		t.Errorf("what was missed is %v", missed)
 	}
 }
 
 func TestTheUndoingOfARepeatedRemovalIsMissedToo(t *testing.T) {
 	c := newChronicle(t)
-	away := *c
-	away.do("bilal", Update{Remove: []string{"dara"}})
+	bilal := c.phoneOf("bilal")
 	c.renameUntil("amina", c.isCut)
-	c.do("amina", Update{Remove: []string{"dara"}})
-	if missed := c.list.MissedOf("bilal", away.plan("bilal", Update{Add: []Member{{Name: "dara"}}})); len(missed) != 1 || missed[0].Sure {
-		t.Errorf("what was missed is %v", missed)
+	amina := c.phoneOf("amina")
+	amina.hear("bilal", bilal.act(removing("dara"))...)
+	if amina.hear("bilal", bilal.act(adding("dara", ""))...); len(amina.missed) != 1 || amina.missed[0].Sure {
+		t.Errorf("what was missed is %v", amina.missed)
 	}
 }
 
-func TestKnownACutLosesNoDisplayName(t *testing.T) {
-	known.Bug(t, "A team's long history can lose a display name", "the display name is lost")
+// Two managers make a few changes with no word of a cut. In whatever order they and the cutter then hear of each other, the list
+// ends as it would have with no cut. The cutter may repeat each change as it comes.
+func TestLateChangesEndAsTheyWouldWithoutACut(t *testing.T) {
 	c := newChronicle(t)
-	hers := c.list.With(c.plan("bilal", Update{Add: []Member{{"chen", "Chen Wei"}}})...)
+	c.do("amina", Update{Appoint: []string{"farid"}})
+	start := *c
 	c.renameUntil("amina", c.isCut)
-	merged := hers.With(c.list.Changes...)
-	if chen, _ := merged.Find("chen"); chen.DisplayName == "" && len(merged.Missed(hers, &card.Card{Name: "bilal"}, 0)) == 0 {
+	for seed := range uint64(20) {
+		chance := rand.New(rand.NewPCG(seed, 3))
+		phones := []*phone{start.phoneOf("bilal"), start.phoneOf("farid"), c.phoneOf("amina")}
+		uncut, contested := start.list, make(map[string]bool)
+		for turn := range 5 {
+			p, whom := phones[chance.IntN(5)/4], []string{"chen", "dara"}[chance.IntN(2)]
+			u := removing(whom)
+			if !p.list.Has(whom) || (p.name == "bilal" && chance.IntN(3) == 0) {
+				u = adding(whom, fmt.Sprint(turn))
+			}
+			if p.name == "bilal" || u.Add == nil {
+				changes := p.act(u)
+				contested[whom] = contested[whom] || p.name == "farid"
+				if uncut = uncut.With(changes...); seed%2 == 0 {
+					phones[2].hear(p.name, changes...)
+				}
+			}
+		}
+		for range 4 {
+			from := phones[chance.IntN(3)]
+			phones[chance.IntN(3)].hear(from.name, from.list.Changes...)
+		}
+		meet(t, phones...)
+		for _, p := range phones {
+			differences := slices.DeleteFunc(uncut.EditsTo(p.list), func(e Edit) bool { return strings.HasPrefix(e.Name, "staff") })
+			// Nothing shows the cutter whether an addition had seen the other manager's removal, so she may be asked.
+			if len(differences) > 0 || slices.ContainsFunc(p.missed, func(m Miss) bool { return !contested[m.Name] }) {
+				t.Errorf("with seed %d, %s differs by %v, and misses %v", seed, p.name, differences, p.missed)
+			}
+		}
+	}
+}
+
+func TestACutLosesNoDisplayName(t *testing.T) {
+	c := newChronicle(t)
+	bilal := c.phoneOf("bilal")
+	bilal.act(adding("chen", "Chen Wei"))
+	c.renameUntil("amina", c.isCut)
+	amina := c.phoneOf("amina")
+	meet(t, amina, bilal)
+	if chen, _ := amina.list.Find("chen"); chen.DisplayName != "Chen Wei" {
 		t.Error("the display name is lost")
+	}
+}
+
+// Which of two such changes is placed last depends on their hashes.
+func TestARestatementReplacesNoDisplayNameThatItHasNotSeen(t *testing.T) {
+	c := newChronicle(t)
+	away := *c
+	c.renameUntil("amina", func() bool { return len(c.list.restatements()) > 0 })
+	for i := range 40 {
+		given := fmt.Sprint("Chen ", i)
+		if chen, _ := c.list.With(away.plan("bilal", adding("chen", given))...).Find("chen"); chen.DisplayName != given {
+			t.Fatalf("%q is lost", given)
+		}
+	}
+}
+
+func TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsAskedAbout(t *testing.T) {
+	c := newChronicle(t)
+	late := c.plan("bilal", removing("dara"))
+	c.do("amina", Update{Appoint: []string{"dara"}})
+	c.renameUntil("amina", c.isCut)
+	if missed := c.list.MissedOf("bilal", late); len(missed) != 1 || missed[0].Sure {
+		t.Errorf("what was missed is %v", missed)
 	}
 }

@@ -36,6 +36,7 @@ type List struct {
 	firsts    []int             // the changes that name a new team's members
 	namedBy   map[string]string // who gave each member her display name
 	gives     []bool            // whether what each change gives counts
+	dealtWith *account          // nil until it is needed
 
 	steps      int // how often two changes have been compared
 	mergeSteps int // those of the merge itself
@@ -113,7 +114,7 @@ func (l *List) giveRights() bool {
 	if !managers[l.Founder] && l.did[action{Remove, l.Founder}] == nil {
 		listed[l.Founder] = ""
 	}
-	spares := make(map[int]int)
+	spares, namedAt := make(map[int]int), make(map[string]int)
 	for _, cutoff := range l.cutoffs {
 		spares[cutoff] = l.firstListOf(cutoff)
 	}
@@ -125,15 +126,16 @@ func (l *List) giveRights() bool {
 		if !l.gives[at] || !c.Gives() {
 			continue
 		}
-		against := slices.DeleteFunc(slices.Clone(l.cutoffs), func(by int) bool { return !l.cancels(by, at) })
+		against, restates := slices.DeleteFunc(slices.Clone(l.cutoffs), func(by int) bool { return !l.cancels(by, at) }), c.restates()
 		for _, e := range c.Edits {
 			leavesOut := func(by int) bool { return !l.does(spares[by], action{Add, e.Name}) }
 			switch {
 			case l.isSpent():
 				return false
 			case e.Verb == Add && !slices.ContainsFunc(against, leavesOut) && l.sawAll(at, l.did[action{Remove, e.Name}]):
-				if len(against) == 0 || l.namedBy[e.Name] == "" { // a cutoff spares her place, and not her old display name
-					listed[e.Name], l.namedBy[e.Name] = e.DisplayName, c.Signer()
+				// A cutoff spares her place, and not her old display name. A restatement replaces only a display name that it has seen.
+				if l.namedBy[e.Name] == "" || (len(against) == 0 && (!restates || l.follows(at, namedAt[e.Name]))) {
+					listed[e.Name], l.namedBy[e.Name], namedAt[e.Name] = e.DisplayName, c.Signer(), at
 				}
 			case e.Verb == Appoint && l.sawAll(at, l.did[action{Remove, e.Name}]):
 				displayName := listed[e.Name] // she is a member, whatever became of the edit that added her

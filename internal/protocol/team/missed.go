@@ -1,14 +1,14 @@
 package team
 
 import (
-	"math/big"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
 )
 
-// A cut drops every change that does not follow its restatement, whether or not the restatement's signer had seen it.
-// So a device that holds such a change works out what it did, and keeps that until a manager has signed it again.
+// A cut drops every change that does not follow its restatement. A device that holds or gets one which the restatement had not seen
+// works out what it did, and keeps that until a manager has signed it again. Any manager's phone repeats a removal. Only the signer's
+// own repeats what was given, and the others ask their users.
 
 // A Miss is an edit that a cut has dropped, and that nothing shows to have been undone.
 type Miss struct {
@@ -16,102 +16,198 @@ type Miss struct {
 	Signer string
 	// Sure says that it may be signed again without asking. A right is not sure unless the device has seen every change that could have taken it away.
 	Sure bool
+	// Removals are the late ones for which its repeat answers: the edit's own change, or those that it undoes.
+	Removals []Tag
 }
 
-// Missed is for a phone that has gone from an earlier list to this one. A store that it lost at some time may have undone the removals from before that.
-func (l *List) Missed(earlier *List, phone *card.Card, lostAt uint64) (missed []Miss) {
-	restatement := l.newRestatement(earlier)
-	if restatement == nil {
+// MostRemovals bounds those of a Miss.
+const MostRemovals = 16
+
+// Repeating returns the update that signs some misses again.
+func Repeating(missed []Miss) (u Update) {
+	signed := make(map[Edit]bool)
+	sign := func(e Edit) {
+		if !signed[e] {
+			u.undo, signed[e] = append(u.undo, e), true
+		}
+	}
+	for _, m := range missed {
+		sign(m.Edit)
+		for _, late := range m.Removals {
+			sign(answering(late, m.Name))
+		}
+	}
+	return u
+}
+
+// Missed is for a phone that has gone from an earlier list to this one.
+func (l *List) Missed(earlier *List, phone *card.Card) []Miss {
+	return append(l.dropped(earlier, phone), l.crossed(earlier, phone)...)
+}
+
+// dropped returns what a new cut has taken from an earlier list, unseen.
+func (l *List) dropped(earlier *List, phone *card.Card) (missed []Miss) {
+	if l.base == nil || (earlier.base != nil && earlier.base.Hash() == l.base.Hash()) || !slices.ContainsFunc(earlier.Changes, l.passesBy) {
 		return nil
 	}
-	// Without the history up to the restatement, nothing shows which changes it knew of. A manager then looks after those of hers that no other has followed.
-	crossed, uncut := earlier.unfollowed(phone.Name), l.uncut(earlier)
+	uncut, upkeep := l.uncut(earlier), upkeepAmong(earlier.Changes)
 	isWhole := uncut.Fits() && !slices.Contains(uncut.whole, false)
-	if isWhole || (uncut.Fits() && earlier.Holds(restatement.Hash())) {
-		wasKnown := func(c *Change) bool { return uncut.follows(uncut.places[restatement.Hash()], uncut.places[c.Hash()]) }
-		crossed = slices.DeleteFunc(slices.Clone(earlier.Changes), wasKnown)
-	}
-	for _, c := range crossed {
-		for _, e := range c.Edits {
-			if earlier.shows(e) && !l.shows(e) && (!isWhole || uncut.shows(e)) {
-				missed = append(missed, Miss{e, c.Signer(), (e.Verb < Add && (isWhole || c.Made >= lostAt)) || (isWhole && c.Card.Key == phone.Key)})
-			}
-		}
-	}
-	return slices.DeleteFunc(missed, func(m Miss) bool {
-		if m.Verb < Add { // a cut drops no change of managers
-			return m.Verb != Remove || l.Manages(m.Name)
-		}
-		return !l.Manages(m.Signer) || l.takesAnew(m.Name, earlier)
-	})
-}
-
-// newRestatement returns the one at which the history has been cut since an earlier list, or else one that has come since, or nil.
-func (l *List) newRestatement(earlier *List) *Change {
-	if l.base != nil && (earlier.base == nil || earlier.base.Hash() != l.base.Hash()) {
-		return l.base
-	}
-	for _, at := range l.restatements() {
-		if c := l.Changes[at]; !earlier.Holds(c.Hash()) {
-			return c
-		}
-	}
-	return nil
-}
-
-// uncut returns what the changes since an earlier list would make of it, if they neither cut it nor removed anyone again.
-func (l *List) uncut(earlier *List) *List {
-	changes, repeated := slices.Clone(earlier.Changes), repeatedRemovals(l.Changes)
-	for _, c := range l.Beyond(earlier) {
-		if repeated[c.Hash()] {
-			c = new(*c) // it keeps its hash
-			c.Edits = nil
-		}
-		changes = append(changes, c)
-	}
-	return placed(l.ID, earlier.base, changes, 1).finished()
-}
-
-// MissedOf returns the removals, and the undoings of those, that come too late for the cut, among the latest of some changes that their signer has just sent.
-func (l *List) MissedOf(sender string, sent []*Change) (missed []Miss) {
-	for _, c := range sent {
-		if l.base == nil || c.Signer() != sender || c.Made != sent[len(sent)-1].Made || !l.Manages(sender) || l.Holds(c.Hash()) {
+	l.steps, earlier.steps = 0, 0
+	for at, c := range earlier.Changes {
+		// A restatement says nothing new, unless a rival cut has left it as the only trace of what it had seen.
+		isTrace := earlier.base != nil && (c == earlier.base || earlier.isNamedByBase(at))
+		if !l.passesBy(c) || (upkeep[c.Hash()] && !isTrace) {
 			continue
 		}
+		isSure := l.isSurelyUnseen(c) && !upkeep[c.Hash()]
 		for _, e := range c.Edits {
-			if e.Verb == Remove && l.Has(e.Name) && !l.Manages(e.Name) {
-				missed = append(missed, Miss{e, sender, !l.wasRemovedSinceCut(e.Name)})
-			} else if e.Verb == Add && !l.Has(e.Name) && l.wasRemovedSinceCut(e.Name) { // it may undo a removal that has been repeated
-				missed = append(missed, Miss{e, sender, false})
+			if !earlier.shows(e) || (isWhole && !uncut.shows(e)) || l.isSpent() || earlier.isSpent() {
+				continue
+			}
+			if e.Verb < Add {
+				missed = append(missed, l.missedRemoval(c, e, isSure)...)
+				continue
+			}
+			answered := l.answered(e.Name, l.did[action{Demote, repeatedChanges}]...)
+			isLate := func(removal *Change) bool { return l.passesBy(removal) || slices.Contains(answered, removal.Hash().tag()) }
+			m := Miss{e, c.Signer(), isSure && c.Card.Key == phone.Key && (isWhole || l.isAsRestated(e)), earlier.undoneBy(at, e.Name, isLate)}
+			// Another manager may be about to repeat a removal that it undoes, so it is signed again even if the list shows it.
+			if (!l.shows(e) || (m.Sure && m.Removals != nil)) && l.Manages(m.Signer) && !l.overrulesAnew(m, earlier) {
+				missed = append(missed, m)
 			}
 		}
 	}
 	return missed
 }
 
-// wasRemovedSinceCut reports whether a name has been removed since the cut. That may have been the repeat of a removal which comes only now.
-func (l *List) wasRemovedSinceCut(name string) bool {
-	return slices.ContainsFunc(l.did[action{Remove, name}], func(at int) bool { return l.follows(at, l.places[l.base.Hash()]) })
+// undoneBy returns the latest removals of someone that a change has seen, among those that are late.
+func (l *List) undoneBy(at int, name string, isLate func(*Change) bool) (tags []Tag) {
+	for _, removal := range slices.Backward(l.did[action{Remove, name}]) {
+		if c := l.Changes[removal]; l.saw(at, removal) && len(tags) < MostRemovals && isLate(c) {
+			tags = append(tags, c.Hash().tag())
+		}
+	}
+	return tags
 }
 
-// Crossed returns the additions that an earlier list lacks, and that only a restatement's repeated removals have undone.
-// The phone that has signed those removals puts that right by itself.
-func (l *List) Crossed(earlier *List, phone *card.Card) (missed []Miss) {
+// missedRemoval is for an edit that takes something away. A cut keeps all that it knows to concern a manager, so one whom it leaves
+// in office was appointed unseen, and the user decides.
+func (l *List) missedRemoval(c *Change, e Edit, isSure bool) []Miss {
+	isSure = isSure && !l.Manages(e.Name)
+	if e.Verb != Remove || l.Holds(c.Hash()) || (!isSure && !l.Has(e.Name)) {
+		return nil
+	}
+	return []Miss{{e, c.Signer(), isSure, []Tag{c.Hash().tag()}}}
+}
+
+// isAsRestated reports whether an edit adds someone whom the cut's restatement lists, and whom nobody has added since.
+func (l *List) isAsRestated(e Edit) bool {
+	additions := l.did[action{Add, e.Name}]
+	base := l.places[l.base.Hash()]
+	return e.Verb == Add && slices.Contains(additions, base) && !slices.ContainsFunc(additions, func(at int) bool { return at != base && l.follows(at, base) })
+}
+
+// upkeepAmong finds the restatements, and the removals that they repeat.
+func upkeepAmong(changes []*Change) map[Hash]bool {
+	upkeep := repeatedRemovals(changes)
+	for _, c := range changes {
+		upkeep[c.Hash()] = upkeep[c.Hash()] || c.restates()
+	}
+	return upkeep
+}
+
+// uncut returns what the changes since an earlier list would make of it, if they neither cut it nor removed anyone again.
+func (l *List) uncut(earlier *List) *List {
+	changes, repeated := slices.Clone(earlier.Changes), repeatedRemovals(l.Changes)
+	isHeld := make(map[Tag]bool)
+	for _, c := range earlier.Changes {
+		isHeld[c.Hash().tag()] = true
+	}
+	for _, c := range l.Beyond(earlier) {
+		hash := c.Hash()
+		c = new(*c) // it keeps its hash
+		c.Edits = slices.DeleteFunc(slices.Clone(c.Edits), func(e Edit) bool {
+			late := l.answered(e.Name, l.places[hash])
+			return repeated[hash] || (late != nil && !slices.ContainsFunc(late, func(tag Tag) bool { return !isHeld[tag] }))
+		})
+		changes = append(changes, c)
+	}
+	return placed(l.ID, earlier.base, changes, 1).finished()
+}
+
+// MissedOf returns what the cut passes by, among the changes that a manager has signed and sent.
+func (l *List) MissedOf(sender string, sent []*Change) (missed []Miss) {
+	isLate := func(c *Change) bool { return c.Signer() == sender && l.passesBy(c) }
+	if !l.Manages(sender) || !slices.ContainsFunc(sent, isLate) {
+		return nil
+	}
+	all, upkeep := placed(l.ID, nil, slices.Concat(l.Changes, sent), 2), upkeepAmong(sent)
+	l.steps = 0
+	for _, c := range sent {
+		if !isLate(c) || upkeep[c.Hash()] || !all.Holds(c.Hash()) {
+			continue
+		}
+		for _, e := range c.Edits {
+			isChosen := func(at int) bool { return l.follows(at, l.places[l.base.Hash()]) && l.answered(e.Name, at) == nil }
+			switch {
+			case l.isSpent() || all.isSpent() || all.isSuperseded(all.places[c.Hash()], e):
+			case e.Verb < Add:
+				missed = append(missed, l.missedRemoval(c, e, l.isSurelyUnseen(c))...)
+			case !l.shows(e) && !slices.ContainsFunc(l.against(e), isChosen):
+				missed = append(missed, Miss{e, sender, false, l.answered(e.Name, l.against(e)...)})
+			}
+		}
+	}
+	return missed
+}
+
+// isSuperseded reports whether a change that follows one has undone its edit, or has added the same person again.
+func (l *List) isSuperseded(at int, e Edit) bool {
+	rivals := l.against(e)
+	if e.Verb == Remove || e.Verb == Add {
+		rivals = slices.Concat(rivals, l.did[action{Add, e.Name}])
+	}
+	l.steps += len(rivals)
+	return slices.ContainsFunc(rivals, func(later int) bool { return later != at && !l.Changes[later].restates() && l.follows(later, at) })
+}
+
+// against returns the changes that take away what an edit gives.
+func (l *List) against(e Edit) []int {
+	switch e.Verb {
+	case Add:
+		return l.did[action{Remove, e.Name}]
+	case Appoint:
+		return l.dismissals(e.Name)
+	case Open:
+		return l.did[action{verb: Restrict}]
+	}
+	return nil
+}
+
+// crossed returns the additions that nothing but repeats have undone: those of a restatement, or the second repeat of a removal
+// whose first the addition had seen. The phones that have signed the addition and the last repeat put that right by themselves.
+func (l *List) crossed(earlier *List, phone *card.Card) (missed []Miss) {
 	if l.did[action{Demote, restated}] == nil || earlier.Changes == nil {
 		return nil
 	}
+	l.steps = 0
 	repeated := repeatedRemovals(l.Changes)
 	for at, c := range l.Changes {
-		if earlier.Holds(c.Hash()) || !l.gives[at] {
+		if !l.gives[at] || l.isSpent() || slices.ContainsFunc(l.cutoffs, func(by int) bool { return l.cancels(by, at) }) {
 			continue
 		}
-		overrules := func(removal int) bool {
-			return !l.saw(at, removal) && (l.follows(removal, at) || !repeated[l.Changes[removal].Hash()])
-		}
 		for _, e := range c.Edits {
-			if removals := l.did[action{Remove, e.Name}]; e.Verb == Add && removals != nil && !l.Has(e.Name) && !l.isSpent() && !slices.ContainsFunc(removals, overrules) {
-				isOwn := l.Changes[removals[len(removals)-1]].Card.Key == phone.Key
-				missed = append(missed, Miss{e, c.Signer(), isOwn && l.Manages(c.Signer()) && !slices.Contains(l.whole, false)})
+			if e.Verb != Add || l.Has(e.Name) || (earlier.Holds(c.Hash()) && !earlier.shows(e)) || l.isSpent() {
+				continue
+			}
+			removals := l.against(e)
+			known := l.answered(e.Name, slices.DeleteFunc(slices.Clone(l.did[action{Demote, repeatedChanges}]), func(by int) bool { return !l.saw(at, by) })...)
+			overrules := func(removal int) bool {
+				return !l.saw(at, removal) && (l.follows(removal, at) || !(repeated[l.Changes[removal].Hash()] || l.repeatsOnly(removal, e.Name, known)))
+			}
+			if removals != nil && !slices.ContainsFunc(removals, overrules) {
+				isOwn := c.Card.Key == phone.Key || l.Changes[removals[len(removals)-1]].Card.Key == phone.Key
+				missed = append(missed, Miss{e, c.Signer(), isOwn && l.Manages(c.Signer()) && !slices.Contains(l.whole, false), known})
 			}
 		}
 	}
@@ -120,38 +216,36 @@ func (l *List) Crossed(earlier *List, phone *card.Card) (missed []Miss) {
 
 // Settles reports whether the step from an earlier list to this one has made up for a miss, or has overruled it.
 func (l *List) Settles(m Miss, earlier *List) bool {
-	return l.shows(m.Edit) || l.takesAnew(m.Name, earlier) || (m.Verb >= Add && !l.Manages(m.Signer))
+	isNew := func(at int) bool { return !earlier.Holds(l.Changes[at].Hash()) && !l.Changes[at].restates() }
+	switch {
+	case m.Verb == Remove && m.Sure:
+		isChosen := func(at int) bool { return isNew(at) && l.answered(m.Name, at) == nil }
+		return slices.ContainsFunc(m.Removals, func(late Tag) bool { return l.account().has[late] }) || slices.ContainsFunc(l.did[action{Remove, m.Name}], isChosen)
+	case m.Verb == Add && l.Has(m.Name) && slices.ContainsFunc(l.did[action{Add, m.Name}], isNew):
+		return true
+	}
+	return l.shows(m.Edit) || (m.Verb >= Add && (!l.Manages(m.Signer) || l.overrulesAnew(m, earlier)))
 }
 
-// takesAnew reports whether a user's change that an earlier list lacks takes a right from a name. With no name, that is the right to post.
-func (l *List) takesAnew(name string, earlier *List) bool {
-	return slices.ContainsFunc(slices.Concat(l.dismissals(name), l.did[action{Restrict, name}]), func(at int) bool {
+// overrulesAnew reports whether a change that an earlier list lacks takes away what a miss gives, by a choice that the miss had not seen.
+func (l *List) overrulesAnew(m Miss, earlier *List) bool {
+	return slices.ContainsFunc(l.against(m.Edit), func(at int) bool {
 		hash := l.Changes[at].Hash()
-		return !earlier.Holds(hash) && !repeatedRemovals(l.Changes[at:])[hash]
+		return !earlier.Holds(hash) && !l.repeatsOnly(at, m.Name, m.Removals) && !repeatedRemovals(l.Changes[at:])[hash]
 	})
 }
 
-// shows reports whether the list is as an edit would leave it, but for display names.
+// shows reports whether the list is as an edit would leave it.
 func (l *List) shows(e Edit) bool {
 	switch gives := e.Verb >= Add; e.Verb {
-	case Add, Remove:
-		return l.Has(e.Name) == gives
+	case Add:
+		present, _ := l.Find(e.Name)
+		return l.Has(e.Name) && present == e.Member
+	case Remove:
+		return !l.Has(e.Name)
 	case Appoint, Demote:
 		return l.Manages(e.Name) == gives
 	default:
 		return l.Announcements != gives
 	}
-}
-
-// unfollowed returns a manager's changes that no other manager's follows.
-func (l *List) unfollowed(manager string) (changes []*Change) {
-	var followed big.Int
-	for at, c := range slices.Backward(l.Changes) {
-		if c.Signer() != manager {
-			followed.Or(&followed, &l.ancestors[at])
-		} else if followed.Bit(at) == 0 {
-			changes = append(changes, c)
-		}
-	}
-	return changes
 }
