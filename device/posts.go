@@ -117,6 +117,13 @@ func (p Posts) positions(id string, states ...State) (positions []uint64, err er
 // Cancel takes back each of a post's messages that has not left the device. The tally shows how many
 // that was.
 func (p Posts) Cancel(ctx context.Context, id string) (Post, error) {
+	parsed, err := rows.ParseID(id)
+	if err == nil {
+		_, err = change(ctx, p.d, func() (any, error) { p.d.rollCalls.Withdraw(parsed); return nil, nil })
+	}
+	if err != nil {
+		return Post{}, err
+	}
 	positions, err := p.positions(id, Queued)
 	if err != nil {
 		return Post{}, err

@@ -1,9 +1,11 @@
 package endpoint_test
 
 import (
+	"errors"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -96,4 +98,60 @@ func TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim(t *testing
 	if give(his.Ref, his.Changes...); !w.includes(w.a, w.a) {
 		t.Error("she stays out, though her change has been declined")
 	}
+}
+
+func TestAWakingPhoneReadsItsMailBeforeItAnswersARestoredOne(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.b)
+	w.c.Kill()
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	w.awaitList(w.manager, w.b)
+	w.Run(sim.Soon)
+	w.manager.Kill()
+	w.a.Kill()
+	w.b.Restore(backup)
+	w.Run(sim.Soon)
+	w.c.Start()
+	w.Run(sim.Soon)
+	if w.tryPost(w.b) == nil && w.lists(w.b, w.c) {
+		t.Error("he posts to someone who was removed")
+	}
+}
+
+func TestARestoredManagerGivesNobodyHerOldList(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.manager)
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	away := w.Confine(w.manager)
+	w.manager.Restore(backup)
+	if err := w.update(w.manager, team.Update{Add: membersOf(w.outsider)}); !errors.Is(err, report.ErrOldList) {
+		t.Errorf("her addition gave %v", err)
+	}
+	w.Must(w.update(w.manager, team.Update{Remove: just(w.b)}))
+	away.Heal()
+	w.expectOut(w.c, w.manager)
+	w.Must(w.update(w.manager, team.Update{Add: membersOf(w.outsider)}))
+}
+
+// Hints and questions once shared a ration of three an hour.
+func TestADeviceThatHasHintedOftenStillAsksForANewerList(t *testing.T) {
+	w := startCrew(t)
+	old := w.list(w.b)
+	w.save(w.manager, team.Update{Add: membersOf(w.outsider)})
+	w.awaitList(w.manager, w.a, w.b)
+	w.manager.Kill()
+	held := w.list(w.b)
+	newer := held.With(w.signAfter(held.Heads(), w.manager, team.Remove, w.c))
+	for range 3 { // each earns a hint
+		w.inject(w.a, w.b, []byte("Hello"), label.TeamField(label.Post, old.Ref))
+		w.Run(second)
+	}
+	w.Run(sim.Soon)
+	w.On(w.a, func() {
+		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, newer.Ref, team.Batch{Changes: newer.Changes}.Bytes())
+	})
+	w.post(w.a, "Newer")
+	w.Await("the newer list", 5*minute, func() bool { return !w.lists(w.b, w.c) })
 }

@@ -154,3 +154,29 @@ func TestAMemberPostsToNobodyWhoseRemovalMissedACut(t *testing.T) {
 	w.post(w.b, "We leave at six")
 	w.neverPosted("We leave at six", w.c)
 }
+
+// cutWithout has the founder cut the history while the second manager makes some changes with no link, and then brings her back.
+func (w *crew) cutWithout(hers ...team.Update) {
+	away := w.Confine(w.a)
+	for _, u := range hers {
+		w.Must(w.update(w.a, u))
+		w.Run(second)
+	}
+	for _, times := range []int{70, 10} {
+		w.lengthen(times, w.manager, w.b, w.c)
+		w.save(w.manager, team.Update{Add: []team.Member{{Name: w.b.Identity.Name, DisplayName: fmt.Sprint(times)}}})
+		w.awaitList(w.manager, w.b, w.c)
+	}
+	away.Heal()
+	w.Run(spread)
+}
+
+func TestARemovalAndItsUndoingBothOutlastACut(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.cutWithout(team.Update{Remove: just(w.c)}, team.Update{Add: []team.Member{{Name: w.c.Identity.Name, DisplayName: "Chen"}}})
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	w.expectNoDoubts(w.manager, w.a)
+	if chen, _ := w.list(w.b).Find(w.c.Identity.Name); !w.lists(w.b, w.c) || chen.DisplayName != "Chen" {
+		t.Errorf("a member has %+v", w.team(w.b))
+	}
+}

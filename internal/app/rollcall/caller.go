@@ -56,6 +56,9 @@ func (s *Set) Start(q Question) (string, error) {
 	}
 	s.begin(c, q.ValidFor)
 	c.asked, c.restored = len(names), q.Key != "" && s.BrokeOff() // a lost store may have started it, and added people
+	if c.restored {
+		c.era = s.newEra()
+	}
 	s.enlist(s.add(c), names, names, peer{opens: true})
 	return c.id.String(), nil
 }
@@ -177,13 +180,18 @@ func (p *peer) silent() bool {
 	return !p.revoked && p.state != Safe && (p.state != Help || p.doubt() != NoDoubt)
 }
 
-// Close tells everyone that a call is over. Answers are still taken. Closing it again changes nothing.
+// Close tells everyone that a call is over. Answers are still taken. Closing it again tells only those whose message was cancelled.
 func (s *Set) Close(typed, text string) error {
 	c, err := s.findMine(typed)
 	switch {
 	case err != nil:
 		return err
 	case c.closedMs != 0 && (text == "" || text == c.closingText):
+		for _, p := range slices.Collect(s.peers(c, "")) {
+			if p.unclosed && !p.isUntold() {
+				s.owe(duty{c.id, p.name}, aloud)
+			}
+		}
 		return nil
 	case c.closedMs != 0:
 		return ErrEnded

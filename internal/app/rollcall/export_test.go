@@ -3,6 +3,7 @@ package rollcall
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -48,4 +49,10 @@ func (s *Set) StoreAsRelease3(typed, name string, state State) {
 // Stores reports whether a call or its trace is stored under an id.
 func (s *Set) Stores(typed string) bool {
 	return slices.ContainsFunc(s.calls, func(c *call) bool { return c.id.String() == typed })
+}
+
+// PostOf returns the post under which a call sends a text.
+func (s *Set) PostOf(typed, text string) proof.MessageID {
+	c, _ := s.find(typed)
+	return postOf(c.salt, text)
 }

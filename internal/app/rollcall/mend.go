@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 	"time"
@@ -73,6 +74,24 @@ func (s *Set) oweSparingly(d duty) {
 	s.oweAfter(d, quietly, free-s.Env.Now()-atOnce*gap)
 }
 
+// An era is a number that a caller draws when it may have lost answers. Each phone repeats the last one that it was told. An answer of
+// an earlier era may have waited at the relays while the lost store got a later one in a camp, so it makes nobody safe.
+type era uint64
+
+func (e *era) Code(c *wire.Coder) { c.Uint((*uint64)(e)) }
+
+func (s *Set) newEra() era {
+	var drawn [4]byte
+	s.Env.Host.Random(drawn[:])
+	return era(binary.BigEndian.Uint32(drawn[:])) + 1
+}
+
+// isOfEra reports whether a person's note was written since the caller last lost answers. Release 3.0.0 keeps neither a census nor an era,
+// so its note counts once that phone is known to have been told.
+func (c *call) isOfEra(p *peer, n *note) bool {
+	return c.era == 0 || n.era == c.era || (n.census.count == 0 && p.inEra)
+}
+
 // WentBack implements endpoint.RollCalls. The lost store may have had later answers, so no answer is sure until it is
 // confirmed: a caller's by each device, and an answerer's own by her.
 func (s *Set) WentBack() {
@@ -80,13 +99,15 @@ func (s *Set) WentBack() {
 		if !s.mends(c) {
 			continue
 		}
-		c.restored, c.uncounted = c.mine, c.mine
+		if c.restored, c.uncounted = c.mine, c.mine; c.mine {
+			c.era = s.newEra()
+		}
 		c.counts, c.unplaced = [states]int{}, 0 // a repair may have cost rows
 		all := slices.Collect(s.peers(c, ""))
 		told := witnessesAmong(all)
 		for _, p := range all {
 			p.unsure, p.stored, p.witness = true, false, c.mine && slices.Contains(told, p)
-			if p.unplaced {
+			if p.inEra = false; p.unplaced {
 				c.unplaced++
 			}
 			s.savePeer(c, p)

@@ -127,3 +127,27 @@ func TestManyCallsOfOneCallerCostTheLookUpsOfOne(t *testing.T) {
 		t.Errorf("50 calls cost %d look-ups, and one costs %d", *many, *one)
 	}
 }
+
+// The lost store may have had a later answer from her in a camp.
+func TestAnAnswerFromBeforeARestoreMakesNobodySafe(t *testing.T) {
+	for _, when := range []string{"before the start", "after it"} {
+		t.Run(when, func(t *testing.T) {
+			s := newScene(t)
+			backup := sim.BackUpAndRestart(s.caller)
+			s.start(0)
+			if s.awaitRow(rollcall.Reached, rollcall.NoDoubt); when == "after it" {
+				backup = sim.BackUpAndRestart(s.caller)
+			}
+			s.caller.CutPower()
+			s.answer(rollcall.Safe)
+			s.Run(10 * time.Second)
+			s.her.CutPower()
+			s.ByCommand = true
+			s.caller.Restore(backup)
+			s.Never("she is safe", time.Minute, func() bool { return s.row().State == rollcall.Safe })
+			s.awaitRow(rollcall.Seen, rollcall.MailLost)
+			s.her.Start()
+			s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+		})
+	}
+}

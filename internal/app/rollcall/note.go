@@ -75,6 +75,7 @@ type note struct {
 	census  census
 	warrant warrant
 	tag     tag // of a reminder or an answer
+	era     era // the caller's, as far as the sender knows
 
 	// From the caller:
 	opens bool       // it is the question of a start, and no reminder
@@ -109,6 +110,9 @@ func (n *note) Code(c *wire.Coder) {
 		n.warrant.Code(c)
 		n.tag.Code(c)
 	}
+	if c.More() {
+		n.era.Code(c)
+	}
 }
 
 // An answer's body starts with a word, so that it reads rightly in any inbox, notification or script.
@@ -136,6 +140,14 @@ const cutMark = " [The rest of this message is lost. Ask before you act on it.]"
 // isCut reports whether a caller has only the start of its question.
 func (c *call) isCut() bool {
 	return c.recovered && c.question == c.topic && len(c.topic) > mostTopic-utf8.UTFMax && strings.HasSuffix(c.topic, "…")
+}
+
+// wording is the question as its caller sends it.
+func (c *call) wording() string {
+	if c.isCut() {
+		return c.question + cutMark
+	}
+	return c.question
 }
 
 // shorten makes a text valid UTF-8 of at most so many bytes, and marks a cut.

@@ -98,6 +98,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	c.keepWarrant(n)
 	c.noteReminder(n.tag)
 	c.takeCensus(n)
+	c.era = cmp.Or(n.era, c.era)
 	if news || !m.Late {
 		s.takeDates(c, n)
 	}
@@ -132,13 +133,13 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	switch {
 	case c == nil:
 		c = &call{caller: s.Env.Identity.Name, source: m.Peer}
-		c.recoverFrom(n)
+		s.recoverFrom(c, n)
 		s.add(c)
 	case c.deleted && (!n.answer.help || n.overtaken):
 		return false, false
 	case c.deleted:
 		c = s.revive(c)
-		c.recoverFrom(n)
+		s.recoverFrom(c, n)
 		s.add(c)
 	case c.recovered: // no one answer can make the call look smaller or shorter than it was
 		c.takeCensus(n)
@@ -171,7 +172,8 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	if counting := p.answers.counting(); isRepeat && !a.help && counting != nil && counting.help {
 		inTurn, a.follows = false, nil // she first said this before her call for help, so it ends nothing
 	}
-	if n.kind == answerNote && !p.answers.has(a.id) {
+	isNew := n.kind == answerNote && !p.answers.has(a.id)
+	if isNew {
 		stood := slices.ContainsFunc(p.answers, func(held answer) bool { return held.standingHelp() && a.repeats(held) })
 		a.by, a.text = by, shorten(answerText(a.help, string(m.Body)), MaxText)
 		if place := m.Fields.Location(); place != nil {
@@ -190,10 +192,14 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 			s.owe(duty{c.id, p.name}, quietly)
 		}
 	}
-	// A device that has no answer cannot vouch for one that it once gave.
-	if inTurn && n.current && (n.kind == answerNote || len(p.answers) == 0) {
+	switch counting := p.answers.counting(); {
+	case !c.isOfEra(p, n):
+		if p.unsure = p.unsure || isNew; p.unsure && !n.overtaken {
+			s.oweSparingly(duty{c.id, p.name})
+		}
+	case inTurn && n.current && (n.kind == answerNote || len(p.answers) == 0): // a device that has no answer cannot vouch for one that it once gave
 		p.unsure = false
-	} else if n.kind == answerNote && p.answers.counting() != nil && p.answers.counting().id == n.answer.id && p.state != Safe {
+	case n.kind == answerNote && counting != nil && counting.id == n.answer.id && p.state != Safe:
 		p.unsure = true
 	}
 	s.savePeer(c, p)
@@ -202,7 +208,8 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 }
 
 // recoverFrom gives a caller that lacks its call what an answerer knows of it.
-func (c *call) recoverFrom(n *note) {
+func (s *Set) recoverFrom(c *call, n *note) {
+	c.era = s.newEra()
 	c.header, c.question, c.guessed = n.header, n.topic, n.guessed
 	c.census, c.recovered, c.unconfirmed, c.rumoured = cmp.Or(n.census, census{count: n.asked}), true, true, true
 }
@@ -228,6 +235,8 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 		s.oweSparingly(duty{c.id, p.name})
 	case c.mine:
 		p.reached = p.reached || (!m.Cancelled && p.askedAt != 0 && pos >= p.askedAt)
+		p.inEra = p.inEra || (!m.Cancelled && n.era == c.era)
+		p.unclosed = p.unclosed || (m.Cancelled && pos == p.closing)
 		if n.kind == questionNote && pos == cmp.Or(p.first, p.askedAt) {
 			copies = p.endFirst(m.Cancelled)
 		}
@@ -235,9 +244,7 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 		s.withdraw(c, p, n.answer.id, pos)
 	}
 	s.savePeer(c, p)
-	for _, pos := range copies {
-		s.Outbox.Cancel(pos, func(report.Outgoing, error) {})
-	}
+	s.cancel(copies)
 }
 
 // callOf finds the call of a note between two names, or returns nil.

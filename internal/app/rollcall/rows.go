@@ -40,6 +40,7 @@ type call struct {
 	watch       watch
 	warrant     warrant
 	reminders   []tag // that an answerer has taken
+	era         era
 
 	// These are not stored.
 	id        id
@@ -84,6 +85,9 @@ func (c *call) Code(w *wire.Coder) {
 		c.warrant.Code(w)
 		wire.List(w, &c.reminders, mostKeys, (*tag).Code)
 	}
+	if w.More() {
+		c.era.Code(w)
+	}
 }
 
 // A peer is the other end of a call. A caller has one for each row of its table, and an answerer has one, for the caller.
@@ -115,6 +119,9 @@ type peer struct {
 	lastKeyed bool     // that one is a start's, or has a tag
 	first     uint64   // the position of the first question that is for her to read
 	copies    []uint64 // those of the quiet notes that were queued behind it
+	closing   uint64   // the position of the message that tells her of the end
+	unclosed  bool     // the user has cancelled that, so for her the call goes on
+	inEra     bool     // a note of the call's present era has been delivered to her
 
 	// At an answerer:
 	askedAgain bool       // and this device has yet to reply
@@ -145,6 +152,10 @@ func (p *peer) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		p.reminder.Code(c)
+	}
+	if c.More() {
+		c.Uint(&p.closing)
+		c.Flags(&p.unclosed, &p.inEra)
 	}
 }
 

@@ -233,12 +233,10 @@ const mostCopies = 16
 
 // tellAnswerer says nothing to someone whose question was cancelled, since every note has its words. Only a reminder asks her anew.
 func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
-	n, body := &note{kind: questionNote, again: p.unsure || (c.uncounted && p.witness), helps: p.answers.unsettled()}, c.question
-	switch {
-	case c.closedMs != 0:
+	n, body := &note{kind: questionNote, again: p.unsure || (c.uncounted && p.witness), helps: p.answers.unsettled()}, c.wording()
+	closes := c.closedMs != 0 && v == aloud
+	if closes || (c.closedMs != 0 && !p.unclosed && !s.mayBeCancelled(p.closing)) { // no other note tells of an end that may be taken back
 		n.kind, body, v = closeNote, c.closingText, min(v, aloudIf(c.closingText != ""))
-	case c.isCut():
-		body += cutMark
 	}
 	asks, isCopy := v == aloud && n.kind == questionNote, v == quietly && s.mayBeCancelled(p.first)
 	if (p.withdrawn && !asks && (n.kind == questionNote || p.isUntold())) || (isCopy && len(p.copies) == mostCopies && n.kind == questionNote) {
@@ -255,6 +253,9 @@ func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 	if asks {
 		p.first, p.last, p.lastKeyed = cmp.Or(p.first, p.askedAt), p.pos, n.opens || n.tag != tag{}
 	}
+	if closes {
+		p.closing, p.unclosed = p.pos, false
+	}
 	if isCopy && len(p.copies) < mostCopies {
 		p.copies = append(p.copies, p.pos)
 	}
@@ -270,7 +271,46 @@ func (p *peer) endFirst(cancelled bool) (copies []uint64) {
 		return nil
 	}
 	p.withdrawn, p.first, p.askedAt = true, 0, 0
+	if p.isUntold() && p.closing != 0 {
+		copies = append(copies, p.closing)
+	}
 	return copies
+}
+
+func (s *Set) cancel(positions []uint64) {
+	for _, pos := range positions {
+		s.Outbox.Cancel(pos, func(report.Outgoing, error) {})
+	}
+}
+
+// Withdraw comes before a post is cancelled. It takes back those of its messages that have yet to enter the outbox.
+func (s *Set) Withdraw(post proof.MessageID) {
+	for _, c := range s.calls {
+		isQuestion := post == postOf(c.salt, c.wording())
+		if !c.mine || c.deleted || (!isQuestion && (c.closedMs == 0 || post != postOf(c.salt, c.closingText))) {
+			continue
+		}
+		for _, p := range slices.Collect(s.peers(c, "")) {
+			d := duty{c.id, p.name}
+			isOwed := s.duties[d].voice == aloud && isQuestion == (c.closedMs == 0)
+			isUnasked := isQuestion && p.first == 0 && p.askedAt == p.closing // the end may have taken her question's place
+			var copies []uint64
+			if isUnasked {
+				copies = p.endFirst(true)
+			}
+			if isOwed {
+				s.settle(d)
+				p.unclosed = !isQuestion
+			}
+			if isOwed && p.unsure {
+				s.owe(d, quietly)
+			}
+			if isOwed || isUnasked {
+				s.savePeer(c, p)
+				s.cancel(copies)
+			}
+		}
+	}
 }
 
 func (s *Set) tellCaller(c *call, p *peer) {
@@ -289,7 +329,7 @@ func (s *Set) tellCaller(c *call, p *peer) {
 // tell sends a peer a note, with all that every note says of its call.
 func (s *Set) tell(c *call, p *peer, n *note, body string, v voice) {
 	n.header, n.guessed, n.census = c.headerFor(p), c.guessed, c.census
-	n.warrant, n.tag = s.warrantFor(c), cmp.Or(n.tag, n.answer.tag)
+	n.warrant, n.tag, n.era = s.warrantFor(c), cmp.Or(n.tag, n.answer.tag), c.era
 	if n.kind == questionNote && shorten(body, mostTopic) == c.topic {
 		n.topic = "" // the body has all of it
 	}
@@ -303,10 +343,14 @@ func (s *Set) send(to string, n *note, body string, v voice) (pos uint64) {
 		field.Kind = label.RollCall
 	}
 	if v == aloud && n.fromCaller() { // as a send to a list, it shares its text and starts no conversations
-		sum := sha256.Sum256(slices.Concat(n.salt[:], []byte(body)))
-		post = proof.MessageID(sum[:])
+		post = postOf(n.salt, body)
 	}
 	return s.Outbox.SendFields(post, to, []byte(body), append(label.Fields{field}, n.answer.place...))
+}
+
+func postOf(salt [16]byte, text string) proof.MessageID {
+	sum := sha256.Sum256(slices.Concat(salt[:], []byte(text)))
+	return proof.MessageID(sum[:])
 }
 
 // mayBeCancelled reports whether the message at a position is still queued.

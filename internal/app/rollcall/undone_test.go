@@ -115,3 +115,79 @@ func TestAStickBringsTheTimeThatEndsACall(t *testing.T) {
 		})
 	}
 }
+
+func (s *scene) close(text string) {
+	s.On(s.caller, func() { s.Must(s.caller.RollCalls.Close(s.id, text)) })
+	s.Run(5 * time.Second)
+}
+
+func TestNoNoteCarriesACancelledEnd(t *testing.T) {
+	s := newScene(t)
+	s.start(0)
+	s.awaitRow(rollcall.Reached, rollcall.NoDoubt)
+	away := s.Confine(s.caller)
+	s.Run(2 * time.Minute)
+	s.close("All clear")
+	closing := s.caller.Status().OutboxPos
+	restate := func() {
+		s.On(s.caller, func() { s.caller.RollCalls.WentBack() })
+		s.Run(5 * time.Second)
+	}
+	restate()
+	s.cancel(s.caller, closing)
+	away.Heal()
+	restate()
+	s.Never("her roll call ends", time.Minute, func() bool { return !s.at(s.her).Owed })
+	s.close("All clear")
+	s.wantInbox(s.her, "Are you safe?", "All clear")
+}
+
+func TestNoEndCarriesACancelledQuestion(t *testing.T) {
+	s := newScene(t)
+	away := s.Confine(s.caller)
+	s.Run(2 * time.Minute)
+	s.start(0)
+	s.Run(time.Second)
+	s.close("Sent by mistake")
+	s.cancel(s.caller, 1)
+	away.Heal()
+	s.Never("she has it", time.Minute, func() bool { return len(s.her.RollCalls.List()) > 0 })
+}
+
+func TestACancelledPostTakesBackWhatIsStillOwed(t *testing.T) {
+	for _, order := range []string{"open", "closed", "told of the end"} {
+		t.Run(order, func(t *testing.T) {
+			s := newScene(t)
+			away := s.Confine(s.caller)
+			s.Run(2 * time.Minute)
+			calls := s.caller.RollCalls
+			withdraw := func() { calls.Withdraw(calls.PostOf(s.id, "Leave now")) }
+			s.On(s.caller, func() {
+				var err error
+				s.id, err = calls.Start(rollcall.Question{Text: "Leave now", To: []string{s.her.Identity.Name}})
+				if s.Must(err); order != "open" {
+					s.Must(calls.Close(s.id, "Sent by mistake"))
+				}
+				if order != "told of the end" {
+					withdraw()
+				}
+			})
+			s.Run(5 * time.Second)
+			s.On(s.caller, withdraw)
+			away.Heal()
+			s.Never("she has it", time.Minute, func() bool { return len(s.her.RollCalls.List()) > 0 })
+		})
+	}
+}
+
+func TestACancelledEndTakesBackWhatIsStillOwed(t *testing.T) {
+	s := newScene(t)
+	s.start(0)
+	s.awaitOwed()
+	s.On(s.caller, func() {
+		s.Must(s.caller.RollCalls.Close(s.id, "All clear"))
+		s.caller.RollCalls.Withdraw(s.caller.RollCalls.PostOf(s.id, "All clear"))
+		s.caller.RollCalls.WentBack()
+	})
+	s.Never("her roll call ends", time.Minute, func() bool { return !s.at(s.her).Owed })
+}

@@ -314,7 +314,7 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 		case c.unconfirmed && !p.reached && !p.revoked:
 			return "", false, fmt.Errorf("%s has not been told: %w", p.name, errUnconfirmed)
 		case p.isUntold() && c.mine && c.closedMs != 0: // she was never asked
-		case p.withdrawn && !(c.mine && s.owes(duty{c.id, p.name})):
+		case (p.withdrawn || p.unclosed) && !(c.mine && s.owes(duty{c.id, p.name})):
 			return "", false, &UnsentError{p.name, report.Cancelled}
 		case s.owes(duty{c.id, p.name}):
 			return p.name, true, nil

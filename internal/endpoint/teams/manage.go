@@ -106,7 +106,7 @@ func (s *Set) findToUpdate(typed string, u team.Update) (*held, error) {
 		return nil, fmt.Errorf("%w, and this device does not manage %s", report.ErrNotManager, h.ref.ID)
 	case h.list.Changes == nil && (ends(u) || !u.Replace):
 		return nil, fmt.Errorf("%w: %s", report.ErrNoTeam, h.ref.ID)
-	case h.unsure && h.open() && u.Replace: // it would drop members whom the device cannot show
+	case h.unsure && h.open() && (u.Replace || len(u.Add)+len(u.Appoint) > 0): // it would drop members whom the device cannot show, or send its old list
 		return nil, report.ErrOldList
 	}
 	return h, s.checkRoom(h.ref.ID, u.Add)

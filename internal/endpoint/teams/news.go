@@ -133,7 +133,7 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 	switch h := s.get(ref.ID); {
 	case h.state == report.Left:
 		s.noteGuide(h, from)
-	case len(packed) > 0:
+	case len(packed) > 0 || (ref.Version == 0 && ref.Serial == 0 && s.mayLackNews(h)):
 		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), cameAt: s.env.Now()}
 		n.patient, n.inTime = s.links.Connected(), s.links.Connected() && slices.Contains(h.dismissed, from)
 		n.came = s.env.Keeper.Now().Truncate(time.Second)
@@ -153,6 +153,15 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 		s.takeDenial(ref.ID, from)
 	}
 }
+
+// mayLackNews reports whether a change to a list may be waiting, here or at the relays. Whoever asks for any list at all will post
+// by the answer, so her question is stored as news with no changes, and answered after the rest.
+func (s *Set) mayLackNews(h *held) bool {
+	isChange := func(n *news) bool { return n.standing == unjudged && !n.isQuestion() && h.has(n.from) }
+	return h.open() && ((s.isManagedByAnother(h) && s.reading.running && !s.reading.caughtUp) || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange))
+}
+
+func (n *news) isQuestion() bool { return len(n.packed) == 0 }
 
 func (s *Set) keep(h *held, n *news) {
 	s.dropNews(func(old *news) bool {
@@ -262,7 +271,7 @@ func (s *Set) nextNews(skip func(*news) bool) *news {
 		case skip(n):
 			waiting[hers] = n.standing == unjudged
 		case s.waits(n):
-			waiting[hers] = n.standing == unjudged && s.isPatient(n)
+			waiting[hers] = n.standing == unjudged && s.isPatient(n) && !n.isQuestion()
 		default:
 			return n
 		}
@@ -295,6 +304,7 @@ func (s *Set) waits(n *news) bool {
 	switch {
 	case !s.isPatient(n):
 		return false
+	case n.isQuestion() && s.mayLackNews(s.get(n.ref.ID)):
 	case n.needs.sender && isStale(n.from):
 		s.lookUp(n.from, n.from)
 	case !n.needs.reading || s.reading.caughtUp:

@@ -13,6 +13,11 @@ import (
 func (s *Set) judge(n *news) (work int) {
 	const toUnpack = 1 << 14
 	h := s.get(n.ref.ID)
+	if n.isQuestion() {
+		s.drop(n)
+		s.answer(h, n.from)
+		return 0
+	}
 	batch, err := team.Parse(n.ref.ID, n.packed)
 	if err != nil {
 		s.drop(n)
