@@ -117,7 +117,7 @@ func (l *List) WithLatestPhone(phone *card.Card) *List {
 }
 
 // PlainRemovals picks the changes that only take rights away by name, and of which none of the others gives anything back.
-// Those that only repeat a removal are not among them, since the device may hold its undoing.
+// Those of a restatement are not among them.
 func PlainRemovals(changes []*Change) (removals []*Change) {
 	given := make(map[string]bool)
 	for _, c := range changes {
@@ -127,7 +127,7 @@ func PlainRemovals(changes []*Change) (removals []*Change) {
 	}
 	repeated := repeatedRemovals(changes)
 	for _, c := range changes {
-		if !repeated[c.Hash()] && c.Cutoff == 0 && c.Takes() && !slices.ContainsFunc(c.Edits, func(e Edit) bool { return given[e.Name] || e.Name == repeatedChanges }) {
+		if !repeated[c.Hash()] && c.Cutoff == 0 && c.Takes() && !slices.ContainsFunc(c.Edits, func(e Edit) bool { return given[e.Name] }) {
 			removals = append(removals, c)
 		}
 	}

@@ -50,12 +50,16 @@ func (l *List) dropped(earlier *List, phone *card.Card) (missed []Miss) {
 	if l.base == nil || (earlier.base != nil && earlier.base.Hash() == l.base.Hash()) || !slices.ContainsFunc(earlier.Changes, l.passesBy) {
 		return nil
 	}
+	// The repeat of a removal can come ahead of the cut, and would hide an addition that has undone the removal.
+	if plain := placed(l.ID, earlier.base, earlier.withoutRepeats(earlier.Changes, earlier), 1).finished(); plain.Fits() {
+		earlier = plain
+	}
 	uncut, upkeep := l.uncut(earlier), upkeepAmong(earlier.Changes)
 	isWhole := uncut.Fits() && !slices.Contains(uncut.whole, false)
 	l.steps, earlier.steps = 0, 0
 	for at, c := range earlier.Changes {
 		// A restatement says nothing new, unless a rival cut has left it as the only trace of what it had seen.
-		isTrace := earlier.base != nil && (c == earlier.base || earlier.isNamedByBase(at))
+		isTrace := earlier.base != nil && (c.Hash() == earlier.base.Hash() || earlier.isNamedByBase(at))
 		if !l.passesBy(c) || (upkeep[c.Hash()] && !isTrace) {
 			continue
 		}
@@ -118,21 +122,36 @@ func upkeepAmong(changes []*Change) map[Hash]bool {
 
 // uncut returns what the changes since an earlier list would make of it, if they neither cut it nor removed anyone again.
 func (l *List) uncut(earlier *List) *List {
-	changes, repeated := slices.Clone(earlier.Changes), repeatedRemovals(l.Changes)
+	since := l.withoutRepeats(l.Beyond(earlier), earlier)
+	repeated := repeatedRemovals(l.Changes)
+	for i, c := range since {
+		if repeated[c.Hash()] {
+			since[i] = new(*c) // it keeps its hash
+			since[i].Edits = nil
+		}
+	}
+	return placed(l.ID, earlier.base, slices.Concat(earlier.Changes, since), 1).finished()
+}
+
+// withoutRepeats returns some of the list's changes, less the edits that only repeat removals which a list holds.
+func (l *List) withoutRepeats(changes []*Change, holder *List) []*Change {
 	isHeld := make(map[Tag]bool)
-	for _, c := range earlier.Changes {
+	for _, c := range holder.Changes {
 		isHeld[c.Hash().tag()] = true
 	}
-	for _, c := range l.Beyond(earlier) {
-		hash := c.Hash()
-		c = new(*c) // it keeps its hash
-		c.Edits = slices.DeleteFunc(slices.Clone(c.Edits), func(e Edit) bool {
-			late := l.answered(e.Name, l.places[hash])
-			return repeated[hash] || (late != nil && !slices.ContainsFunc(late, func(tag Tag) bool { return !isHeld[tag] }))
-		})
-		changes = append(changes, c)
+	changes = slices.Clone(changes)
+	for i, c := range changes {
+		at := l.places[c.Hash()]
+		isRepeat := func(e Edit) bool {
+			late := l.answered(e.Name, at)
+			return late != nil && !slices.ContainsFunc(late, func(tag Tag) bool { return !isHeld[tag] })
+		}
+		if l.does(at, action{Demote, repeatedChanges}) {
+			changes[i] = new(*c) // it keeps its hash
+			changes[i].Edits = slices.DeleteFunc(slices.Clone(c.Edits), isRepeat)
+		}
 	}
-	return placed(l.ID, earlier.base, changes, 1).finished()
+	return changes
 }
 
 // MissedOf returns what the cut passes by, among the changes that a manager has signed and sent.

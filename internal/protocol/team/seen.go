@@ -65,21 +65,21 @@ func (a *account) add(tag Tag) {
 // newAccount has what the cut's restatement had seen, and the removals that have been repeated since.
 func (l *List) newAccount() *account {
 	a := &account{has: make(map[Tag]bool), answers: make(map[answer][]Tag)}
-	if l.base == nil {
-		return a
-	}
-	for _, e := range l.base.Edits {
-		for text := e.DisplayName; e.Name == seenChanges && len(text) >= tagSize; text = text[tagSize:] {
-			a.add(Tag([]byte(text[:tagSize])))
+	if l.base != nil {
+		for _, e := range l.base.Edits {
+			for text := e.DisplayName; e.Name == seenChanges && len(text) >= tagSize; text = text[tagSize:] {
+				a.add(Tag([]byte(text[:tagSize])))
+			}
 		}
+		a.forgetful = len(a.tags) == 0 || len(a.tags) >= mostSeen
 	}
-	a.forgetful = len(a.tags) == 0 || len(a.tags) >= mostSeen
 	for _, at := range l.did[action{Demote, repeatedChanges}] {
 		for _, e := range l.Changes[at].Edits {
-			if l.gives[at] && e.Name == repeatedChanges && len(e.DisplayName) > tagSize {
+			if e.Name == repeatedChanges && len(e.DisplayName) > tagSize {
 				tag, about := Tag([]byte(e.DisplayName[:tagSize])), answer{at, e.DisplayName[tagSize:]}
-				a.add(tag)
-				a.answers[about] = append(a.answers[about], tag)
+				if a.answers[about] = append(a.answers[about], tag); l.gives[at] {
+					a.add(tag)
+				}
 			}
 		}
 	}
