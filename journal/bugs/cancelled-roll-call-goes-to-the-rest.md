@@ -11,4 +11,6 @@ At the next start the order went to all the others. `start --wait queued` does t
 
 **Script.** `cases/bug-client-cancelled-roll-call-goes-to-the-rest`.
 
-Open.
+**Fix.** `Posts.Cancel` first takes back the duties of that post (`Withdraw`). The tally counts only those that had become messages.
+
+**Test.** `TestACancelledPostTakesBackWhatIsStillOwed`, `TestACancelledEndTakesBackWhatIsStillOwed`.

@@ -11,4 +11,8 @@ remark, and gave the newcomer the old list as a manager's word. His first post r
 
 **Script.** `cases/bug-team-restored-manager-gives-a-newcomer-an-old-list`.
 
-Open.
+**Fix.** Every change that sends the whole list waits for the present one, as a post does. A removal does not wait.
+
+**Cost.** A restored manager whom no member answers must run `team accept` before she adds anyone.
+
+**Test.** `TestARestoredManagerGivesNobodyHerOldList`.

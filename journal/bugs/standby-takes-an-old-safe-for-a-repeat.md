@@ -11,4 +11,9 @@ its standby in town got the first answer from the relays. It showed her as `safe
 
 **Script.** `cases/bug-client-standby-takes-an-old-safe-for-a-repeat`.
 
-Open.
+**Fix.** A caller that may have lost answers draws a number, its era, and puts it in each note. Only a note that brings it back ends the doubt. That also holds for a roll call that
+is recovered from the answers. A phone of 3.0.0 brings none back, so its note counts once it has acknowledged one of the new era.
+
+**Cost.** Up to 5 bytes a note. In a recovered roll call nobody is `safe` until her phone has had one more note, and has replied.
+
+**Test.** `TestAnAnswerFromBeforeARestoreMakesNobodySafe`.

@@ -12,4 +12,8 @@ The asker takes any answer as the end of its doubt, and the phone that gave it n
 
 **Script.** `cases/bug-team-waking-phone-vouches-for-an-old-list`.
 
-Open.
+**Fix.** A phone that has yet to read its mailbox, or to judge a member's news, stores the question and answers it afterwards.
+
+**Left.** A question that comes by stick or nearby is answered at once, since no end of that mail can be waited for.
+
+**Test.** `TestAWakingPhoneReadsItsMailBeforeItAnswersARestoredOne`.
