@@ -73,7 +73,9 @@ func (l *List) dropped(earlier *List, phone *card.Card) (missed []Miss) {
 				continue
 			}
 			answered := l.answered(e.Name, l.did[action{Demote, repeatedChanges}]...)
-			isLate := func(removal *Change) bool { return l.passesBy(removal) || slices.Contains(answered, removal.Hash().tag()) }
+			isLate := func(removal *Change) bool {
+				return l.passesBy(removal) || slices.Contains(answered, removal.Hash().tag())
+			}
 			m := Miss{e, c.Signer(), isSure && c.Card.Key == phone.Key && (isWhole || l.isAsRestated(e)), earlier.undoneBy(at, e.Name, isLate)}
 			// Another manager may be about to repeat a removal that it undoes, so it is signed again even if the list shows it.
 			if (!l.shows(e) || (m.Sure && m.Removals != nil)) && l.Manages(m.Signer) && !l.overrulesAnew(m, earlier) {
