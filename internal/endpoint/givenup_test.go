@@ -170,3 +170,18 @@ func TestARecoveryCountsNeitherATextThatWasGivenUpNorItsNotice(t *testing.T) {
 		t.Errorf("it finds %+v: %v", found, err)
 	}
 }
+
+func TestATextCanBeGivenUpTwiceAtOnce(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	from.Rate = 20_000
+	long := from.Send(to, 1<<20)
+	n.Await("its letter to go up the link", minute, func() bool { return to.Home()[0].Holds(long) })
+	n.On(from, func() {
+		for range 2 {
+			from.Endpoint.GiveUp(long.Outgoing().Pos, func(_ report.Outgoing, err error) { n.Must(err) })
+		}
+	})
+	long.GiveUp()
+	from.Rate = 0
+	sim.AwaitDelivered(n, from.Send(to, 100))
+}

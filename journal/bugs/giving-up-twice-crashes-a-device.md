@@ -11,4 +11,6 @@ By reading, the same follows a cancel by a mark, or an abandonment for damage. I
 
 **Script.** `cases/bug-record-giving-up-twice-crashes-a-device`.
 
-Open.
+**Fix.** `GiveUp` looks at the row too.
+
+**Test.** `TestATextCanBeGivenUpTwiceAtOnce`.

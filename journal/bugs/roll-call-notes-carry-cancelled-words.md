@@ -12,4 +12,7 @@ And a closing text that is queued behind a question is not among its `copies`, t
 
 **Scripts.** `cases/bug-client-cancelled-stand-down-arrives` and `cases/bug-client-stand-down-carries-a-cancelled-order`.
 
-Open.
+**Fix.** A row keeps the position of its closing message. While that is queued, or once it is cancelled, other notes to her speak as if the roll call were open. `close` sends it anew.
+A cancelled question takes the closing message with it.
+
+**Test.** `TestNoNoteCarriesACancelledEnd`, `TestNoEndCarriesACancelledQuestion`.

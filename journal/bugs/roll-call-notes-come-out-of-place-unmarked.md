@@ -12,4 +12,6 @@ and then the order, with a later time and no mark. Likewise a standby showed "Th
 
 **Scripts.** `cases/bug-client-order-asked-again-follows-its-correction` and `cases/bug-client-repeated-call-for-help-comes-unmarked`.
 
-Open.
+**Fix.** A quiet note that enters the inbox is marked `may_repeat` and `order_unknown`.
+
+**Test.** `TestWhatIsSaidAgainToANewPhoneIsMarked`.

@@ -61,6 +61,17 @@ func (s *Set) restateTo(name string) {
 	}
 }
 
+// repeatHelp is for a camp's member that has reached its relays. A call for help that was delivered nearby may be known only to a lost store,
+// and the next one cannot ask for what it has never heard of.
+func (s *Set) repeatHelp(c *call) {
+	if c.mine || !s.mends(c) {
+		return
+	}
+	if p := s.peer(c, c.caller); needsHelp(c, p) && !s.isUnderWay(p.pos) {
+		s.oweSparingly(duty{c.id, p.name})
+	}
+}
+
 // oweSparingly is for a duty that another device has caused. Two live copies of one phone each lose what the other
 // takes, and would otherwise ask for it as fast as the network allows.
 func (s *Set) oweSparingly(d duty) {

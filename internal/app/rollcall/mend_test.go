@@ -151,3 +151,39 @@ func TestAnAnswerFromBeforeARestoreMakesNobodySafe(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatIsSaidAgainToANewPhoneIsMarked(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Help)
+	expectMarks := func(d *sim.Device) {
+		s.Await("the message", 2*time.Minute, func() bool { return len(d.Endpoint.Inbox(0, 1)) == 1 })
+		if in := d.Endpoint.Inbox(0, 1)[0]; !in.MayRepeat || (!in.OrderUnknown && !in.Late) {
+			t.Errorf("%s has %+v", d, in)
+		}
+	}
+	s.replaceCaller()
+	expectMarks(s.caller)
+	s.her.Destroy()
+	s.her = s.her.Replace()
+	s.PublishCards(s.her.Card)
+	expectMarks(s.her)
+}
+
+func TestACallForHelpFromACampReachesAStandbyOnceHerPhoneConnects(t *testing.T) {
+	s := newScene(t)
+	camp := s.NewCamp(s.caller, s.her)
+	s.Run(10 * time.Second)
+	backup := sim.BackUpAndRestart(s.caller)
+	hers, his := camp.Isolate(s.her), camp.Isolate(s.caller)
+	s.Run(2 * time.Minute)
+	s.startAndAnswer(0, rollcall.Help)
+	s.caller.CutPower()
+	his.Heal()
+	apart := s.Confine(s.her)
+	s.ByCommand = true
+	s.caller.Restore(backup)
+	s.Run(time.Hour)
+	hers.Heal()
+	apart.Heal()
+	s.Await("her call for help", 2*time.Minute, func() bool { return s.row().State == rollcall.Help })
+}

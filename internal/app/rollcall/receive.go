@@ -43,6 +43,9 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	default:
 		news, isRepeat = s.takeFromAnswerer(m, n, by)
 	}
+	if news && field.Kind == label.RollCallNote { // it says again what a lost store may have shown, and later mail may be ahead of it
+		m.MayRepeat, m.OrderUnknown = true, !m.Late
+	}
 	if news {
 		field.Kind = label.RollCall
 	} else if isRepeat {

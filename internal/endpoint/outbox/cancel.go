@@ -37,7 +37,8 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 // GiveUp is Cancel, but it also ends a long text that has partly left, so that later mail need not wait for the rest.
 // Such a text is abandoned and not cancelled, since relays may have had all of it unseen.
 func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
-	if m := o.waiting[pos]; m != nil && pos <= o.synced && m.left && m.stage < acknowledged && m.holdsBack() {
+	row, _ := o.rowAt(pos) // a message that has ended waits until that is on disk
+	if m := o.waiting[pos]; m != nil && !row.Cancelled && pos <= o.synced && m.left && m.stage < acknowledged && m.holdsBack() {
 		o.endAsAbandoned(m)
 		o.reportGivenUp(m)
 		o.parts.GaveUp(m.row.Peer)
