@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -101,21 +102,36 @@ func TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim(t *testing
 }
 
 func TestAWakingPhoneReadsItsMailBeforeItAnswersARestoredOne(t *testing.T) {
-	w := startCrewOfTwoManagers(t)
-	w.ByCommand = true
-	backup := sim.BackUpAndRestart(w.b)
-	w.c.Kill()
-	w.save(w.manager, team.Update{Remove: just(w.c)})
-	w.awaitList(w.manager, w.b)
-	w.Run(sim.Soon)
-	w.manager.Kill()
-	w.a.Kill()
-	w.b.Restore(backup)
-	w.Run(sim.Soon)
-	w.c.Start()
-	w.Run(sim.Soon)
-	if w.tryPost(w.b) == nil && w.lists(w.b, w.c) {
-		t.Error("he posts to someone who was removed")
+	for _, wake := range []string{"long", "short"} {
+		t.Run(wake, func(t *testing.T) {
+			w := startCrewOfTwoManagers(t)
+			w.ByCommand = true
+			backup := sim.BackUpAndRestart(w.b)
+			w.c.Kill()
+			w.manager.Kill()
+			w.a.Kill()
+			w.b.Restore(backup)
+			w.Run(sim.Soon)
+			if wake == "short" { // it ends with only the question
+				w.c.Start()
+				w.Await("the question", minute, w.c.Endpoint.Teams().Busy)
+				w.On(w.c, func() { w.c.Endpoint.Sync(func() {}) })
+				w.Run(100 * time.Millisecond)
+				w.c.Kill()
+			}
+			removal := w.signAfter(w.list(w.b).Heads(), w.manager, team.Remove, w.c)
+			apart := w.Confine(w.b)
+			w.manager.Start()
+			w.queue(w.manager, w.c, append(w.list(w.b).Changes, removal)...)
+			w.Run(sim.Soon)
+			w.manager.Kill()
+			apart.Heal()
+			w.c.Start()
+			w.Run(minute)
+			if w.tryPost(w.b) == nil && w.lists(w.b, w.c) {
+				t.Error("he posts to someone who was removed")
+			}
+		})
 	}
 }
 

@@ -10,4 +10,6 @@
 
 **Script.** `cases/bug-client-closing-again-sends-the-cancelled-text`.
 
-Open.
+**Fix.** Closing again sends the text that is given then, or none, to those whose closing message was cancelled.
+
+**Test.** `TestNoNoteCarriesACancelledEnd`, `TestACancelledEndTakesBackWhatIsStillOwed`.

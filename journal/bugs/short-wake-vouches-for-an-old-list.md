@@ -11,4 +11,6 @@ with the old list, and the member's post reached the person who was removed.
 
 **Script.** `cases/bug-team-short-wake-vouches-for-an-old-list`.
 
-Open.
+**Fix.** A question that came from a relay waits until a reading has ended, in whatever run that is. No command hurries it.
+
+**Test.** `TestAWakingPhoneReadsItsMailBeforeItAnswersARestoredOne/short`.

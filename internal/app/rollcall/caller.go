@@ -180,34 +180,37 @@ func (p *peer) silent() bool {
 	return !p.revoked && p.state != Safe && (p.state != Help || p.doubt() != NoDoubt)
 }
 
-// Close tells everyone that a call is over. Answers are still taken. Closing it again tells only those whose message was cancelled.
+// Close tells everyone that a call is over. Answers are still taken. Closing it again is only for those whose closing message was cancelled.
 func (s *Set) Close(typed, text string) error {
 	c, err := s.findMine(typed)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case c.closedMs != 0 && (text == "" || text == c.closingText):
-		for _, p := range slices.Collect(s.peers(c, "")) {
-			if p.unclosed && !p.isUntold() {
-				s.owe(duty{c.id, p.name}, aloud)
-			}
+	}
+	var untold []string
+	for p := range s.peers(c, "") {
+		if c.closedMs == 0 || (p.unclosed && !p.isUntold()) {
+			untold = append(untold, p.name)
 		}
+	}
+	switch {
+	case c.closedMs == 0 || untold != nil:
+	case text == "" || text == c.closingText:
 		return nil
-	case c.closedMs != 0:
+	default:
 		return ErrEnded
 	}
 	if err := checkText(text); err != nil {
 		return err
 	}
-	if err := s.Outbox.MayAccept(len(text), max(c.rows(), 1)); err != nil {
+	if err := s.Outbox.MayAccept(len(text), max(len(untold), 1)); err != nil {
 		return err
 	}
-	c.closedMs, _ = s.nowMs()
-	c.closingText = text
+	now, _ := s.nowMs()
+	c.closedMs, c.closingText = cmp.Or(c.closedMs, now), text
 	s.save(c)
-	for _, p := range s.listing(c) {
-		s.settle(duty{c.id, p.name}) // the end takes its own place in her order
-		s.owe(duty{c.id, p.name}, aloud)
+	for _, name := range untold {
+		s.settle(duty{c.id, name}) // the end takes its own place in her order
+		s.owe(duty{c.id, name}, aloud)
 	}
 	return nil
 }

@@ -138,8 +138,8 @@ func TestNoNoteCarriesACancelledEnd(t *testing.T) {
 	away.Heal()
 	restate()
 	s.Never("her roll call ends", time.Minute, func() bool { return !s.at(s.her).Owed })
-	s.close("All clear")
-	s.wantInbox(s.her, "Are you safe?", "All clear")
+	s.close("Stay inside")
+	s.wantInbox(s.her, "Are you safe?", "Stay inside")
 }
 
 func TestNoEndCarriesACancelledQuestion(t *testing.T) {
@@ -190,4 +190,8 @@ func TestACancelledEndTakesBackWhatIsStillOwed(t *testing.T) {
 		s.caller.RollCalls.WentBack()
 	})
 	s.Never("her roll call ends", time.Minute, func() bool { return !s.at(s.her).Owed })
+	s.close("")
+	if s.wantInbox(s.her, "Are you safe?"); s.at(s.her).Owed {
+		t.Error("her roll call is still open")
+	}
 }

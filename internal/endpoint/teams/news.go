@@ -133,7 +133,7 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 	switch h := s.get(ref.ID); {
 	case h.state == report.Left:
 		s.noteGuide(h, from)
-	case len(packed) > 0 || (ref.Version == 0 && ref.Serial == 0 && s.mayLackNews(h)):
+	case len(packed) > 0 || (ref.Version == 0 && ref.Serial == 0 && s.mayLackNews(h, true)):
 		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), cameAt: s.env.Now()}
 		n.patient, n.inTime = s.links.Connected(), s.links.Connected() && slices.Contains(h.dismissed, from)
 		n.came = s.env.Keeper.Now().Truncate(time.Second)
@@ -154,11 +154,12 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 	}
 }
 
-// mayLackNews reports whether a change to a list may be waiting, here or at the relays. Whoever asks for any list at all will post
-// by the answer, so her question is stored as news with no changes, and answered after the rest.
-func (s *Set) mayLackNews(h *held) bool {
+// mayLackNews reports whether a change to a list may be waiting, here or else at the relays. Whoever asks for any list at all will post
+// by the answer, so her question is stored as news with no changes, and answered after the rest, in this run or a later one.
+func (s *Set) mayLackNews(h *held, atRelays bool) bool {
 	isChange := func(n *news) bool { return n.standing == unjudged && !n.isQuestion() && h.has(n.from) }
-	return h.open() && ((s.isManagedByAnother(h) && s.reading.running && !s.reading.caughtUp) || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange))
+	isUnread := atRelays && s.isManagedByAnother(h) && !s.reading.caughtUp
+	return h.open() && (isUnread || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange))
 }
 
 func (n *news) isQuestion() bool { return len(n.packed) == 0 }
@@ -293,6 +294,9 @@ func (s *Set) isDue(n *news) bool {
 
 // waits reports whether news still lacks something that it needs, and asks for that.
 func (s *Set) waits(n *news) bool {
+	if n.isQuestion() {
+		return s.mayLackNews(s.get(n.ref.ID), n.patient)
+	}
 	isStale := func(name string) bool {
 		at, found := s.lookedUpAt.Get(name)
 		return (!found || at < n.cameAt) && !s.isVouchedFor(name, n.came)
@@ -304,7 +308,6 @@ func (s *Set) waits(n *news) bool {
 	switch {
 	case !s.isPatient(n):
 		return false
-	case n.isQuestion() && s.mayLackNews(s.get(n.ref.ID)):
 	case n.needs.sender && isStale(n.from):
 		s.lookUp(n.from, n.from)
 	case !n.needs.reading || s.reading.caughtUp:
@@ -374,7 +377,7 @@ func (s *Set) lookUp(name, sender string) {
 func (s *Set) hurry(typed string) {
 	for _, h := range s.named(typed) {
 		for _, n := range s.newsOf(h.ref.ID) {
-			n.patient = false
+			n.patient = n.patient && n.isQuestion()
 		}
 		s.judgeAllBut(func(n *news) bool { return n.ref.ID != h.ref.ID || !h.has(n.from) }, 4*stepsATurn)
 	}
@@ -383,13 +386,13 @@ func (s *Set) hurry(typed string) {
 // Busy reports whether some news will be judged as soon as the relays have answered.
 func (s *Set) Busy() bool {
 	s.load()
-	return slices.ContainsFunc(s.kept, func(n *news) bool { return n.standing == unjudged })
+	return slices.ContainsFunc(s.kept, func(n *news) bool { return n.standing == unjudged && (!n.isQuestion() || s.links.Connected()) })
 }
 
 // Judging is Busy for one team. A stranger's news does not count, unless it may be the first list.
 func (s *Set) Judging(typed string) bool {
 	name, hasList := team.Name(typed), slices.ContainsFunc(s.named(typed), (*held).open)
 	return slices.ContainsFunc(s.kept, func(n *news) bool {
-		return n.standing == unjudged && isNamed(n.ref.ID, name) && (!hasList || s.get(n.ref.ID).has(n.from))
+		return n.standing == unjudged && !n.isQuestion() && isNamed(n.ref.ID, name) && (!hasList || s.get(n.ref.ID).has(n.from))
 	})
 }
