@@ -35,5 +35,13 @@ Nothing was run with the 200,000 and the million devices of K25 and K24.
 ## Open: K60
 
 A cell of 50,000 needs 42 s for its first handshakes, and `TestKnownEveryDeviceHasALinkAMinuteAfterAMassStart` allows 76 from the first start. Each refusal for every device adds 10 s, and a device starts with three calls.
-So only a device that called one relay at a time, by appointment, could pass. One lying relay could then keep any device waiting for a minute. That was not built.
+We tried having a device call one relay first, and keep to its appointments even while it has no link. The table gives the wait for the last device's first link, where the test allows a minute.
+
+| The other two relays are called after | As now | Keeping appointments |
+| --- | ---: | ---: |
+| at once | 330 s | 506 s |
+| 10 s | 461 s | 526 s |
+| 30 s | 340 s | 489 s |
+
+Each is one run. None helps, and each would let one dead or lying relay keep a device waiting, so none was kept. Why they do not help was not traced.
 A device gets the roster without a link, by datagram or from a mirror: `TestARosterReachesEveryDeviceDuringAMassStart`.
