@@ -4,8 +4,6 @@ A seed replays only at its commit.
 
 | Run | What happened | Cause |
 | --- | --- | --- |
-| `Random` 57000103 at 8a16b88d | A device banned an honest relay. | [Likely known](bugs/granted-chunks-get-an-honest-relay-banned.md) |
-| `Random` 62000118 | Saved mail waited for over two minutes. | A liar claimed to be mending its body, which is waited for for five. |
 | `Fickle` 34001206 at eaff3a64 | A device had not come to rest after two minutes. | It was giving its relays 240 key marks, at one a second. |
 | `Harsh` 34001197 at eaff3a64 | A message to the device's own name was needlessly marked as a possible repeat. | Not traced |
 | `Harsh` 32001755 at 1120191b | A recovered message's file stayed `pending`. | That is mended, but by reading `owesFiles` would still fail such a run. |
@@ -18,4 +16,3 @@ A seed replays only at its commit.
 ## Leads that nobody has followed
 
 - The first few key marks of a run are not confirmed. A running copy's repeated ack may hide a gap.
-- `merge` copies another relay's attachments, though it refuses its store.
