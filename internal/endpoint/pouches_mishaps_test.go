@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/deal"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // flicker gives the member its relays for a moment.
@@ -141,4 +142,27 @@ func TestPouchesBringADealOfBridges(t *testing.T) {
 	if ways := o.member.Status().Ways; ways.Bridges != 1 {
 		t.Errorf("the member has %+v", ways)
 	}
+}
+
+func TestANearbyAckThatFullRelaysRefusedIsGivenAgain(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	backup := sim.BackUpAndRestart(o.second)
+	o.courier.Kill() // or the sender would give it the letter too
+	order := o.member.Send(o.second, 100)
+	o.Await("the order", minute, func() bool { return order.Received })
+	o.member.Destroy()
+	o.courier.Start()
+	o.Run(minute)
+	for _, r := range o.second.Home() {
+		r.Disk.Capacity = r.Disk.Used() + 1<<20
+	}
+	o.trip()
+	o.trip()
+	for _, r := range o.second.Home() {
+		r.Disk.Capacity = world.NewDisk().Capacity
+	}
+	o.cut.Heal()
+	o.Run(5 * minute)
+	o.second.Restore(backup)
+	o.Await("the gap", 5*minute, func() bool { return len(o.second.Gaps()) > 0 })
 }

@@ -12,8 +12,6 @@ By reading, the acks of nearby mail go the same way.
 
 **Script.** `cases/bug-ways-a-cancel-in-a-pouch-is-forgotten`.
 
-**Fix.** A pouch asks about its first 128 marks, and each is forgotten only once two replies show it. Other answers need no such proof: an owner that lacks one still has its letter, or is shown it by its sender.
+**Fix.** A pouch asks about its marks, and each is forgotten only once two replies show it. [So is every other answer](a-nearby-ack-in-a-pouch-is-forgotten.md).
 
 **Test.** `TestACancelGoesInEachPouchUntilTwoRelaysHaveIt`.
-
-**Cost.** A device with more cancels than that repeats the rest in its next pouches.

@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -21,34 +20,6 @@ type cancelWait struct {
 // LeaveMark has the owners keep the device's ack of an id that names no message, for any later copy of the device to find.
 func (in *Inbox) LeaveMark(id wire.ID) {
 	in.unreported.add(subject{kind: wire.Acked, from: in.env.Identity.Name, ref: wire.Ref{ID: id}}, 0)
-}
-
-// QuestionsAboutMarks follow a pouch's answers, and ask the owners to show the first few marks among them.
-func (in *Inbox) QuestionsAboutMarks(acks []*wire.Acknowledge) (asks []*wire.Ask) {
-	const most = 8 * reportedAtOnce
-	var marks []wire.ID
-	for _, ack := range acks {
-		if id := ack.Answer.Ref.ID; id.IsMark() && len(marks) < most {
-			marks = append(marks, id)
-		}
-	}
-	for ids := range slices.Chunk(marks, reportedAtOnce) {
-		asks = append(asks, &wire.Ask{Question: in.env.Chance.Uint64(), From: in.env.Identity.Name, To: in.env.Identity.Name, IDs: ids})
-	}
-	return asks
-}
-
-// ReportedByPouch takes what each of two or three owners has said to a pouch. A mark is forgotten only if two show it.
-// Another answer that they lack comes up again, since they still have its letter, or its sender shows it to them.
-func (in *Inbox) ReportedByPouch(acks []*wire.Acknowledge, said [][]wire.Frame) {
-	in.reported(slices.DeleteFunc(acks, func(ack *wire.Acknowledge) bool {
-		if !ack.Answer.Ref.ID.IsMark() {
-			return false
-		}
-		shows := func(f wire.Frame) bool { reply, ok := f.(*wire.Reply); return ok && needsNoMore(reply, &ack.Answer) }
-		lacks := func(frames []wire.Frame) bool { return !slices.ContainsFunc(frames, shows) }
-		return len(slices.DeleteFunc(slices.Clone(said), lacks)) < 2
-	}))
 }
 
 // TellingCancels reports whether it is worth staying connected for the owners to store such marks.

@@ -45,12 +45,12 @@ type telling struct {
 	holders   map[*wire.Acknowledge][]roster.Key // for each answer that fewer than two owners have shown
 }
 
-// questions has one for each run of answers to the same sender.
-func (b *telling) questions() (asks []*wire.Ask) {
-	for i, ack := range b.acks {
+// questionsAbout has one for each run of answers to the same sender.
+func questionsAbout(acks []*wire.Acknowledge, number uint64) (asks []*wire.Ask) {
+	for i, ack := range acks {
 		a := &ack.Answer
-		if i == 0 || a.From != b.acks[i-1].Answer.From {
-			asks = append(asks, &wire.Ask{Question: b.question, From: a.From, To: a.To})
+		if i == 0 || a.From != acks[i-1].Answer.From {
+			asks = append(asks, &wire.Ask{Question: number, From: a.From, To: a.To})
 		}
 		last := asks[len(asks)-1]
 		last.IDs = append(last.IDs, a.Ref.ID)
@@ -130,7 +130,7 @@ func (u *unreported) send() {
 				link.Charge(budget.Retries, links.Cost(ack))
 			}
 			owner, _ := way.Owner()
-			for _, ask := range u.batch.questions() {
+			for _, ask := range questionsAbout(acks, u.batch.question) {
 				way.Send(ask)
 				u.batch.unreplied[owner]++
 			}
@@ -172,10 +172,17 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 // needsNoMore reports whether a reply shows its owner to have an answer. Replies list no refusals, but an owner
 // that lacks one brings the letter again.
 func needsNoMore(f *wire.Reply, a *wire.Answer) bool {
-	return a.Kind == wire.Refused || slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool {
-		return k.Answer.ToKey == a.ToKey && k.Answer.From == a.From && k.Answer.Ref.ID == a.Ref.ID
-	})
+	return a.Kind == wire.Refused || slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return shownAs(&k.Answer) == shownAs(a) })
 }
+
+// A shownAnswer is what all signings of one answer have in common.
+type shownAnswer struct {
+	key  wire.KeyID
+	from string
+	id   wire.ID
+}
+
+func shownAs(a *wire.Answer) shownAnswer { return shownAnswer{a.ToKey, a.From, a.Ref.ID} }
 
 // rest is the pause after a batch that two owners have confirmed. Acks wait in no relay's line, so key marks would
 // take a busy cell from its mail. They rest for many times as long as the batch was held up.
@@ -188,9 +195,44 @@ func (u *unreported) rest() time.Duration {
 	return min(times*max(heldUp, 0), keyMarkDelay)
 }
 
-// Unreported signs up to so many answers that the owners may lack, for a pouch, and calls done once they may leave.
-func (in *Inbox) Unreported(most int, done func([]*wire.Acknowledge)) {
-	in.unreported.sign(most, false, done)
+// Unreported signs up to so many answers that the owners may lack, for a pouch, and calls done once they may leave. Each batch
+// ends with the questions that make the owners show its answers.
+func (in *Inbox) Unreported(most int, done func(batches [][]wire.Frame)) {
+	in.unreported.sign(most, false, func(all []*wire.Acknowledge) {
+		var batches [][]wire.Frame
+		for acks := range slices.Chunk(all, reportedAtOnce) {
+			var batch []wire.Frame
+			for _, ack := range acks {
+				batch = append(batch, ack)
+			}
+			for _, ask := range questionsAbout(acks, in.env.Chance.Uint64()) {
+				batch = append(batch, ask)
+			}
+			batches = append(batches, batch)
+		}
+		done(batches)
+	})
+}
+
+// ReportedByPouch takes what each of two or three owners has said to a pouch. As on a link, an answer is forgotten only if two show it.
+func (in *Inbox) ReportedByPouch(acks []*wire.Acknowledge, said [][]wire.Frame) {
+	holders := make(map[shownAnswer]int)
+	for _, frames := range said {
+		shown := make(map[shownAnswer]bool)
+		for _, frame := range frames {
+			if f, isReply := frame.(*wire.Reply); isReply {
+				for _, kept := range f.Answers {
+					shown[shownAs(&kept.Answer)] = true
+				}
+			}
+		}
+		for a := range shown {
+			holders[a]++
+		}
+	}
+	in.reported(slices.DeleteFunc(acks, func(ack *wire.Acknowledge) bool {
+		return ack.Answer.Kind != wire.Refused && holders[shownAs(&ack.Answer)] < 2
+	}))
 }
 
 func (u *unreported) sign(most int, withKeyMarks bool, done func([]*wire.Acknowledge)) {

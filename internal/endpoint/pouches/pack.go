@@ -55,7 +55,7 @@ func (x *Service) gather(mayCarry func() bool, done func(*packing)) {
 			}
 		}
 	}
-	x.Inbox.Unreported(mostLetters, func(acks []*wire.Acknowledge) {
+	x.Inbox.Unreported(mostLetters, func(acks [][]wire.Frame) {
 		x.env.Store.Sync(func() {
 			p.load.Within(pouch.MaxEchoed, func() { p.addAcksAndQuestions(acks) })
 			p.echoed = len(p.load.Frames)
@@ -67,7 +67,7 @@ func (x *Service) gather(mayCarry func() bool, done func(*packing)) {
 	})
 }
 
-func (p *packing) addAcksAndQuestions(acks []*wire.Acknowledge) {
+func (p *packing) addAcksAndQuestions(acks [][]wire.Frame) {
 	for _, name := range p.namesToCheck() {
 		p.load.Add(&wire.Lookup{Name: name})
 	}
@@ -75,10 +75,10 @@ func (p *packing) addAcksAndQuestions(acks []*wire.Acknowledge) {
 		p.load.Add(survey)
 	}
 	p.askForParts()
-	asks := slices.Concat(p.log.withKeptQuestions(p.Inbox.Questions()), p.Outbox.Questions(), p.Inbox.QuestionsAboutMarks(acks))
+	asks := slices.Concat(p.log.withKeptQuestions(p.Inbox.Questions()), p.Outbox.Questions())
 	p.load.Within(p.load.Room*2/3, func() {
-		for _, ack := range acks {
-			p.load.Add(ack)
+		for _, batch := range acks {
+			p.load.Add(batch...)
 		}
 	})
 	// The pairs take turns, and each one's questions keep their order, since a letter waits for those before it.
