@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -29,4 +30,28 @@ func TestAGapIsSuspectedWhenBothEndsOfNearbyMailHaveLostTheirStores(t *testing.T
 			s.Failf("the gaps are %v", gaps)
 		}
 	})
+}
+
+func TestAGapIsReportedThoughItsNearbyAckReachesTheOwnersAfterTheRestore(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inCamp(t, sim.Config{Cells: 2}, 2, func(s *stage, c *sim.Camp, uplink *sim.Cut) {
+			a, b := s.Devices[0], s.Devices[1]
+			backup := sim.BackUpAndRestart(b)
+			s.awaitShown(report.Delivered, minute, a.Send(b, 100))
+			a.CutPower() // so that its upload does not get through when the uplink returns
+			s.Run(5 * minute)
+			s.ByCommand = true
+			b.Restore(backup)
+			uplink.Heal()
+			s.Sever(a, b)
+			s.Run(30 * minute)
+			if restarts {
+				b.Kill()
+			}
+			a.Start()
+			s.Run(minute)
+			b.Start()
+			s.Await("the gap", map[bool]time.Duration{false: 10 * minute, true: 20 * second}[restarts], func() bool { return len(b.Gaps()) > 0 })
+		})
+	}
 }

@@ -38,3 +38,58 @@ func TestAMemberHeedsOwnersThatKnowOfALaterPhoneThanItDoes(t *testing.T) {
 	from.Restore(backup)
 	n.Await("the restored sender to hear of it", 2*minute, isDelivered)
 }
+
+func TestMailThatAFormerPhoneTookNearbyIsMarkedAtTheNext(t *testing.T) {
+	for name, nearby := range map[string]bool{"through relays": false, "nearby": true} {
+		t.Run(name, func(t *testing.T) {
+			inCamp(t, sim.Config{Cells: 2}, 2, func(s *stage, c *sim.Camp, uplink *sim.Cut) {
+				from, lost := s.Devices[0], s.Devices[1]
+				read := from.Send(lost, 100)
+				s.awaitShown(report.Delivered, 5*second, read)
+				lost.Destroy()
+				unread := from.Send(lost, 100)
+				s.Run(second)
+				from.Kill()
+				next := lost.Replace()
+				s.PublishCards(next.Card)
+				uplink.Heal()
+				s.Run(minute)
+				if from.Kill(); nearby {
+					from.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+						if _, isUpload := f.(*wire.Upload); !isUpload {
+							l.Send(f)
+						}
+					}}).Layer
+				} else {
+					s.Sever(from, next)
+				}
+				from.Start()
+				s.AwaitReceived(3*minute, read, unread)
+				if got := next.Endpoint.Inbox(0, 2); !got[0].MayRepeat || got[1].MayRepeat || got[0].Nearby != nearby {
+					s.Failf("the next phone has %+v", got)
+				}
+				s.awaitShown(report.Delivered, minute, read, unread)
+			})
+		})
+	}
+}
+
+// Neither its sender nor a relay can tell such mail from mail that never came. See the threat model.
+func TestMailWhoseAckWasLostWithTheFormerPhoneComesToTheNext(t *testing.T) {
+	inCamp(t, sim.Config{Cells: 2}, 2, func(s *stage, c *sim.Camp, uplink *sim.Cut) {
+		from, lost := s.Devices[0], s.Devices[1]
+		lost.Kill()
+		lost.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+			if _, isAck := f.(*wire.Acknowledge); !isAck {
+				l.Send(f)
+			}
+		}}).Layer
+		lost.Start()
+		m := from.Send(lost, 100)
+		s.AwaitReceived(minute, m)
+		lost.Destroy()
+		s.PublishCards(lost.Replace().Card)
+		uplink.Heal()
+		s.AwaitReceived(3*minute, m)
+	})
+}

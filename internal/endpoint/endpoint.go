@@ -270,6 +270,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		},
 		Changed:  e.reportStatus,
 		Report:   e.outbox.Report,
+		InCamp:   func() bool { return !e.Camp().IsZero() },
 		Reported: e.outbox.TakeReport,
 		Post:     e.teams.TakePost,
 		TeamNews: e.teams.TakeNews,

@@ -1,8 +1,18 @@
 package endpoint
 
-import "tideline.example/driftwood/internal/protocol/label"
+import (
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
 
 // Inject sends a message with any field, as a changed program could.
 func (e *Endpoint) Inject(to string, body []byte, field label.Field) {
 	e.outbox.SendAutomatic([]string{to}, body, field)
+}
+
+// Bring has the device's relays push it a letter.
+func (e *Endpoint) Bring(f *wire.Deliver) {
+	for _, p := range e.links.Ranked() {
+		e.inbox.Received(p, f)
+	}
 }

@@ -68,15 +68,35 @@ func TestARecipientThatHasLostItsStoreKnowsAStandbysRepeat(t *testing.T) {
 	}
 }
 
-func TestABusyRecipientLeavesAMarkForEveryKey(t *testing.T) {
-	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+// tallyKeyMarks leaves out the marks of arrears, whose sums are 0, 1 and 2.
+func tallyKeyMarks(n *sim.Network) map[wire.ID]bool {
 	marks := make(map[wire.ID]bool)
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if ack, is := f.(*wire.Acknowledge); is && ack.Answer.Ref.ID.IsMark() && ack.Answer.RunSum != (wire.ID{}) {
+		if ack, is := f.(*wire.Acknowledge); is && ack.Answer.Ref.ID.IsMark() && !slices.Contains([]wire.ID{{0}, {1}, {2}}, ack.Answer.RunSum) {
 			marks[ack.Answer.Ref.ID] = true
 		}
 		return 0
 	})
+	return marks
+}
+
+func TestKeyMarksDoNotKeepThePaceOfALinkThatIsNoLongerThin(t *testing.T) {
+	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+	marks := tallyKeyMarks(n)
+	her.Kill()
+	const count = 240
+	mail := sim.SendSome(hq, her, count, 20)
+	n.AwaitSaved(minute, mail...)
+	her.Rate = 1500
+	her.Start()
+	n.AwaitReceived(10*minute, mail...)
+	her.Unthrottle()
+	n.Await("the marks", minute, func() bool { return len(marks) == count })
+}
+
+func TestABusyRecipientLeavesAMarkForEveryKey(t *testing.T) {
+	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+	marks := tallyKeyMarks(n)
 	const burst = 1000
 	n.AwaitReceived(minute, sim.SendSome(hq, her, burst, 20)...)
 	for range 90 {
@@ -87,4 +107,82 @@ func TestABusyRecipientLeavesAMarkForEveryKey(t *testing.T) {
 		t.Errorf("while mail kept coming, %d marks left", len(marks))
 	}
 	n.Await("the rest", minute, func() bool { return len(marks) == burst+90 })
+}
+
+func TestAKeyMarkThatFullRelaysRefusedIsGivenAgain(t *testing.T) {
+	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+	hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+	send := func() {
+		n.On(hq, func() {
+			hq.Endpoint.SendWith(her.Identity.Name, []byte("One truck"), report.Terms{Key: "order"}, func(_ report.Outgoing, err error) { n.Must(err) })
+		})
+		n.Run(5 * second)
+	}
+	delivered := func() bool { return hq.Status().Undelivered == 0 }
+	standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+	her.Kill()
+	send()
+	for _, r := range her.Home() {
+		r.Disk.Capacity = r.Disk.Used() + 1<<20
+	}
+	her.Start()
+	n.Await("its delivery", 10*second, delivered)
+	n.Run(second)
+	for _, r := range her.Home() {
+		r.Disk.Capacity = world.NewDisk().Capacity
+	}
+	n.Run(2 * minute)
+	her.Restore(hers)
+	hq.Restore(standby)
+	send()
+	n.Await("the repeat's delivery", 2*minute, delivered)
+	if got := her.Endpoint.Inbox(0, math.MaxInt); len(got) > 0 {
+		t.Errorf("she is shown %q again", got[0].Body)
+	}
+}
+
+func TestARepeatIsHiddenOrMarkedThoughItsKeyMarkWasLostWithTheStore(t *testing.T) {
+	for _, how := range []string{"restored", "put back", "replaced"} {
+		for _, awake := range []time.Duration{second, 2 * minute} {
+			t.Run(fmt.Sprint(how, " ", awake), func(t *testing.T) {
+				n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+				hq.Unwatched, her.Unwatched, n.ByCommand = true, true, how == "restored"
+				send := func(what string) {
+					for i := range 12 {
+						key := fmt.Sprint(what, i)
+						n.On(hq, func() {
+							hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+						})
+						n.Run(second / 10)
+					}
+					n.Await("their delivery", 2*minute, func() bool { return hq.Status().Undelivered == 0 })
+				}
+				standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+				send("earlier")
+				n.Run(2 * minute)
+				send("order")
+				n.Run(awake)
+				if how == "replaced" {
+					her.Destroy()
+					her = her.Replace()
+					her.Unwatched = true
+					n.PublishCards(her.Card)
+				} else {
+					her.Restore(hers)
+				}
+				n.Run(minute)
+				send("between") // her own arrears must not hide the lost store's
+				n.Run(2 * minute)
+				hq.Restore(standby)
+				send("order")
+				send("new")
+				for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {
+					isRepeat := strings.HasPrefix(string(m.Body), "order")
+					if isRepeat && !m.MayRepeat || !isRepeat && m.MayRepeat && awake > minute {
+						t.Errorf("%q is marked as a possible repeat: %v", m.Body, m.MayRepeat)
+					}
+				}
+			})
+		}
+	}
 }

@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -355,7 +356,7 @@ func TestAnOutageDoesNotCountAsTheOwnersSilence(t *testing.T) {
 		case *wire.Senders:
 			f.Items = nil // so that only the question can find the lost ack
 		case *wire.Ask:
-			if outage == nil {
+			if outage == nil && slices.Contains(f.IDs, recorded.Letter.ID) {
 				outage = n.Confine(to)
 				n.After(0, to.NetworkChanged)
 			}

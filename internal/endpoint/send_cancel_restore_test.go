@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -148,4 +149,43 @@ func TestARestoredSenderThatHearsNothingOfCancelsSendsItsQueue(t *testing.T) {
 	}
 	from.Restore(backup)
 	n.AwaitSaved(minute, order)
+}
+
+func TestACancelDoesNotWaitBehindKeyMarks(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	n.AwaitReceived(minute, sim.SendSome(to, from, 100, 20)...)
+	n.PublishCards(to.Revoke())
+	from.Send(to, 100) // by which its sender hears of that, so that the order cannot leave
+	n.Run(5 * second)
+	order := from.Send(to, 100)
+	n.Run(second)
+	for _, r := range from.Home() {
+		r.Disk.Latency = 300 * time.Millisecond // so that the marks rest for seconds
+	}
+	backup := sim.BackUpAndRestart(from)
+	n.Run(3 * second)
+	n.Must(cancel(from, order))
+	n.Run(second)
+	from.Restore(backup)
+	n.Await("the cancel to be found", 10*second, func() bool { return order.Outgoing().State == report.Cancelled })
+}
+
+func TestAFolderThatIsPutBackDoesNotSendWhatItsLostStoreCancelled(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	from.Kill()
+	cut := n.Confine(from)
+	from.Start()
+	order := from.Send(to, 100)
+	backup := sim.BackUpAndRestart(from)
+	n.Must(cancel(from, order))
+	cut.Heal()
+	n.Run(minute)
+	from.PutBack(backup) // after a reboot, the want of the time would hold the order back
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Settle()
+	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
+		t.Errorf("it is %v, and was received: %v", state, order.Received)
+	}
 }

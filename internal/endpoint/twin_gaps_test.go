@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // The survivor has taken mail of the same sender before, so its own acks are among those that the owners could list.
@@ -29,5 +31,42 @@ func TestTheCopyThatIsLeftReportsWhatTheOtherTook(t *testing.T) {
 			n.Confine(other)
 			n.Await("the gap", 3*minute, func() bool { return len(survivor.Endpoint.Gaps()) > known })
 		})
+	}
+}
+
+// An owner that missed an ack brings the other copy old mail again, which both have. That is then the last ack that owners list.
+func TestACopysAckOfARepeatHidesNoGap(t *testing.T) {
+	for left := range 2 {
+		for lost := range 2 {
+			t.Run(fmt.Sprint(left, lost), func(t *testing.T) {
+				n, from, to := sim.Script(t, sim.Config{Cells: 1})
+				var old *wire.Deliver
+				sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+					if deliver, is := f.(*wire.Deliver); is && old == nil {
+						old = deliver
+					}
+					return 0
+				})
+				sim.AwaitDelivered(n, from.Send(to, 100))
+				backup := sim.BackUpAndRestart(to)
+				n.Run(minute)
+				copies := []*sim.Device{to, to.Copy(backup)}
+				survivor, other := copies[left], copies[1-left]
+				n.Run(minute)
+				away := n.Confine(survivor)
+				for range lost {
+					m := from.Send(to, 100)
+					n.Await("the other copy to take it", 2*minute, func() bool { return m.Delivered })
+				}
+				n.On(other, func() { other.Endpoint.Bring(old) })
+				n.Run(sim.Soon)
+				away.Heal()
+				n.Confine(other)
+				n.Run(5 * minute)
+				if gaps := survivor.Endpoint.Gaps(); len(gaps) != lost {
+					t.Errorf("the gaps are %v", gaps)
+				}
+			})
+		}
 	}
 }

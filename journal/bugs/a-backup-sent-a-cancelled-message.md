@@ -12,7 +12,7 @@ A store that went back asks them about its unsaved mail before it uploads that. 
 **Cost.** A restored device's queue waits one round trip for each 16 messages, and about 20 s at most if its relays are silent. In a camp it also waits 20 s, once, for a link to them.
 The first fix did not, and an independent test of the clients had the order reach a neighbour while the uplink was still connecting.
 
-**What cannot be known.** A cancel that never left the lost phone. Nor can a device ask that has only a camp or a stick, or a copied folder that uploads it before it has found that it went back.
+**What cannot be known.** A cancel that never left the lost phone. Nor can a device ask that has only a camp or a stick, or a copied folder whose [first relay does not show](a-cancel-waited-behind-key-marks.md) that it went back.
 
 **Tests.** `TestARestoredSenderDoesNotSendWhatItsLostStoreCancelled` and `TestARestoredSenderThatHearsNothingOfCancelsSendsItsQueue`; `cancel_nearby_test.go` in `internal/endpoint`.
 

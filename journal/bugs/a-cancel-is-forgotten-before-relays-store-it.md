@@ -13,7 +13,7 @@ But `serveAsk` replies before the sync, and also when `TakeAnswer` has refused t
 **Script.** `cases/bug-order-a-cancel-is-forgotten-before-relays-store-it`.
 
 **Fix.** The device asks about every answer of a batch, and forgets each only once two owners have shown it. An owner shows answers only from disk.
-A relay of 3.0.0 still shows them a moment sooner. The first few key marks of a run go beside their messages' acks, and are not confirmed.
+A relay of 3.0.0 still shows them a moment sooner.
 
 **Tests.** `TestACancelIsToldAgainUntilTwoRelaysHaveIt`, `TestAnOwnerShowsAPhoneItsAnswerOnlyFromDisk`.
 

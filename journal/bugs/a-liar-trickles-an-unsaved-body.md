@@ -36,3 +36,4 @@ Any other is waited for for four minutes. `TestALiarBesideASilentOwnerCannotHold
 
 **Its cost.** That liar sends the very frames of an honest owner on a thin link, whose one cellmate is down while the other denies the body. No rule can tell the two apart. So with those two faults in one cell, a long text
 that needs over four minutes is now overtaken. Both messages are marked, and a gap is reported.
+`TestKnownASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace` has those steps, and `TestASavedBodyThatALiarDeniesBesideASilentOwnerStillComes` requires the marks.

@@ -10,6 +10,6 @@
 
 **A second fix.** A second restore, before the survey had run, forgot where the first had parted. An independent test of the fix found that (`cases/bug-order-a-second-restore-hides-a-gap`).
 
-**Cost.** Up to eight more rounds, and a needless `unsure` gap if the lost store answered more repeats than that. The survey after a twin has stopped does not look behind, since the two copies' serials are mixed.
+**Cost.** Up to eight more rounds, and a needless `unsure` gap if the lost store answered more repeats than that.
 
 **Test.** `TestAcksOfRepeatsHideNoGap`.

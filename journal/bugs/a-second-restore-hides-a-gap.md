@@ -12,4 +12,4 @@ By reading, `outliveTwin` gives no `others` at all, so a copy's repeat hides a g
 
 **Script.** `cases/bug-order-a-second-restore-hides-a-gap`.
 
-**Fix.** It is the second one of [the repeated ack](a-repeated-ack-hides-a-gap.md), which names the test. The case of a running copy has not been tried.
+**Fix.** It is the second one of [the repeated ack](a-repeated-ack-hides-a-gap.md), which names the test. [A running copy](a-copys-repeated-ack-hid-a-gap.md) has its own.

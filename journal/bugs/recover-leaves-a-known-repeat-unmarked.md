@@ -12,4 +12,10 @@ For the same reason it cannot see a former phone's key mark.
 
 **Script.** `cases/bug-record-recover-leaves-a-known-repeat-unmarked`.
 
-Open.
+`Harsh` 32001755 at 1120191b was the same bug, and had been thought mended. The recovered message's file also stayed `pending`, though the lost phone had fetched it.
+
+**Fix.** An owner says of each leftover letter whether it has an ack that does not count. If any that gives the letter says so, the message is marked `may_repeat`, and its files show as `lost` once two owners lack them.
+That needs one upgraded owner. A keyed message of a sender that has lost a store is always marked, since a recovery asks for no key marks.
+The simulation's `owesFiles` accepts `lost` only for a file that a former phone acknowledged, and that was never sent to this one.
+
+**Test.** `TestARecoveredMessageThatTheLostPhoneHadAcknowledgedIsMarked`.

@@ -12,4 +12,19 @@ Seven are shown again under new ids, with no mark. After a wake of a minute, non
 
 **Script.** `cases/bug-record-short-wake-leaves-no-key-marks`, and the same with `RESTORE=1`.
 
-Open.
+**Fix.** A missing mark proves nothing if the lost store was in arrears (`endpoint/inbox/arrears.go`). A device says so to its owners before it puts off a sender's marks, and takes that back once two have them all.
+A successor that is shown such arrears, and no later payment, marks each of that sender's keyed messages `may_repeat`, unless it can hide it.
+
+The marks that leave at once were never confirmed, so full disks lost them. They are now also given again until two owners show them.
+
+**Tests.** `TestARepeatIsHiddenOrMarkedThoughItsKeyMarkWasLostWithTheStore` and `TestAKeyMarkThatFullRelaysRefusedIsGivenAgain`.
+
+**Cost.** Two more acks for each sender's burst, and a second giving of each mark that left at once. After a loss in arrears, new keyed mail from that sender has the mark for 30 days, if that sender has ever lost a store too.
+
+**What is left.** A phone that is restored twice within 30 days may replace the second store's arrears with its own, and pay them.
+
+| Also considered | Why not |
+| --- | --- |
+| Send every mark before its ack | That was tried before. It cut a flooded cell's rate, and halved the acks of a pouch. |
+| Confirm each mark of arrears at once | Two flood tests of the relay failed. On a link it now goes to one owner, and is confirmed with the key marks. |
+| Mark every keyed message whenever both ends have lost a store | `Forgetful` stays for good, so each new phone would mark a month of such a sender's mail. |

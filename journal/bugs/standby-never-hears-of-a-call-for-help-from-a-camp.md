@@ -13,4 +13,10 @@ Acks that were given nearby reach the relays later, with her phone.
 
 **Script.** `cases/bug-client-standby-never-hears-of-a-call-for-help-from-a-camp`.
 
-Open.
+**Fix.** For 30 days, a restored device that has a camp's code asks again: at each start, and after waits that grow from 30 s to 10 minutes. The gap then brings the call back.
+
+**Cost.** Each time, its owners list one ack for each of its correspondents, in the share of the link that polls have.
+
+**What is left.** A backup from before the device joined the camp asks again only once it has the code, from its next start.
+
+**Test.** `TestAGapIsReportedThoughItsNearbyAckReachesTheOwnersAfterTheRestore`.

@@ -104,9 +104,9 @@ func (f *Fetcher) Answered(id wire.ID, kind wire.AnswerKind) Claim {
 	return claim
 }
 
-// AnsweredByFormer is Answered for a blob that a former phone's backup shows as fetched. A claim that is owed now outweighs that.
-func (f *Fetcher) AnsweredByFormer(b wire.Blob) {
-	if w := f.wants[b]; w != nil && len(w.claims) == 0 {
+// AnsweredByFormer is Answered for a blob of a message that a former phone has had. Another message's claim outweighs that.
+func (f *Fetcher) AnsweredByFormer(b wire.Blob, message wire.ID) {
+	if w := f.wants[b]; w != nil && !slices.ContainsFunc(w.claims, func(c Claim) bool { return c.Message != message }) {
 		w.answered = true
 		f.save(w)
 	}

@@ -85,6 +85,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 	if h := in.queues[l.From].find(ref); h != nil {
 		in.accountRepeat(way, f, first, true)
 		h.behind = h.behind || f.Behind
+		in.noteAcked(h, f)
 		in.heardAgain(h, way, true)
 		return
 	}
@@ -108,6 +109,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 	default:
 		h := &held{letter: l, ref: ref, from: from, behind: f.Behind, ways: []carrier{{Way: way}}, since: in.env.Now()}
 		h.followsUnknown = l.Follows != wire.ShortID{} && !in.ledger.knowsStart(l.From, l.Follows)
+		in.noteAcked(h, f)
 		in.open(h)
 		if h.contents != unknownForm { // or a thief's could prolong the wait for earlier mail
 			in.arrivedAt = in.env.Now()
@@ -120,6 +122,11 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 			way.Account(f, links.Needed)
 		}
 	}
+}
+
+// noteAcked takes the word that a former phone has had a letter's message. That needs no proof, since it only adds a mark.
+func (in *Inbox) noteAcked(h *held, f *wire.Deliver) {
+	h.formerAcked = h.formerAcked || (f.Acked && h.letter.Again && in.history.breaks > 0)
 }
 
 // learnEnds takes the records by which a letter's sender has been revoked or replaced. What it has saved still

@@ -28,7 +28,7 @@ type inquiry struct {
 	predecessorHad bool
 	replies        map[roster.Key]reply
 	formers        map[ownerAndID][]wire.Answer // the true acks by earlier phones of this name that each owner counts
-	// formerAcked says that some owner has an earlier phone's ack of the message, whether or not that counts.
+	// formerAcked says that some owner, or its sender, has an earlier phone's ack of the message, whether or not that counts.
 	formerAcked bool
 	// lastLists has each owner's latest listing, even while it is being asked again.
 	lastLists map[roster.Key]*listing

@@ -111,7 +111,7 @@ func (in *Inbox) addAwaited(a *Awaited) {
 	}
 	in.Add(m)
 	for _, b := range a.fetched {
-		in.files.AnsweredByFormer(b)
+		in.files.AnsweredByFormer(b, a.id())
 	}
 	in.Review(m.Peer)
 }

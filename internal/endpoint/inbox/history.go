@@ -52,6 +52,7 @@ type past struct {
 	inherited                uint64 // the position of the last message that an earlier release took
 
 	twinSplit wire.Serial // where its latest leap had ended when a twin was first seen; zero with no twin
+	twinFrom  wire.Serial // and where that run's first leap had begun
 
 	// timeRegained is when the relays first told the time after the last timeStamp that lacked it. It is unstamped until they have.
 	timeRegained wire.Date
@@ -84,6 +85,9 @@ func (p *past) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		p.timeRegained.Code(c)
+	}
+	if c.More() {
+		p.twinFrom.Code(c)
 	}
 }
 
@@ -171,6 +175,7 @@ func (h *History) rollBack(at fork, reused bool) {
 	h.learnedNow, h.vigilUntil = true, h.in.env.Now()+timers.Vigil
 	h.breakOff(reused)
 	h.in.lost.begin(at)
+	h.in.unreported.disownArrears()
 	h.in.files.checkAgain()
 }
 

@@ -45,6 +45,7 @@ type Hooks struct {
 	WentBack func()                            // another store has run under the device's key, or under its name
 	Changed  func()                            // the device's status may have changed
 	Report   func(to string, r label.Report)   // tell a sender what became of its message
+	InCamp   func() bool                       // the device has a camp's code
 	Reported func(from string, r label.Report) // a recipient has told this device
 
 	Post     func(from string, ref team.Ref) (unlisted, private bool)
@@ -100,7 +101,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 		synced:   parts.Counts.Inbox(),
 	}
 	in.history, in.answers, in.files = loadHistory(in), newAnswers(in), newFiles(in, parts.Shelf)
-	in.unreported, in.carriedReplies = unreported{in: in}, recent.New[carriedReplyKey, carriedReplies](1<<15)
+	in.unreported, in.carriedReplies = unreported{in: in, inArrears: make(map[wire.ID]bool)}, recent.New[carriedReplyKey, carriedReplies](1<<15)
 	in.lost, in.stranded = loadLostSurvey(in), &survey{in: in, stranded: true}
 	record.Get(env.Store, runsKey, &in.runs)
 	return in
@@ -110,6 +111,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 func (in *Inbox) Start() {
 	in.serials.start(in.now(), in.env.Chance, in.counts.Inbox())
 	in.history.start()
+	in.lost.repeatAfter(0)
 	in.files.resumeJudging()
 	in.expiry.AwaitRelays(in.links.ClockOffset, in.revealed)
 }

@@ -20,6 +20,8 @@ type keyMark struct {
 	id       wire.ID
 	resent   bool      // its sender may not know which keys it has used
 	lostSums []wire.ID // of this device's own marks with that id, as owners have shown them
+
+	lostArrears []wire.Answer // see arrears.go
 }
 
 // readKeyMark follows the opening of a letter.
@@ -31,7 +33,7 @@ func (h *held) readKeyMark() {
 	sum := sha256.Sum256(append([]byte("driftwood/3 used key\x00"), tag[:]...))
 	h.keyMark.id, h.keyMark.resent = wire.MarkOf(wire.StartID(sum[:])), h.letter.Break || h.message.Fields.Has(label.Forgetful)
 	if h.keyMark.resent {
-		h.askAbout([]wire.ID{h.keyMark.id})
+		h.askAbout(append(arrearsIDs(h.letter.From), h.keyMark.id))
 	}
 }
 
@@ -39,9 +41,15 @@ func (h *held) readKeyMark() {
 func (in *Inbox) mayBeResentToAnother(h *held) bool { return h.keyMark.resent && in.history.wary() }
 
 func (in *Inbox) noteKeyMarks(h *held, f *wire.Reply) {
+	if !h.keyMark.resent {
+		return
+	}
 	for _, kept := range f.Answers {
 		a, mark := &kept.Answer, &h.keyMark
-		if mark.resent && a.Ref.ID == mark.id && !slices.Contains(mark.lostSums, a.RunSum) && in.isOwn(a) {
+		if a.Ref.ID.IsMark() && !slices.Contains(mark.lostArrears, *a) && in.isOfLostArrears(h.letter.From, a) {
+			mark.lostArrears = append(mark.lostArrears, *a)
+		}
+		if a.Ref.ID == mark.id && !slices.Contains(mark.lostSums, a.RunSum) && in.isOwn(a) {
 			mark.lostSums = append(mark.lostSums, a.RunSum)
 		}
 	}
@@ -58,14 +66,16 @@ func (in *Inbox) lostStoreShowed(h *held) bool {
 		in.reportLost(from, false)
 		return true
 	}
-	if in.formerAcks(h, h.keyMark.id) != nil && in.formerAcks(h, h.ref.ID) == nil { // or it has come again only for its files
+	mayBeUsed := (h.keyMark.resent && in.wasInArrears(h)) || in.formerAcks(h, h.keyMark.id) != nil
+	if mayBeUsed && in.formerAcks(h, h.ref.ID) == nil { // or it has come again only for its files
 		h.message.MayRepeat = true
 	}
 	in.unreported.leaveKeyMark(subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: h.keyMark.id}, sum: sum}, h.carriers())
 	return false
 }
 
-// A device sends a few marks at once. The rest follow later, at the pace of retries, so that they take little from a backlog or a busy cell.
+// A device sends a few marks at once. All are given later, at the pace of retries, until two owners show them. So they take little from a
+// backlog or a busy cell.
 const (
 	keyMarksAtOnce = 4
 	keyMarkGap     = 5 * time.Second
@@ -78,7 +88,8 @@ func (u *unreported) leaveKeyMark(mark subject, carriers []Way) {
 		// The message's own ack leaves first, and has the later serial, so that it is the one which owners show to a store that went back.
 		in.answers.sign(mark)
 		in.answers.afterCommit(func() { in.answers.give(mark, 0, links) })
-		return
+	} else {
+		u.fallBehind(mark.from, links)
 	}
 	record.Put(in.env.Store, mark.unreportedKey(), &unreportedRow{subject: mark})
 	u.later.NoLater(in.env.Host, in.env.Now()+keyMarkDelay, func() {

@@ -41,8 +41,9 @@ func (in *Inbox) OpenLeftover(way Way, f *wire.Deliver, keys *grants.FormerKeys)
 		return nil
 	}
 	h := &held{letter: l, ref: letter.RefOf(l), from: from, message: in.messageOf(l, salt, text), ways: []carrier{{Way: way}}, since: in.env.Now()}
-	h.message.Peer = l.From
+	h.message.Peer, h.formerAcked = l.From, f.Acked
 	h.readKeyMark()
+	h.message.MayRepeat = f.Acked || h.keyMark.resent // a recovery does not ask for the former phone's key marks
 	in.readNotice(h)
 	return &Leftover{in, h}
 }
@@ -68,6 +69,11 @@ func (o *Leftover) Take() Taking {
 	resent := in.absorbResend(h)
 	if in.take(&queue{name: name}, h, !resent); resent {
 		return HadAlready
+	}
+	for _, b := range h.message.Fields.Blobs() {
+		if h.formerAcked {
+			in.files.AnsweredByFormer(b, h.ref.ID)
+		}
 	}
 	from := in.ledger.correspondent(name)
 	from.lastTicked, from.protected = false, false // the backup still has its key

@@ -340,6 +340,16 @@ func TestAnUnshownLetterLendsNoProofThatItLacks(t *testing.T) {
 	r.hasUnplaced("order")
 }
 
+func TestAnUnshownNoticeLendsNoProofThatItLacks(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.comes(bilal.writes("correction"))
+	notice := bilal.givesUp(wire.ID{1}, offline(1))
+	r.comes(notice, bilal.writes("order", after(notice), offline(2)))
+	r.has("correction", "order")
+	r.hasUnplaced("order")
+}
+
 func (w *writer) givesUp(text wire.ID, marks ...mark) *wire.Deliver {
 	fields := label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, new(label.Report))}, {Kind: label.GivenUp, Value: text[:]}}
 	return w.seals(label.Label{Fields: fields}, marks...)

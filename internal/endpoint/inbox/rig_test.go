@@ -105,8 +105,8 @@ func (r *rig) assemble() {
 		Index:  index.New(r.Env, counts, index.Hooks{Incoming: func(pos uint64) (report.Incoming, bool) { return in.Find(pos) }}),
 	}, Hooks{
 		WentBack: func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}, Gap: func(string) {},
-		Reported: func(string, label.Report) {},
-		Taking:   func(*rows.Message, wire.KeyID) {}, RollCall: func(*rows.Message) (none report.RollCallMark) { return none },
+		Reported: func(string, label.Report) {}, InCamp: func() bool { return false },
+		Taking: func(*rows.Message, wire.KeyID) {}, RollCall: func(*rows.Message) (none report.RollCallMark) { return none },
 	})
 	r.in = in
 	in.UseLegacy(r.legacy)

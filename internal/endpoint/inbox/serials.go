@@ -34,6 +34,7 @@ type serials struct {
 	current, previous wire.StartID
 
 	startedAt uint64      // the inbox's position; not stored
+	leaptFrom wire.Serial // the start of this run's first leap; not stored
 	leaptTo   wire.Serial // the end of this run's latest leap; not stored
 	unsaved   bool
 }
@@ -89,9 +90,9 @@ func (s *serials) start(now wire.Date, chance host.Chance, position uint64) {
 	for i := range s.current {
 		s.current[i] = byte(chance.Uint32())
 	}
-	first := s.last + 1
+	s.leaptFrom = s.last + 1
 	s.leapPast(0, now, chance)
-	s.leaps = append(s.leaps, leap{Leap: wire.Leap{First: first, Last: s.last}, position: position})
+	s.leaps = append(s.leaps, leap{Leap: wire.Leap{First: s.leaptFrom, Last: s.last}, position: position})
 	if len(s.leaps) > mostLeaps {
 		s.dropOne()
 	}

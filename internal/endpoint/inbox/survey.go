@@ -3,6 +3,7 @@ package inbox
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -30,9 +31,10 @@ type survey struct {
 	then  wire.Leap // those to look among afterwards, if any
 	pages []page
 
-	others  wire.Serial // as in a fork
-	hidden  wire.Serial // the highest ack of this round that may hide a gap; see lookBehind
-	descent uint64      // how many rounds have looked behind such acks
+	others     wire.Serial // as in a fork
+	thenOthers wire.Serial // likewise, for then
+	hidden     wire.Serial // the highest ack of this round that may hide a gap; see lookBehind
+	descent    uint64      // how many rounds have looked behind such acks, or repeated the whole
 
 	asked   Way // that was asked last, until it replies
 	unheard int // questions in a row
@@ -41,6 +43,9 @@ type survey struct {
 	place   budget.Place
 	again   host.Alarm // for the next look at the lists that can grow
 	looks   int        // in this run
+
+	nextRepeat host.Alarm // see repeatAfter
+	repeats    int        // in this run
 }
 
 // A page says how far one owner's list has been gone through.
@@ -75,6 +80,9 @@ func (s *survey) Code(c *wire.Coder) {
 		s.hidden.Code(c)
 		c.Uint(&s.descent)
 	}
+	if c.More() {
+		s.thenOthers.Code(c)
+	}
 }
 
 func loadLostSurvey(in *Inbox) *survey {
@@ -93,7 +101,7 @@ func (s *survey) save() {
 // begin starts afresh, and takes in what an earlier survey had left to do.
 func (s *survey) begin(at fork) {
 	lost := at.lost
-	s.others, s.hidden, s.descent = cmp.Or(s.others, at.others), 0, 0
+	s.others, s.hidden, s.descent, s.repeats = cmp.Or(s.others, at.others), 0, 0, 0
 	if s.lost != (wire.Leap{}) {
 		lost = wire.Leap{First: min(lost.First, s.lost.First), Last: max(lost.Last, s.lost.Last)}
 	}
@@ -170,11 +178,27 @@ func (s *survey) endRound() {
 	if s.hidden > s.others {
 		s.lost, s.descent = wire.Leap{First: s.others, Last: s.hidden - 1}, s.descent+1
 	} else {
-		s.lost, s.then, s.others = s.then, wire.Leap{}, 0
+		s.lost, s.others, s.then, s.thenOthers = s.then, s.thenOthers, wire.Leap{}, 0
 	}
 	s.hidden, s.pages, s.unheard = 0, nil, 0
 	s.save()
 	s.resume()
+	s.repeatAfter(pace.Backoff(timers.FirstResurvey, s.repeats, timers.Resurvey))
+}
+
+// repeatAfter has a camp's member that went back ask again. The lost store's acks of nearby mail reach the owners only
+// when their senders next do.
+func (s *survey) repeatAfter(wait time.Duration) {
+	in := s.in
+	if in.history.rollbacks == 0 || !in.history.wary() {
+		return
+	}
+	in.env.After(&s.nextRepeat, wait, func() {
+		if !s.needed() && in.hooks.InCamp() {
+			s.lost, s.descent, s.repeats = wire.Leap{First: 1, Last: in.serials.noted}, s.descent+1, s.repeats+1
+			s.resume()
+		}
+	})
 }
 
 // lookBehind follows a name's last ack. If the lost store gave that to a message which this one has too, it was answering a

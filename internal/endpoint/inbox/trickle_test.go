@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
+	"tideline.example/driftwood/internal/testkit/known"
 )
 
 // A bodyHolder is an owner's end of the transfer of one large body.
@@ -136,6 +137,37 @@ func TestASavedBodyIsWaitedForOnTheThinnestLink(t *testing.T) {
 			r.Expect(r.placeOfNew() == 1, "the later letter is at %d", r.placeOfNew())
 		})
 	}
+}
+
+// denyASavedBody has one owner bring a body on the thinnest link, while a liar denies it and the third is down.
+func denyASavedBody(r *rig, until func() bool) {
+	list, holders := bodyBeforeABreak(r)
+	source, liar := holders[0], holders[1]
+	source.chunkTime = 5 * second
+	for began := r.Now(); !until() && r.Now() < began+time.Hour; r.wait(100 * milli) {
+		source.replies(list)
+		source.serve(blob.PageChunks)
+		liar.replies(list)
+		liar.serve(0)
+	}
+}
+
+func TestKnownASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace(t *testing.T) {
+	known.Bug(t, "With two bad relays in a cell, a long text can be overtaken", "the later letter is at 0")
+	r := start(t)
+	denyASavedBody(r, func() bool { return r.placeOfNew() >= 0 })
+	r.Expect(r.placeOfNew() == 1, "the later letter is at %d", r.placeOfNew())
+}
+
+func TestASavedBodyThatALiarDeniesBesideASilentOwnerStillComes(t *testing.T) {
+	r := start(t)
+	denyASavedBody(r, func() bool { return len(r.in.List(0, 2)) == 2 })
+	got := r.in.List(0, 2)
+	if len(got) != 2 {
+		t.Fatalf("%d messages have come", len(got))
+	}
+	isMarked := got[0].OrderUnknown && got[1].Late && len(r.in.Gaps()) == 1
+	r.Expect(r.placeOfNew() == 1 || isMarked, "the text was overtaken, and that is not marked and reported")
 }
 
 // handOut has one owner list earlier letters and bring one after each pause. The second lists none, and the third is down.

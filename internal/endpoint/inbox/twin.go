@@ -20,19 +20,20 @@ func (h *History) isOnlyStore() bool {
 // seeTwin follows each sign of a twin.
 func (h *History) seeTwin() {
 	if !h.Twinned() {
-		h.twinSplit = max(h.in.serials.leaptTo, 1)
+		h.twinSplit, h.twinFrom = max(h.in.serials.leaptTo, 1), h.in.serials.leaptFrom
 		h.save()
 	}
 	h.in.env.After(&h.twinGone, timers.TwinGone, h.outliveTwin)
 }
 
 // outliveTwin surveys each side of the split by itself. An owner lists only the highest ack of each name, so this
-// store's own would hide those of a twin that had started before it.
+// store's own would hide those of a twin that had started before it. On each side it looks behind the acks that this store cannot have given.
 func (h *History) outliveTwin() {
 	in, split := h.in, h.twinSplit
 	h.twinSplit = 0
-	in.serials.note(in.serials.last+1, in.now(), in.env.Chance)
-	in.lost.then = wire.Leap{First: 1, Last: split}
-	h.rollBack(fork{lost: wire.Leap{First: split + 1, Last: in.serials.last}}, false)
+	unused := in.serials.last + 1
+	in.serials.note(unused, in.now(), in.env.Chance)
+	in.lost.then, in.lost.thenOthers = wire.Leap{First: 1, Last: split}, h.twinFrom
+	h.rollBack(fork{lost: wire.Leap{First: split + 1, Last: in.serials.last}, others: unused}, false)
 	h.announce()
 }

@@ -28,18 +28,22 @@ type unreported struct {
 
 	cancels cancelWait
 
-	batch telling
-	tries int
-	alarm host.Alarm
+	batch     telling
+	tries     int
+	alarm     host.Alarm
+	busyUntil time.Duration // a new answer waits so long for the replies about earlier ones
 
-	keyMarks pace.Ration // see leaveKeyMark
-	later    host.Alarm
+	keyMarks     pace.Ration // see leaveKeyMark
+	restingUntil time.Duration
+	later        host.Alarm
+	inArrears    map[wire.ID]bool // the marks of arrears that this run has made, and has yet to sign as paid
 }
 
 // A telling is the batch of answers that were sent last. Questions about them followed on each link.
 type telling struct {
 	acks      []*wire.Acknowledge
 	sentAt    time.Duration
+	cost      int // in bytes, to all the owners
 	question  uint64
 	unreplied map[roster.Key]int                 // how many of those questions each owner has yet to answer
 	holders   map[*wire.Acknowledge][]roster.Key // for each answer that fewer than two owners have shown
@@ -77,9 +81,14 @@ func (r *unreportedRow) Code(c *wire.Coder) {
 // keyMarkRows sorts behind every name. A keyMark waits there for a link, since in a pouch it would take an ack's place.
 const keyMarkRows = 0xff
 
+func (s subject) isKeyMark() bool { return s.ref.ID.IsMark() && s.sum != wire.ID{} }
+
 func (s subject) unreportedKey() []byte {
-	if id := s.ref.ID; id.IsMark() && s.sum != (wire.ID{}) {
-		return append([]byte{rows.UnreportedTable, keyMarkRows}, id[len(id)-len(wire.StartID{}):]...)
+	switch name := s.ref.ID[len(s.ref.ID)-len(wire.StartID{}):]; {
+	case s.sum == paid:
+		return slices.Concat(paidRows, name)
+	case s.isKeyMark():
+		return append([]byte{rows.UnreportedTable, keyMarkRows}, name...)
 	}
 	return s.ref.Append(rows.NamePrefix(rows.UnreportedTable, s.from))
 }
@@ -91,13 +100,16 @@ func mayMissOwners(kind wire.AnswerKind, ways []Way) bool {
 	return carried && (kind >= wire.FileCame || !slices.ContainsFunc(ways, isLink))
 }
 
+// add never lets an answer wait for key marks, since the store may be lost at any moment.
 func (u *unreported) add(s subject, date wire.Date) {
-	record.Put(u.in.env.Store, s.unreportedKey(), &unreportedRow{s, date})
+	env := u.in.env
+	record.Put(env.Store, s.unreportedKey(), &unreportedRow{s, date})
 	u.none = false
-	u.resume()
+	u.reviewCancels(false)
+	u.alarm.NoLater(env.Host, max(env.Now(), u.busyUntil), u.send)
 }
 
-// resume follows a new row or path.
+// resume follows a new path, or key marks that have become due.
 func (u *unreported) resume() {
 	if !u.none {
 		u.reviewCancels(false)
@@ -116,11 +128,25 @@ func (u *unreported) send() {
 		in.env.After(&u.alarm, wait, u.send)
 		return
 	}
-	u.sign(reportedAtOnce, true, func(acks []*wire.Acknowledge) {
-		if len(acks) == 0 {
-			return
-		}
-		u.batch = telling{acks, in.env.Now(), in.env.Chance.Uint64(), make(map[roster.Key]int), make(map[*wire.Acknowledge][]roster.Key)}
+	now, owed := in.env.Now(), u.answersOwed(reportedAtOnce)
+	if len(owed) == 0 && now < u.restingUntil {
+		u.alarm.Set(in.env.Host, u.restingUntil, u.send)
+		return
+	}
+	timeout := timers.FirstPoll + 4*link.RetryTimeout()
+	retryAt := now + pace.Backoff(timeout, u.tries, time.Hour)
+	if len(owed) > 0 {
+		u.busyUntil = now + timeout
+	} else if owed = u.keyMarksOwed(); len(owed) > 0 {
+		u.restingUntil = retryAt
+	} else {
+		u.none = true
+		return
+	}
+	u.tries++
+	u.alarm.Set(in.env.Host, retryAt, u.send)
+	u.sign(owed, func(acks []*wire.Acknowledge) {
+		u.batch = telling{acks, in.env.Now(), 0, in.env.Chance.Uint64(), make(map[roster.Key]int), make(map[*wire.Acknowledge][]roster.Key)}
 		for _, ack := range acks {
 			u.batch.holders[ack] = nil
 		}
@@ -128,6 +154,7 @@ func (u *unreported) send() {
 			for _, ack := range acks {
 				way.Send(ack)
 				link.Charge(budget.Retries, links.Cost(ack))
+				u.batch.cost += links.Cost(ack)
 			}
 			owner, _ := way.Owner()
 			for _, ask := range questionsAbout(acks, u.batch.question) {
@@ -136,10 +163,6 @@ func (u *unreported) send() {
 			}
 		}
 	})
-	if !u.none {
-		in.env.After(&u.alarm, pace.Backoff(timers.FirstPoll+4*link.RetryTimeout(), u.tries, time.Hour), u.send)
-		u.tries++
-	}
 }
 
 // takeReply forgets each answer that two owners have shown. It reports whether the reply was awaited.
@@ -163,8 +186,12 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 	}
 	u.in.reported(stored)
 	if len(stored) > 0 && len(b.holders) == 0 {
-		u.tries = 0
-		u.in.env.After(&u.alarm, u.rest(), u.send)
+		if subjectOf(stored[0]).isKeyMark() {
+			u.restingUntil = u.in.env.Now() + u.rest()
+		}
+		u.refundIfQuick()
+		u.tries, u.busyUntil = 0, 0
+		u.in.env.After(&u.alarm, 0, u.send)
 	}
 	return true
 }
@@ -172,7 +199,9 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 // needsNoMore reports whether a reply shows its owner to have an answer. Replies list no refusals, but an owner
 // that lacks one brings the letter again.
 func needsNoMore(f *wire.Reply, a *wire.Answer) bool {
-	return a.Kind == wire.Refused || slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return shownAs(&k.Answer) == shownAs(a) })
+	return a.Kind == wire.Refused || slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool {
+		return shownAs(&k.Answer) == shownAs(a) && k.Answer.Serial >= leastSerial(a)
+	})
 }
 
 // A shownAnswer is what all signings of one answer have in common.
@@ -182,15 +211,28 @@ type shownAnswer struct {
 	id   wire.ID
 }
 
+// leastSerial is zero but for a mark of arrears, of which each signing says something else.
+func leastSerial(a *wire.Answer) wire.Serial {
+	if (subject{from: a.From, ref: a.Ref}).isOfArrears() {
+		return a.Serial
+	}
+	return 0
+}
+
 func shownAs(a *wire.Answer) shownAnswer { return shownAnswer{a.ToKey, a.From, a.Ref.ID} }
 
-// rest is the pause after a batch that two owners have confirmed. Acks wait in no relay's line, so key marks would
+// refundIfQuick follows a batch that two owners have confirmed. If the link's measured rate would have needed twice as long, that
+// rate is out of date. Answers are too small to measure it again, so they would keep its pace for good.
+func (u *unreported) refundIfQuick() {
+	if link := u.in.links.Budget(); u.in.env.Now()-u.batch.sentAt < pace.Transfer(u.batch.cost, link.Rate())/2 {
+		link.Charge(budget.Retries, -u.batch.cost)
+	}
+}
+
+// rest is the pause after a batch of key marks that two owners have confirmed. Acks wait in no relay's line, so those would
 // take a busy cell from its mail. They rest for many times as long as the batch was held up.
 func (u *unreported) rest() time.Duration {
 	const times = 16
-	if last := u.batch.acks[len(u.batch.acks)-1].Answer; !last.Ref.ID.IsMark() || last.RunSum == (wire.ID{}) {
-		return 0
-	}
 	heldUp := u.in.env.Now() - u.batch.sentAt - 2*u.in.links.Budget().RoundTrip()
 	return min(times*max(heldUp, 0), keyMarkDelay)
 }
@@ -198,7 +240,7 @@ func (u *unreported) rest() time.Duration {
 // Unreported signs up to so many answers that the owners may lack, for a pouch, and calls done once they may leave. Each batch
 // ends with the questions that make the owners show its answers.
 func (in *Inbox) Unreported(most int, done func(batches [][]wire.Frame)) {
-	in.unreported.sign(most, false, func(all []*wire.Acknowledge) {
+	in.unreported.sign(in.unreported.answersOwed(most), func(all []*wire.Acknowledge) {
 		var batches [][]wire.Frame
 		for acks := range slices.Chunk(all, reportedAtOnce) {
 			var batch []wire.Frame
@@ -216,38 +258,57 @@ func (in *Inbox) Unreported(most int, done func(batches [][]wire.Frame)) {
 
 // ReportedByPouch takes what each of two or three owners has said to a pouch. As on a link, an answer is forgotten only if two show it.
 func (in *Inbox) ReportedByPouch(acks []*wire.Acknowledge, said [][]wire.Frame) {
-	holders := make(map[shownAnswer]int)
-	for _, frames := range said {
-		shown := make(map[shownAnswer]bool)
+	shown := make([]map[shownAnswer]wire.Serial, len(said))
+	for i, frames := range said {
+		shown[i] = make(map[shownAnswer]wire.Serial)
 		for _, frame := range frames {
 			if f, isReply := frame.(*wire.Reply); isReply {
 				for _, kept := range f.Answers {
-					shown[shownAs(&kept.Answer)] = true
+					shown[i][shownAs(&kept.Answer)] = kept.Answer.Serial
 				}
 			}
 		}
-		for a := range shown {
-			holders[a]++
-		}
 	}
 	in.reported(slices.DeleteFunc(acks, func(ack *wire.Acknowledge) bool {
-		return ack.Answer.Kind != wire.Refused && holders[shownAs(&ack.Answer)] < 2
+		a, holders := &ack.Answer, 0
+		for _, answers := range shown {
+			if serial, has := answers[shownAs(a)]; has && serial >= leastSerial(a) {
+				holders++
+			}
+		}
+		return a.Kind != wire.Refused && holders < 2
 	}))
 }
 
-func (u *unreported) sign(most int, withKeyMarks bool, done func([]*wire.Acknowledge)) {
-	var owed []unreportedRow
-	in := u.in
-	u.none = true
-	for key, row := range record.Values[unreportedRow](in.env.Store, []byte{rows.UnreportedTable}, nil) {
-		if u.none = false; key[1] == keyMarkRows && !withKeyMarks {
+// answersOwed lists up to so many that are no key marks.
+func (u *unreported) answersOwed(most int) (owed []*unreportedRow) {
+	for key, row := range record.Values[unreportedRow](u.in.env.Store, []byte{rows.UnreportedTable}, nil) {
+		if key[1] == keyMarkRows || len(owed) == most {
 			break
 		}
-		owed = append(owed, *row)
-		if len(owed) >= most || (key[1] == keyMarkRows && u.wouldDelayAcks(len(owed))) {
+		owed = append(owed, row)
+	}
+	return owed
+}
+
+// keyMarksOwed takes the next batch of those. Arrears are paid only when no other is left.
+func (u *unreported) keyMarksOwed() (owed []*unreportedRow) {
+	for _, row := range record.Values[unreportedRow](u.in.env.Store, []byte{rows.UnreportedTable, keyMarkRows}, nil) {
+		if row.sum == paid && len(owed) > 0 && owed[0].sum != paid {
+			break
+		}
+		if row.sum == paid {
+			delete(u.inArrears, row.ref.ID)
+		}
+		if owed = append(owed, row); len(owed) == reportedAtOnce || u.wouldDelayAcks(len(owed)) {
 			break
 		}
 	}
+	return owed
+}
+
+func (u *unreported) sign(owed []*unreportedRow, done func([]*wire.Acknowledge)) {
+	in := u.in
 	if len(owed) == 0 {
 		in.env.Host.After(0, func() { done(nil) })
 		return
@@ -268,7 +329,14 @@ func (u *unreported) wouldDelayAcks(marks int) bool {
 // reported forgets answers that two owners have.
 func (in *Inbox) reported(acks []*wire.Acknowledge) {
 	for _, ack := range acks {
-		in.env.Store.Delete(subject{from: ack.Answer.From, ref: ack.Answer.Ref, sum: ack.Answer.RunSum}.unreportedKey())
+		if s := subjectOf(ack); s.sum != paid || !in.unreported.inArrears[s.ref.ID] {
+			in.env.Store.Delete(s.unreportedKey())
+		}
 	}
 	in.unreported.reviewCancels(len(acks) > 0)
+}
+
+func subjectOf(ack *wire.Acknowledge) subject {
+	a := &ack.Answer
+	return subject{kind: a.Kind, from: a.From, ref: a.Ref, sum: a.RunSum}
 }

@@ -106,8 +106,8 @@ func (l *Set) Backlogged() bool { return l.budget.Thin() && l.gauge.lateCheck() 
 // Behind reports whether a late request more likely waits in a thin link's queue than is lost.
 func (l *Set) Behind() bool { return l.Queued() || l.Backlogged() }
 
-// Yielding reports whether mail waits for the search.
-func (l *Set) Yielding() bool { return l.env.Now() < l.room.yieldUntil }
+// Yielding reports whether mail waits for the search. It does not once the link has turned out not to be thin.
+func (l *Set) Yielding() bool { return l.env.Now() < l.room.yieldUntil && l.budget.ThinForMail() }
 
 // YieldToSearch keeps mail off a thin link for a moment, since datagrams that meet its queue may be dropped. Mail still
 // gets a third of each minute, however long the search goes on.

@@ -72,7 +72,7 @@ func (s *session) give(f *wire.Upload) bool {
 		s.member.Send(&wire.Shown{Answers: []wire.Answer{*f.Before}})
 	}
 	s.given = append(s.given, letter.RefOf(&f.Letter))
-	s.member.Send(&wire.Deliver{Letter: f.Letter})
+	s.member.Send(&wire.Deliver{Letter: f.Letter, Acked: f.Former != nil})
 	return true
 }
 

@@ -37,6 +37,21 @@ type markSearch struct {
 	overdue  bool // the search has used up its patience, so such replies count too
 	found    []wire.ID
 	alarm    host.Alarm
+
+	unwelcomed []*message // see takeWelcome
+}
+
+// takeWelcome frees the mail that an earlier run could still have cancelled. A folder that was put back by hand finds that
+// out from its greeting, which an owner answers just before its welcome.
+func (o *Outbox) takeWelcome() {
+	if len(o.marks.unwelcomed) == 0 {
+		return
+	}
+	for _, m := range o.marks.unwelcomed {
+		m.awaitsWelcome = false
+	}
+	o.marks.unwelcomed = nil
+	o.eachActive(o.transmitter.proceed)
 }
 
 // searchForMarks starts afresh.

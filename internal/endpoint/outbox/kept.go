@@ -235,9 +235,26 @@ func (o *Outbox) reopen(m *message) {
 	m.row.ExpiresMs, m.row.Skipped = 0, 0
 	m.list(store)
 	o.ledger().remove(m.pos)
-	m.claims, m.waitingRow = nil, waitingRow{salt: m.salt, ref: m.ref, toKey: m.toKey, writtenAt: m.writtenAt, left: true, unspared: true}
+	acks := slices.DeleteFunc(m.nearbyAcks, func(a wire.Answer) bool { return a.Ref.ID != m.ref.ID })
+	m.claims, m.waitingRow = nil, waitingRow{salt: m.salt, ref: m.ref, toKey: m.toKey, writtenAt: m.writtenAt, left: true, unspared: true, nearbyAcks: acks}
 	o.track(m)
 	m.reserveLetter(store, m.row.TextSize())
 	m.save(store)
 	store.Sync(func() { o.announce(m, report.Progressed) })
+}
+
+// formerAck is the ack that a former phone gave the message nearby, or nil. It goes with the letter to the next
+// phone, which then marks the message as a possible repeat.
+func (m *message) formerAck() *wire.Answer {
+	for _, a := range m.nearbyAcks {
+		if a.Ref.ID == m.ref.ID && a.ToKey != m.toKey {
+			return &a
+		}
+	}
+	return nil
+}
+
+// dropFormerAcks follows the message's end. No owner will count those, so they are no reason to keep it.
+func (m *message) dropFormerAcks() {
+	m.nearbyAcks = slices.DeleteFunc(m.nearbyAcks, func(a wire.Answer) bool { return a.ToKey != m.toKey })
 }

@@ -46,6 +46,8 @@ type message struct {
 	newFor wire.KeyID
 	// bypassed says that an answer has come by no link to a relay, so the message need never have been saved.
 	bypassed bool
+	// awaitsWelcome says that an earlier run wrote it and did not send it, and that no relay has spoken since; see cancelmarks.go.
+	awaitsWelcome bool
 }
 
 // A waitingRow is what is stored of a message's progress.

@@ -128,6 +128,9 @@ func (o *Outbox) Load() {
 	for _, m := range loaded {
 		m.row, _ = o.rowAt(m.pos)
 		m.left = m.left || m.stage > written // the last run may have sent it before it could note that
+		if m.awaitsWelcome = !m.left; m.awaitsWelcome {
+			o.marks.unwelcomed = append(o.marks.unwelcomed, m)
+		}
 		o.track(m)
 	}
 	o.takeTurns()
@@ -201,6 +204,8 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 		return
 	}
 	switch f := frame.(type) {
+	case *wire.Welcome:
+		o.takeWelcome()
 	case *wire.Receipts:
 		o.transmitter.takeReceipts(p, f)
 	case *wire.Rejected:

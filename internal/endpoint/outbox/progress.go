@@ -181,6 +181,7 @@ func (o *Outbox) end(m *message, row rows.Message) {
 	o.planExpiry(m.pos, &row)
 	row.SaltToSend = letter.Salt{}
 	record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &row)
+	m.dropFormerAcks()
 	if len(m.nearbyAcks) > 0 && !row.Cancelled {
 		o.keep(m)
 	} else if isTransient(&row) {

@@ -116,7 +116,9 @@ func (r *rig) tellTime(relays int, skew time.Duration) {
 	for _, l := range r.Dials[:relays] {
 		p := r.parts.Links.Find(l)
 		r.parts.Links.Heard(p)
-		r.parts.Links.TakeWelcome(p, &wire.Welcome{Ready: true, Clock: r.Host.Clock().Wall.Add(skew)})
+		welcome := &wire.Welcome{Ready: true, Clock: r.Host.Clock().Wall.Add(skew)}
+		r.Received(p, welcome)
+		r.parts.Links.TakeWelcome(p, welcome)
 	}
 	r.Resume()
 }
@@ -160,6 +162,7 @@ func (r *rig) crash() {
 	r.stopped = true
 	r.Outbox = New(r.Env, r.parts)
 	r.Load()
+	r.Received(r.parts.Links.Lead(), new(wire.Welcome))
 	r.sent()
 	r.Resume()
 }

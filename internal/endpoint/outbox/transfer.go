@@ -108,7 +108,7 @@ func (s *stream) unconfirmed() []*message { return s.between(s.confirmed, s.sent
 // nextUpload is the message whose letter may be uploaded now, or nil.
 func (s *stream) nextUpload() *message {
 	m := s.after(s.sent)
-	if m == nil || m.pos > s.durable || s.standing != addressed || m.mayBeCancelled {
+	if m == nil || m.pos > s.durable || s.standing != addressed || m.mayBeCancelled || m.awaitsWelcome {
 		return nil
 	}
 	if before := s.before(m.pos); before != nil && before.holdsBack() && m.shown < report.Saved {

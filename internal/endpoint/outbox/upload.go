@@ -23,7 +23,7 @@ func (x *transmitter) entry(s *stream) *links.Path {
 
 // uploadOf returns nil if the message's letter must be sealed again.
 func (o *Outbox) uploadOf(m *message) *wire.Upload {
-	frame := &wire.Upload{Before: m.beforeAck}
+	frame := &wire.Upload{Before: m.beforeAck, Former: m.formerAck()}
 	if !o.readLetter(m, &frame.Letter) {
 		return nil
 	}

@@ -209,6 +209,7 @@ func (r *Run) decideNext() bool {
 	case having < 2:
 		r.miss(unconfirmed)
 	default:
+		first.Acked = r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at && l.letters[0].Acked }) > 0
 		if r.taking = r.inbox.OpenLeftover(first.by, first.Deliver, r.keys); r.taking == nil {
 			r.miss(unopened)
 		}

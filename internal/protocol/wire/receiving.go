@@ -11,12 +11,13 @@ type Deliver struct {
 	Behind bool     // the letter before it in the owner's order is not its After
 	Card   []byte   // the sender's, with the first letter of a box on this link, and with any that was wanted
 	Ends   [][]byte // with the card, if its key has lost the name: the records that say so
+	Acked  bool     // a former phone has acknowledged the message, too late for that to count
 }
 
 func (f *Deliver) Code(c *Coder) {
 	f.Letter.Code(c)
 	hasCard, hasEnds := len(f.Card) > 0, len(f.Ends) > 0
-	c.Flags(&f.Behind, &hasCard, &hasEnds)
+	c.Flags(&f.Behind, &hasCard, &hasEnds, &f.Acked)
 	if hasCard {
 		c.Bytes(&f.Card)
 	}

@@ -11,16 +11,18 @@ type Upload struct {
 	Copy   bool    // it has also gone through another relay, so a busy relay may drop it
 	Before *Answer // to the letter's After, for an owner that may have neither
 	Card   []byte  // the sender's, which only an entry relay adds
+	Former *Answer // a former phone's ack of the message, which it gave nearby. The owner keeps it, and does not count it.
 }
 
 func (f *Upload) Code(c *Coder) {
 	f.Letter.Code(c)
-	hasBefore, hasCard := f.Before != nil, len(f.Card) > 0
-	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard)
+	hasBefore, hasCard, hasFormer := f.Before != nil, len(f.Card) > 0, f.Former != nil
+	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard, &hasFormer)
 	optional(c, &f.Before, hasBefore)
 	if hasCard {
 		c.Bytes(&f.Card)
 	}
+	optional(c, &f.Former, hasFormer)
 }
 
 // Receipts carries owners' proofs that a letter is on their disks.

@@ -1,10 +1,6 @@
 package mailbox
 
-import (
-	"slices"
-
-	"tideline.example/driftwood/internal/protocol/wire"
-)
+import "tideline.example/driftwood/internal/protocol/wire"
 
 // Leftovers fills in a page of the letters that are kept for a name's former phone, and that none of its phones has
 // acknowledged. It is for the phone that has the name now. A page is short, since it may have to cross a thin link.
@@ -17,7 +13,8 @@ func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 			return
 		}
 		page.Through = wire.Bookmark{From: q.from, Ref: e.Ref}
-		if e.Ref.IsKeyLetter() || q.wasTaken(e.Ref) {
+		acked, counts := s.acksOf(name, q.from, e.Ref.ID)
+		if e.Ref.IsKeyLetter() || counts {
 			continue
 		}
 		l := q.Read(e.Ref)
@@ -25,7 +22,7 @@ func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 			page.NotYet = true
 			return
 		}
-		item := wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e)}
+		item := wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e), Acked: acked}
 		page.Letters, size = append(page.Letters, item), size+len(wire.Marshal(nil, &item))
 	}
 }
@@ -54,8 +51,16 @@ func (q *Queue) wasTaken(ref wire.Ref) bool {
 }
 
 func (s *Store) wasTaken(name, from string, id wire.ID) bool {
-	return slices.ContainsFunc(s.cards.View(name).Keys(), func(key wire.KeyID) bool {
-		k := s.Ack(Address{name, key}, from, id)
-		return k != nil && k.Counts && k.Answer.Kind == wire.Acked
-	})
+	_, counts := s.acksOf(name, from, id)
+	return counts
+}
+
+// acksOf also reports an ack that does not count.
+func (s *Store) acksOf(name, from string, id wire.ID) (acked, counts bool) {
+	for _, key := range s.cards.View(name).Keys() {
+		if k := s.Ack(Address{name, key}, from, id); k != nil && k.Answer.Kind == wire.Acked {
+			acked, counts = true, counts || k.Counts
+		}
+	}
+	return acked, counts
 }

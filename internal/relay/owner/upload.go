@@ -37,6 +37,7 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 		return reason
 	}
 
+	o.keepFormerAck(l, f.Former)
 	outcome := o.mail.Add(l, ref, sender, mailbox.ForUploads)
 	if outcome.Refused == wire.Gap && f.Before != nil && f.Before.Ends(&l.Route, l.After) {
 		// The sender's tag says nothing of the recipient's signature.
@@ -60,6 +61,17 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 	}
 	o.giveReceipt(from, device, place)
 	return wire.None
+}
+
+// keepFormerAck comes before the letter is pushed, so that the next phone is shown the ack when it asks. The key must be
+// known to have lost its name, or a thief's ack would count.
+func (o *Owner) keepFormerAck(l *wire.Letter, a *wire.Answer) {
+	if a == nil || a.Kind != wire.Acked || a.From != l.From || a.To != l.To || a.Ref.ID != l.ID || !o.cards.View(a.To).Gone(a.ToKey) {
+		return
+	}
+	if o.mail.Ack(mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, l.ID) == nil && o.checkAnswer(a) == wire.None {
+		o.mail.TakeAnswer(a, mailbox.Arrival{})
+	}
 }
 
 // uploader finds the verified card of the key that a letter is from.

@@ -137,6 +137,8 @@ func frames() map[string]wire.Frame {
 		"DevicesRequest.all": &wire.DevicesRequest{After: "amina", All: true},
 		"Devices":            &wire.Devices{Items: []wire.Sighting{{Name: "bilal", Version: 7, Seen: storyTime, Connected: true}}, Enrolments: []wire.Enrolment{{Standing: wire.Revoked, Since: 7}}},
 		"Records.unadopted":  &wire.Records{Version: 7, Unadopted: 2},
+		"Upload.former":      &wire.Upload{Letter: sealed, Former: &answer},
+		"Deliver.acked":      &wire.Deliver{Letter: sealed, Acked: true},
 		"Status.handovers":   &wire.Status{HandOvers: []wire.HandOver{{Relay: key, Version: 6}}},
 		"Finished.handovers": &wire.Finished{Version: 7, HandOvers: []wire.HandOver{{Relay: key, Version: 6}}},
 		"SignedHandOvers":    &wire.SignedHandOvers{Items: []wire.SignedHandOver{{HandOver: wire.HandOver{Relay: key, Version: 6}}}},

@@ -218,12 +218,15 @@ func (n *Network) auditClaims() {
 }
 
 // owesFiles reports whether a received message's recipient is still owed one of its attachments. A restore
-// loses those that were acknowledged after the backup.
+// loses those that were acknowledged after the backup. A recovery cannot bring those that a former phone acknowledged, and must show them as lost.
 func (n *Network) owesFiles(m *Message, to *Device, kept bool) bool {
 	for i, a := range to.Attachments(m) {
 		claims := slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return c.file != i || c.letter.To != to })
 		saved := slices.ContainsFunc(claims, func(c *claim) bool { return c.saved && !c.mayBeLost() })
 		forgotten := to.Restored && slices.ContainsFunc(claims, func(c *claim) bool { return c.acked() })
+		if fetched := func(c *claim) bool { return c.file == i && c.acked() }; len(claims) == 0 && a.State == report.Lost {
+			forgotten = slices.ContainsFunc(n.claimsOf(m), fetched)
+		}
 		if a.State != report.Complete && a.State != report.Declined && (kept || saved) && !forgotten {
 			return true
 		}

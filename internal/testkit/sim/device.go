@@ -58,6 +58,7 @@ type Device struct {
 
 	heardSlowClock bool          // from a member of its camp
 	greetedBy      []roster.Key  // the relays that have answered its greeting in this run
+	greeters       []roster.Key  // and those whose answers do not count yet
 	firstGreetedAt time.Duration // when two first had, in any run
 
 	lives      lifeWatch
@@ -129,7 +130,7 @@ func (d *Device) Start() {
 		d.watchLives(p)
 		d.beginUnmarkedLives()
 		d.noteSealed()
-		d.greetedBy = nil
+		d.greetedBy, d.greeters = nil, nil
 		watch := &Meddler{Hear: d.noteArrival, Speak: host.Link.Send}
 		return adversary.Stack(d.Hold.Layer, d.Layer, watch.Layer)(p, func(h host.Host) host.Machine {
 			config := endpoint.Config{
@@ -200,6 +201,7 @@ func (d *Device) send(to *Device, size int, files []*File) *Message {
 func (d *Device) handOver(m *Message) {
 	d.Do(func() {
 		late := !m.handed && d.pastExpiry()
+		d.countGreetings()
 		m.handed, m.writtenUngreeted = true, m.writtenUngreeted || len(d.greetedBy) < 2
 		files, drafts := d.storeFiles(m)
 		for _, draft := range drafts {
@@ -280,6 +282,12 @@ func (d *Device) Snapshot() Backup {
 func (d *Device) Restore(b Backup) {
 	d.Net.Logf("%s is restored", d)
 	d.CutPower()
+	d.PutBack(b)
+}
+
+// PutBack is Restore with no reboot.
+func (d *Device) PutBack(b Backup) {
+	d.Kill()
 	disk := b.Disk.Clone()
 	d.noteLost(b)
 	d.toldOfRestore = d.Net.ByCommand && len(disk.Table()) > 0

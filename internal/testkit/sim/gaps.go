@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // These checks say when a phone may report a gap, leave one, or fill one.
@@ -17,10 +18,9 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 		d.noteWelcome(d.Net.ByKey[link.Peer()])
 	}
 	if d.isGreetedBy(link, f) && !slices.Contains(d.greetedBy, link.Peer()) {
-		if d.greetedBy = append(d.greetedBy, link.Peer()); len(d.greetedBy) == 2 && d.firstGreetedAt == 0 {
-			d.firstGreetedAt = d.Net.Elapsed()
-		}
+		d.greeters = append(d.greeters, link.Peer())
 	}
+	d.countGreetings()
 	deliver, ok := f.(*wire.Deliver)
 	if !ok || deliver.Letter.Form == wire.KeyAsk || deliver.Letter.Form == wire.KeyGrant {
 		return
@@ -39,6 +39,19 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 		if from.stolen && from.Card.KeyID() == l.FromKey && l.ToKey == d.Card.KeyID() && letter.Signed(from.Key, l) && !d.opens(l, from) {
 			d.gotGarbled[l.From] = true
 		}
+	}
+}
+
+// countGreetings counts a relay's answer once the device has a path to that relay. On a link that it has given up, it hears only of rosters.
+func (d *Device) countGreetings() {
+	d.greeters = slices.DeleteFunc(d.greeters, func(key roster.Key) bool {
+		if !slices.Contains(d.greetedBy, key) && slices.Contains(d.Status().Connected, d.Net.ByKey[key].Name) {
+			d.greetedBy = append(d.greetedBy, key)
+		}
+		return slices.Contains(d.greetedBy, key)
+	})
+	if len(d.greetedBy) >= 2 && d.firstGreetedAt == 0 {
+		d.firstGreetedAt = d.Net.Elapsed()
 	}
 }
 

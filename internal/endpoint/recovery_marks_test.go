@@ -1,0 +1,77 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// The ack reaches the other two owners only after its key has ended, so they do not count it, and still have the letter.
+func TestARecoveredMessageThatTheLostPhoneHadAcknowledgedIsMarked(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup := sim.BackUpAndRestart(to)
+	to.Kill()
+	m := from.SendFile(to, 5000)
+	n.AwaitSaved(minute, m)
+	n.Run(minute)
+	from.Destroy()
+	home := to.Home()
+	home[1].Kill()
+	home[2].Kill()
+	to.Start()
+	sim.AwaitFiles(n, minute, m)
+	n.Run(5 * second)
+	to.Destroy()
+	next := to.Replace()
+	next.Unwatched = true
+	home[0].Kill()
+	home[1].Start()
+	home[2].Start()
+	n.Run(10 * second)
+	n.PublishCards(next.Card)
+	home[0].Start()
+	n.Run(2 * time.Minute)
+	sim.Tally(n, func(_, dest *world.Node, f wire.Frame) int {
+		if chunks, is := f.(*wire.Chunks); is && dest == next.Node { // as when the owners have been handed only the letter
+			*chunks = wire.Chunks{Handle: chunks.Handle}
+		}
+		return 0
+	})
+	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	if !next.Endpoint.Inbox(0, 1)[0].MayRepeat {
+		t.Error("the message is not marked as a possible repeat")
+	}
+	n.Await("its file to show as lost", minute, func() bool { return next.Endpoint.Inbox(0, 1)[0].Attachments[0].State == report.Lost })
+}
+
+func TestARecoveredRepeatOfAStandbyIsMarked(t *testing.T) {
+	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+	hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+	send := func() {
+		n.On(hq, func() {
+			hq.Endpoint.SendWith(her.Identity.Name, []byte("One truck"), report.Terms{Key: "order"}, func(_ report.Outgoing, err error) { n.Must(err) })
+		})
+		n.Run(minute)
+	}
+	standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+	send()
+	her.Destroy()
+	hq.Restore(standby)
+	send()
+	hq.Destroy()
+	next := her.Replace()
+	next.Unwatched = true
+	n.PublishCards(next.Card)
+	if got, err := next.Recover(her, hers); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	if !next.Endpoint.Inbox(0, 1)[0].MayRepeat {
+		t.Error("the repeat is not marked")
+	}
+}
