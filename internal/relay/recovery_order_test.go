@@ -80,3 +80,31 @@ func TestAFileThatIsKeptForAnotherRecipientBringsNoDeliveredMessageBack(t *testi
 		}
 	}
 }
+
+// The lost phone's ack reached one owner, so it does not count at the other two, which keep the letter.
+func TestARecoveryLeavesOutWhatItsBackupHadTaken(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	taken := sim.SaveAndVanish(n, from, to, 1)[0]
+	n.Run(minute)
+	home := to.Home()
+	home[1].Kill()
+	home[2].Kill()
+	to.Start()
+	n.AwaitReceived(minute, taken)
+	n.Run(sim.Soon)
+	backup := sim.BackUpAndRestart(to)
+	home[0].Kill()
+	to.Destroy()
+	startAll(home[1:])
+	next := replaced(n, to)
+	home[0].Start()
+	n.Run(minute)
+	if !home[1].Holds(taken) || !home[2].Holds(taken) {
+		t.Fatal("the ack has ended the letter")
+	}
+	next.Start()
+	if got, err := next.Recover(to, backup); got != (report.Recovered{}) || err != nil {
+		t.Errorf("it gives %+v, %v", got, err)
+	}
+}

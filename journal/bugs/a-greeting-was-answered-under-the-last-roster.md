@@ -12,3 +12,5 @@ so a phone that had gone back might never learn it.
 **Test.** `TestAGreetingThatWaitedForARosterIsAnsweredUnderThatRoster`.
 
 **Cost.** None.
+
+**Replayed.** The seed panics at its commit, and passes there with this check alone.

@@ -11,3 +11,15 @@
 **Cost.** One question to each owner for each such message, and up to 10 s if two disagree and the third is silent.
 
 **Test.** `TestAFileThatIsKeptForAnotherRecipientBringsNoDeliveredMessageBack`.
+
+## The seed had another cause
+
+That fault was real, but a replay showed that the seed failed just the same with its fix. Its backup awaited nothing.
+
+**Cause.** The lost phone's ack had reached one owner, while the other two were down. It does not count at those, so two owners listed the letter, and `recover` took it.
+
+**Fix.** A recovery leaves out what its backup had taken, unless that still awaited a file (`ReadFinished`). With this the seed passes at its commit.
+
+**Test.** `TestARecoveryLeavesOutWhatItsBackupHadTaken`.
+
+**Left.** A message that the lost phone took after its backup, and acknowledged to only one owner, comes again, marked `may_repeat`. No two relays can show that it was taken.

@@ -26,13 +26,15 @@ import (
 
 // A Backup is what a recovery needs of a former phone's store.
 type Backup struct {
-	Keys    *grants.FormerKeys
-	awaited []*inbox.Awaited
+	Keys     *grants.FormerKeys
+	awaited  []*inbox.Awaited
+	finished func(from string, id wire.ID) bool
 }
 
 // ReadBackup reads that. It serves for one recovery.
 func ReadBackup(store host.Store, id *card.Identity) *Backup {
-	return &Backup{grants.ReadFormerKeys(store, id), inbox.ReadAwaited(store, fetch.Waiting(store))}
+	awaited := inbox.ReadAwaited(store, fetch.Waiting(store))
+	return &Backup{grants.ReadFormerKeys(store, id), awaited, inbox.ReadFinished(store, id, awaited)}
 }
 
 // A Run is one recovery.
@@ -42,6 +44,8 @@ type Run struct {
 	inbox *inbox.Inbox
 	keys  *grants.FormerKeys // nil once it has ended
 	done  func(report.Recovered, error)
+
+	finished func(from string, id wire.ID) bool // by the former phone, before its backup
 
 	awaited []*inquiry
 	cramped error     // set if one of those did not fit
@@ -78,7 +82,7 @@ const mostMissed, mostBodiless = 1 << 16, 1 << 10
 
 // Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
 func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, backup *Backup, done func(report.Recovered, error)) *Run {
-	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, done: done, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
+	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, finished: backup.finished, done: done, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
 	for _, a := range backup.awaited {
 		r.awaited = append(r.awaited, &inquiry{Awaited: a})
 	}
@@ -98,7 +102,7 @@ func (r *Run) Stop(cause error) {
 	result.Unsure = cause == nil && r.count(func(l *lister) bool { return l.last && !l.unsure }) < 2
 	for m, why := range r.missed {
 		switch {
-		case r.inbox.Knows(m.from, m.id), r.bodiless[m] != nil && r.bodiless[m].WasGivenUp():
+		case r.had(m), r.bodiless[m] != nil && r.bodiless[m].WasGivenUp():
 		case why == incomplete:
 			result.Incomplete++
 		case why == unopened:
@@ -188,7 +192,7 @@ func (r *Run) decideNext() bool {
 		l := &r.listers[i]
 		for ; len(l.letters) > 0 && l.letters[0].at.Compare(r.decided) <= 0; l.letters = l.letters[1:] {
 			// The other two may have passed it before this page came.
-			if at := l.letters[0].at; at != r.decided && !r.inbox.Knows(at.From, at.Ref.ID) {
+			if at := l.letters[0].at; at != r.decided && !r.had(message{at.From, at.Ref.ID}) {
 				r.missOne(message{at.From, at.Ref.ID}, unconfirmed)
 			}
 		}
@@ -205,7 +209,7 @@ func (r *Run) decideNext() bool {
 	}
 	r.decided, r.subject, r.fetched = first.at, message{first.at.From, first.at.Ref.ID}, 0
 	switch {
-	case r.inbox.Knows(r.subject.from, r.subject.id):
+	case r.had(r.subject):
 	case having < 2:
 		r.miss(unconfirmed)
 	default:
@@ -216,6 +220,9 @@ func (r *Run) decideNext() bool {
 	}
 	return true
 }
+
+// had reports whether this phone or the former one has taken a message.
+func (r *Run) had(m message) bool { return r.inbox.Knows(m.from, m.id) || r.finished(m.from, m.id) }
 
 func (r *Run) miss(why miss) { r.missOne(r.subject, why) }
 

@@ -1,0 +1,22 @@
+package inbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// ReadFinished returns a test of whether a former phone's store had taken a message, and awaited none of its files.
+// The owners may still keep its letter, if that phone's ack reached only one of them. The test outlives the store.
+func ReadFinished(store host.Store, former *card.Identity, awaited []*Awaited) func(from string, id wire.ID) bool {
+	l, known := newLedger(store, former), make(map[string]bool)
+	for key := range record.Rows(store, []byte{rows.KnownTable}, nil) {
+		known[string(key)] = true
+	}
+	for _, a := range awaited {
+		delete(known, string(l.knownKey(a.message.Peer, a.id())))
+	}
+	return func(from string, id wire.ID) bool { return known[string(l.knownKey(from, id))] }
+}
