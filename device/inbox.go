@@ -145,7 +145,17 @@ func (d *Device) follow(ctx context.Context, after uint64) iter.Seq2[Incoming, e
 }
 
 // Gaps lists the places where mail is missing because the device was restored from a backup.
-func (d *Device) Gaps() ([]Gap, error) { return read(d, d.core.Gaps) }
+func (d *Device) Gaps() (all []Gap, err error) {
+	const gapsATurn = 1024
+	for next := uint64(1); next != 0; {
+		some, err := read(d, func() (gaps []Gap) { gaps, next = d.core.GapsFrom(next, gapsATurn); return gaps })
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, some...)
+	}
+	return all, nil
+}
 
 // Receiving reports whether mail, or an attachment, may be on its way to the device. It asks a home relay, so it takes
 // a round trip and the time of whatever is ahead on the link. With none to ask, it reports true.

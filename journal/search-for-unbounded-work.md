@@ -31,15 +31,19 @@ The last column is the longest that a colleague's text took meanwhile. No device
 | 40 pouches that each stage 16,384 files | 44 s of each home relay's processor time | 0.9 s |
 | 45 replies to a text of 8 MB | Listing them takes 0.9 s, since each quote reads the whole text. | not measured |
 
-## Read, and not tried
+## Read, and tried later
 
-| Where | The count |
-| --- | --- |
-| `inbox/gaps.go`: `Gaps` | Gaps are never dropped. All are read in one turn, each time that the page reads a person's conversation. |
-| `localapi/events.go` | Each `conversation` event reads that conversation's last message, which may have 8 MiB. |
-| `index/timeline.go`: `Positions` | Deleting a conversation lists all its messages in one turn. |
-| `inbox/unreadable.go` | Each unreadable message queues a report, which stays until its sender acknowledges it. |
-| `pouches/unpack.go` | The cards and acks of three replies, of up to 1 MiB each, are checked in one turn. |
-| The chat page | It shows a picture of any number of pixels, and lists all roll calls every 10 s. |
+Whoever mended the others took up these, with one run of each on a busy machine.
+
+| Where | The count | Result |
+| --- | --- | --- |
+| The chat page | The pixels of a picture | [Three files of 48 kB took 5.6 GiB, and stopped the page for 21 s](bugs/a-small-picture-froze-the-page.md). That is fixed. |
+| `inbox/gaps.go` | Gaps, which are never dropped | With 100,000 put into a store, each listing held the device for 0.8 s. A turn now reads 1,024 (`TestGapsAreListedAFewAtATime`). The page still fetches them all. |
+| `index/timeline.go`: `Positions` | The messages of a conversation that is deleted | The longest wait was 0.1 s for 10,000, and 0.5 s for 100,000. It happens once, at the user's call, and is left. |
+| `localapi/events.go` | The size of a conversation's last message | An event takes 50 ms at 8 MiB, the most that a text can have. Each is a turn of its own. |
+| `inbox/unreadable.go` | Reports of unreadable messages | Only read: none is queued behind 1,024 waiting messages to that name. |
+| `pouches/unpack.go` | The cards and acks of three replies | Only read: 1 MiB holds some 10,000 signatures, so a lying relay costs under a second for each pouch that the device itself has sent. |
+
+The page also lists all roll calls every 10 s, which was not tried. One name can bring 256.
 
 Frames between relays, the desk's files, rosters and made-up backups were not covered.

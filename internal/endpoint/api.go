@@ -90,6 +90,11 @@ func (e *Endpoint) Delete(pos uint64, done func(found bool)) { e.inbox.Delete(po
 // Gaps lists the gaps found so far.
 func (e *Endpoint) Gaps() []report.Gap { return e.inbox.Gaps() }
 
+// GapsFrom lists some of them, and says where to go on, or zero.
+func (e *Endpoint) GapsFrom(first uint64, limit int) (gaps []report.Gap, next uint64) {
+	return e.inbox.GapsFrom(first, limit)
+}
+
 // Lookup says whether a name can be sent to: ErrUnknownName once two relays say that it
 // cannot. It gives no answer while no relay can be asked.
 func (e *Endpoint) Lookup(name string, done func(error)) { e.cards.Lookup(name, done) }

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"math"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -97,11 +98,22 @@ func (in *Inbox) addGap(from string, unsure bool) {
 }
 
 // Gaps lists the gaps found so far.
-func (in *Inbox) Gaps() (gaps []report.Gap) {
-	record.Each(in.env.Store, rows.GapTable, func(_, value []byte) {
+func (in *Inbox) Gaps() []report.Gap {
+	gaps, _ := in.GapsFrom(0, math.MaxInt)
+	return gaps
+}
+
+// GapsFrom lists at most so many of those, since any sender can add to them. Next is where to go on, or zero.
+func (in *Inbox) GapsFrom(first uint64, limit int) (gaps []report.Gap, next uint64) {
+	in.env.Store.Scan([]byte{rows.GapTable}, rows.PositionKey(rows.GapTable, first), func(key, value []byte) bool {
+		if len(gaps) == limit {
+			next = record.Number(key)
+			return false
+		}
 		var gap report.Gap
 		record.Read(value, gapRecord{&gap})
 		gaps = append(gaps, gap)
+		return true
 	})
-	return gaps
+	return gaps, next
 }
