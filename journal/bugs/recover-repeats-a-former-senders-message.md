@@ -12,4 +12,8 @@ The want's own row has the claim's id. In the second case, `TakeReply` in `endpo
 
 **Script.** `cases/bug-record-recover-repeats-a-former-senders-message`, and the same with `DECLINE=1`.
 
-Open.
+**Fix.** The recovery asks about the claim's id as the backup has stored it. Test: `TestASendersNewPhoneHasNoRecoveryBringADeliveredMessageBack`.
+
+**The second case cannot be told from a loss.** A phone that deletes a message unfetched answers `FileMissed`. So does an earlier copy of that phone which never had the message, and relays then
+[keep the file for the store that awaits it](a-standby-gave-up-the-first-laptops-file.md). The two answers have the same fields under the same key. If `recover` believed them, it would drop a saved file that nobody has seen
+or declined. So the message comes, with `may_repeat`, and the manual says so.

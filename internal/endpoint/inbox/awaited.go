@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -18,13 +19,15 @@ import (
 type Awaited struct {
 	message rows.Message
 	sender  roster.Key
-	files   []blob.Secret // that the owners may have; the first is being asked for
-	fetched []wire.Blob   // the others
+	files   []blob.Secret         // that the owners may have; the first is being asked for
+	fetched []wire.Blob           // the others
+	claims  map[wire.Blob]wire.ID // as the backup had them
 	asked   bool
 }
 
-// ReadAwaited reads such messages from a store. Waiting has the blobs that each position lacks.
-func ReadAwaited(store host.Store, waiting map[uint64][]wire.Blob) (all []*Awaited) {
+// ReadAwaited reads such messages from a store.
+func ReadAwaited(store host.Store) (all []*Awaited) {
+	waiting, owed := fetch.Waiting(store), fetch.Owed(store)
 	for _, pos := range slices.Sorted(maps.Keys(waiting)) {
 		a := new(Awaited)
 		if !record.Get(store, rows.PositionKey(rows.InboxTable, pos), &a.message) {
@@ -37,6 +40,7 @@ func ReadAwaited(store host.Store, waiting map[uint64][]wire.Blob) (all []*Await
 				a.fetched = append(a.fetched, file.Blob)
 			}
 		}
+		a.claims = owed[a.message.LongID]
 		a.sender = ledger{store: store}.correspondent(a.message.Peer).phone
 		all = append(all, a)
 	}
@@ -50,10 +54,18 @@ func (a *Awaited) id() (id wire.ID) {
 	return id
 }
 
+// claimOn prefers the stored id, since the name's latest phone may not be the one that sent this message.
+func (a *Awaited) claimOn(b wire.Blob) wire.ID {
+	if id, stored := a.claims[b]; stored {
+		return id
+	}
+	return letter.ClaimID(a.sender, a.id(), b)
+}
+
 // Claims lists those on the files that had yet to come, and names their sender.
 func (a *Awaited) Claims() (from string, ids []wire.ID) {
 	for _, file := range a.files {
-		ids = append(ids, letter.ClaimID(a.sender, a.id(), file.Blob))
+		ids = append(ids, a.claimOn(file.Blob))
 	}
 	return a.message.Peer, ids
 }
@@ -61,7 +73,7 @@ func (a *Awaited) Claims() (from string, ids []wire.ID) {
 // Fetched takes the news that some of those came after the backup.
 func (a *Awaited) Fetched(came func(claim wire.ID) bool) {
 	a.files = slices.DeleteFunc(a.files, func(file blob.Secret) bool {
-		if !came(letter.ClaimID(a.sender, a.id(), file.Blob)) {
+		if !came(a.claimOn(file.Blob)) {
 			return false
 		}
 		a.fetched = append(a.fetched, file.Blob)
@@ -71,7 +83,7 @@ func (a *Awaited) Fetched(came func(claim wire.ID) bool) {
 
 // TakeAwaited is Leftover.Take for such a message. Its file stands for a body.
 func (in *Inbox) TakeAwaited(a *Awaited) Taking {
-	for len(a.files) > 0 && !in.Knows(a.message.Peer, a.id()) {
+	for len(a.files) > 0 && !in.Knows(a.message.Peer, a.id()) && !in.hasShownOld(&a.message) {
 		file, downloads := a.files[0], in.files.Downloads()
 		if !a.asked {
 			in.files.Body(roster.KeyOf(in.env.Identity.Key), a.id(), file)

@@ -66,7 +66,7 @@ func (o *Leftover) Take() Taking {
 		h.state = awaitsBody
 		return AwaitsBody
 	}
-	resent := in.absorbResend(h)
+	resent := in.hasShownOld(&h.message) || in.absorbResend(h)
 	if in.take(&queue{name: name}, h, !resent); resent {
 		return HadAlready
 	}

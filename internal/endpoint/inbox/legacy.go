@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -35,6 +36,8 @@ type Legacy interface {
 	Take(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) (verdict Verdict, alsoAck []wire.ID)
 	// ClaimedAs is the id that the claims of a converted letter's message bear in place of the letter's own.
 	ClaimedAs(l *wire.Letter, from *card.Card) wire.ID
+	// OldID returns the id that a message had before it was sealed anew, if it was.
+	OldID(m *rows.Message) (id proof.MessageID, resent bool)
 	// HasHeardFrom reports whether this phone has had old mail, in either form, from the key that starts so.
 	HasHeardFrom(from string, keyStart [8]byte) bool
 	// Knows reports whether an earlier release took the message that a claim names.

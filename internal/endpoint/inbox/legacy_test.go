@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -24,6 +25,8 @@ type oldAcks struct {
 
 func (*oldAcks) AskAbout(*wire.Letter, *card.Card, *rows.Message) []wire.ID { return nil }
 func (o *oldAcks) Surveys(owner roster.Key) bool                            { return !slices.Contains(o.listedBy, owner) }
+
+func (*oldAcks) OldID(*rows.Message) (id proof.MessageID, resent bool) { return id, false }
 
 func (o *oldAcks) Suspects(from string) (bool, bool) { return o.suspect != "", o.suspect == from }
 

@@ -49,6 +49,7 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	in.index.Add(rows.InboxTable, pos, m)
 	in.files.hold(pos, m)
 	in.noteGist(gistKey(m), pos, firstSend{sentMs: m.SentMs})
+	in.noteOld(m)
 	in.planExpiry(pos, m)
 	in.env.Store.Put(rows.PositionKey(rows.InboxTable, pos), wire.Marshal(make([]byte, 0, len(m.Body)+128), m))
 	in.answers.tell(report.Event{Kind: report.Received, Incoming: in.describe(pos, m), Conversation: m.Conversation()})

@@ -284,6 +284,9 @@ func (in *Inbox) decideLegacy(q *queue, h *held) state {
 		return awaitsReplies
 	}
 	verdict, alsoAck := in.legacy.Take(h.letter, h.from, &h.message, in.evidenceFor(q, h))
+	if verdict == Show && in.hasShownOld(&h.message) {
+		verdict = Hide
+	}
 	if verdict == Wait {
 		if h.retry.due(in.env.Now(), in.links.Budget().RetryTimeout()) {
 			clear(h.replies)

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -59,6 +60,12 @@ func (f *former) field() label.Field {
 func formerIn(fields label.Fields) (f former, found bool) {
 	value, found := fields.Get(label.Former)
 	return f, found && wire.Unmarshal(value, &f) == nil
+}
+
+// OldID implements inbox.Legacy.
+func (r *Reader) OldID(m *rows.Message) (id proof.MessageID, resent bool) {
+	f, resent := formerIn(m.Fields)
+	return f.id, resent
 }
 
 // asWritten is a resent message as the old program knew it.

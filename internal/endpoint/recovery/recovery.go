@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
-	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -33,7 +32,7 @@ type Backup struct {
 
 // ReadBackup reads that. It serves for one recovery.
 func ReadBackup(store host.Store, id *card.Identity) *Backup {
-	awaited := inbox.ReadAwaited(store, fetch.Waiting(store))
+	awaited := inbox.ReadAwaited(store)
 	return &Backup{grants.ReadFormerKeys(store, id), awaited, inbox.ReadFinished(store, id, awaited)}
 }
 

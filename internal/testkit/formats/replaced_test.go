@@ -77,6 +77,13 @@ func (s *site) refuseALetter(b *roster.Bundle) {
 	dt.Check(os.RemoveAll(s.path("pia")))
 }
 
+func (s *site) recover(d *device.Device, backup string) {
+	dt.Check(device.WithBackup(s.path(backup), func(b *device.Backup) error {
+		_, err := d.Recover(dt.Context(s), b, secrets["standby"])
+		return err
+	}))
+}
+
 func TestAStoredDoubtCanBeSettled(t *testing.T) {
 	eachSiteSince(t, "4.0.0", func(s *site) {
 		teams := s.device("nuri").Teams()
@@ -95,10 +102,7 @@ func TestANewPhoneRecoversWhatWasSetAside(t *testing.T) {
 	eachSiteSince(t, "4.0.0", func(s *site) {
 		s.runRelays(nil)
 		omar := s.device("omar")
-		dt.Check(device.WithBackup(s.path("omar.backup"), func(b *device.Backup) error {
-			_, err := omar.Recover(dt.Context(s), b, secrets["standby"])
-			return err
-		}))
+		s.recover(omar, "omar.backup")
 		s.expectMap(omar, s.awaitText(omar, forTheLostPhone).Pos)
 	})
 }
