@@ -85,6 +85,9 @@ func (o *Leftover) Take() Taking {
 	return Taken
 }
 
+// Overtakes has the message marked as of unknown order, since the one that it names may yet come.
+func (o *Leftover) Overtakes() { o.h.mayPassEarlier = true }
+
 // Fetched is how much of the letter's large body has come.
 func (o *Leftover) Fetched() int64 {
 	body, _ := o.h.message.Fields.LargeBody()

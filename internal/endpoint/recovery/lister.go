@@ -39,7 +39,7 @@ func (r *Run) pathTo(l *lister) *links.Path {
 // ask requests an owner's next page, once the last is used up.
 func (r *Run) ask(l *lister) {
 	p := r.pathTo(l)
-	if p == nil || l.last || len(l.letters) > 0 || (l.asked == p && r.env.Now() < l.againAt) {
+	if p == nil || r.env.Now() < r.listAgainAt || l.last || len(l.letters) > 0 || (l.asked == p && r.env.Now() < l.againAt) {
 		return
 	}
 	link := r.links.Budget()

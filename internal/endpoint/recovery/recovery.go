@@ -46,13 +46,14 @@ type Run struct {
 
 	finished func(from string, id wire.ID) bool // by the former phone, before its backup
 
-	awaited []*inquiry
-	cramped error     // set if one of those did not fit
-	listers [3]lister // by seat
-	decided wire.Bookmark
-	taking  *inbox.Leftover // the letter there, while its body comes
-	subject message         // of that letter
-	fetched int64
+	awaited     []*inquiry
+	cramped     error         // set if one of those did not fit
+	listers     [3]lister     // by seat
+	listAgainAt time.Duration // or zero; see listAgainLater
+	decided     wire.Bookmark
+	taking      *inbox.Leftover // the letter there, while its body comes
+	subject     message         // of that letter
+	fetched     int64
 
 	taken    int
 	missed   map[message]miss
@@ -206,6 +207,10 @@ func (r *Run) decideNext() bool {
 	if having < 2 && r.count(func(l *lister) bool { return !l.last && l.through.Compare(first.at) < 0 }) > 0 {
 		return false
 	}
+	if having < 2 && r.listAgainAt == 0 && !r.had(message{first.at.From, first.at.Ref.ID}) {
+		r.listAgainLater()
+		return false
+	}
 	r.decided, r.subject, r.fetched = first.at, message{first.at.From, first.at.Ref.ID}, 0
 	switch {
 	case r.had(r.subject):
@@ -215,9 +220,21 @@ func (r *Run) decideNext() bool {
 		first.Acked = r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at && l.letters[0].Acked }) > 0
 		if r.taking = r.inbox.OpenLeftover(first.by, first.Deliver, r.keys); r.taking == nil {
 			r.miss(unopened)
+		} else if before := (message{r.subject.from, first.Letter.After.ID}); !r.had(before) {
+			if _, isMissed := r.missed[before]; isMissed {
+				r.taking.Overtakes()
+			}
 		}
 	}
 	return true
+}
+
+// listAgainLater follows the first letter that one owner alone gives. Its other holder may be a liar, so the third is given the time to get it.
+func (r *Run) listAgainLater() {
+	r.listAgainAt = r.env.Now() + timers.LoneLeftover
+	for i, l := range r.listers {
+		r.listers[i] = lister{owner: l.owner, through: r.decided}
+	}
 }
 
 // had reports whether this phone or the former one has taken a message.

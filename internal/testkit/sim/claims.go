@@ -224,8 +224,8 @@ func (n *Network) owesFiles(m *Message, to *Device, kept bool) bool {
 		claims := slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return c.file != i || c.letter.To != to })
 		saved := slices.ContainsFunc(claims, func(c *claim) bool { return c.saved && !c.mayBeLost() })
 		forgotten := to.Restored && slices.ContainsFunc(claims, func(c *claim) bool { return c.acked() })
-		if fetched := func(c *claim) bool { return c.file == i && c.acked() }; len(claims) == 0 && a.State == report.Lost {
-			forgotten = slices.ContainsFunc(n.claimsOf(m), fetched)
+		if len(claims) == 0 && a.State == report.Lost {
+			forgotten = to.recoveredWithout(m, i)
 		}
 		if a.State != report.Complete && a.State != report.Declined && (kept || saved) && !forgotten {
 			return true

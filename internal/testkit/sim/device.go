@@ -59,6 +59,7 @@ type Device struct {
 	heardSlowClock bool          // from a member of its camp
 	greetedBy      []roster.Key  // the relays that have answered its greeting in this run
 	greeters       []roster.Key  // and those whose answers do not count yet
+	recoveredFrom  []*Device     // the former phones whose mail it has asked for
 	firstGreetedAt time.Duration // when two first had, in any run
 
 	lives      lifeWatch

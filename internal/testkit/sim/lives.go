@@ -125,11 +125,11 @@ func (d *Device) checkLife(m *Message, in report.Incoming) {
 }
 
 // gaveUpFile reports whether a file is shown as lost that relays still owe the device. One that a lost copy of
-// its store has answered for is gone, and a restored device should say so at once.
+// its store has answered for is gone, and a restored device should say so at once. So should one that recovers its message.
 func (d *Device) gaveUpFile(m *Message, in report.Incoming) bool {
 	for i, a := range in.Attachments {
 		answered := func(c *claim) bool { return c.letter.To == d && c.file == i && c.acked() }
-		if a.State == report.Lost && !(d.Restored && slices.ContainsFunc(d.Net.claimsOf(m), answered)) {
+		if a.State == report.Lost && !(d.Restored && slices.ContainsFunc(d.Net.claimsOf(m), answered)) && !d.recoveredWithout(m, i) {
 			return true
 		}
 	}

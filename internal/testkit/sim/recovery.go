@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/recovery"
@@ -18,9 +19,17 @@ func (d *Device) Recover(former *Device, b Backup) (result report.Recovered, err
 
 func (d *Device) startRecovery(former *Device, b Backup, done func(report.Recovered, error)) {
 	d.Net.Logf("%s recovers the mail of %s", d, former)
+	d.recoveredFrom = append(d.recoveredFrom, former)
 	var keys *recovery.Backup
 	b.Disk.Clone().Edit(func(store *world.Store) { keys = recovery.ReadBackup(store, former.Identity) })
 	d.Do(func() { d.Endpoint.Recover(keys, done) })
+}
+
+// recoveredWithout reports whether the device has recovered the mail of a phone that had answered for one of a message's files.
+func (d *Device) recoveredWithout(m *Message, file int) bool {
+	return slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool {
+		return c.file == file && c.acked() && slices.Contains(d.recoveredFrom, c.letter.To)
+	})
 }
 
 // recoverMail has a phone lost under mail that only relays have. Its replacement is given the backup.
