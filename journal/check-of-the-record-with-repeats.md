@@ -11,6 +11,8 @@ This follows [an earlier check](check-of-the-record.md). It was made by someone 
 | `all` | 77101 to 77105 | Four passed. In 77102 the rig was wrong: `inbox --follow` ended as its folder was wiped, with other words than the rig expects. |
 | `ordinary,phones,copies` | 77201 to 77205 | All passed. |
 
+At 93be3169 it also passed on 77501, with the second set, and on 77502, with `all`.
+
 **The losses that it excuses.** 76 saved texts reached no phone, four of them under the line for timed messages. Each was sealed for a phone that was then replaced, and its sender was lost too.
 That load never runs `recover`. In the 14 runs below that do, 521 messages would have been lost, and the backups opened every one.
 Two saved files also reached no phone (77105). The lost phone had taken their text, so only its own store had their keys. The new phone reported the gap.
@@ -39,6 +41,7 @@ Two more runs followed at beb9fffb: 77402, with `all`, passed. In 77401 `recover
 ## By reading
 
 Two states were inferred and not stored: [a new phone's gap](bugs/late-replacement-is-told-of-no-gap.md), and [the sender of a message that `recover` takes](bugs/recover-repeats-a-former-senders-message.md).
+The fix of the first also held after three burns in a row, and after its cell was retired.
 A standby's repeat to its own name is shown twice. That is by design, and `devices.md` does not say so.
 
 `cases/calls-at-once` makes calls that contradict each other, on disks that sync slowly. With one `give-up` at a time, seeds 1 to 4 found no fault.
