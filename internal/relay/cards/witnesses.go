@@ -73,7 +73,9 @@ func (w *witnesses) suffice(r *roster.Roster, home int, lost bool) bool {
 	allBlank := mates.offered == 2 && mates.vouched == 0
 	lastKnown := last.relays > 0 || listsAllSince(r, departures, cell.Added)
 	leftSince := func(d departure) bool {
-		return lastKnown && d.vouched >= 2 && d.Version >= last.Version && !d.At.Before(cell.Added)
+		// Several rosters may bear one date, and the cell may have come with the last of them.
+		later := func(other departure) bool { return other.At.Equal(cell.Added) && other.Version > d.Version }
+		return lastKnown && d.vouched >= 2 && d.Version >= last.Version && !d.At.Before(cell.Added) && !slices.ContainsFunc(departures, later)
 	}
 	switch {
 	case w.desk, slices.ContainsFunc(seated, func(t tally) bool { return t.vouched >= 2 }):

@@ -37,6 +37,9 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 	gapped.Removed = append(slices.Clone(newCell.Removed), roster.Removed{Relay: predecessor, Cell: cells[1].Name, Version: 9, At: leftAt})
 	gapped.Removed[0].Awaited, gapped.Removed[1].Awaited = true, true
 
+	sameDate := newCell
+	sameDate.Removed = append(slices.Clone(newCell.Removed), roster.Removed{Relay: predecessor, Cell: cells[1].Name, Version: 9, At: leftAt})
+
 	type offers = map[roster.Key]wire.RecordsOffered
 	mate, otherMate, outsiders := cells[0].Relays[1].Key, cells[0].Relays[2].Key, cells[1].Relays
 	vouches, blank := wire.RecordsOffered{Complete: true}, wire.RecordsOffered{}
@@ -57,6 +60,7 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 		{"another cell vouches", later, witnesses{offers: offers{outsiders[0].Key: vouches, outsiders[1].Key: vouches}}, true},
 		{"relays vouch that may have left sooner", &withLeavers, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, false},
 		{"relays vouch that left as the cell was added", &newCell, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, true},
+		{"a later roster has the same date", &sameDate, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, false},
 		{"a desk has offered", later, witnesses{desk: true}, true},
 	} {
 		if got := c.heard.suffice(c.roster, 0, false); got != c.want {
