@@ -265,3 +265,16 @@ func TestAThiefsAcksEndNoClaimOfALostPhoneWhoseMailboxMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryIsUnsureWhileTwoOwnersLackTheirStores(t *testing.T) {
+	l := leaveMail(t, nil)
+	for _, r := range l.next.Home()[1:] {
+		r.LoseDisk()
+	}
+	startAll(l.next.Home()[1:])
+	l.Run(minute)
+	l.next.Start()
+	if got, err := l.next.Recover(l.lost, l.backup); !got.Unsure || err != nil {
+		t.Errorf("the recovery gave %+v and %v", got, err)
+	}
+}

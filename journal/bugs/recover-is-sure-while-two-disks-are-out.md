@@ -1,7 +1,5 @@
 # `recover` is sure while two disks are out
 
-Open.
-
 **Who found it.** An independent test of `merge` and `recover`.
 
 **The promise.** `recover` exits with 1 "if relays that are out of reach may have more" (`devices.md`).
@@ -11,3 +9,9 @@ Open.
 **Cause.** By reading, `serveLeftovers` in `internal/relay/ingress/recipient.go` sets `Unsure` only for an incomplete takeover, and not for the relay's own lost store.
 
 **Script.** `cases/bug-ops-recover-is-sure-while-two-disks-are-out`.
+
+**Fix.** An owner that reports a lost store marks its list `Unsure`. The test is `TestARecoveryIsUnsureWhileTwoOwnersLackTheirStores`.
+
+**Cost.** With one lost store and one relay down, `recover` exits with 1.
+
+**Left.** If the mailbox has moved and all three former owners have handed over, the new owners are sure. Keeping their takeover open would also stop couriers' replies for as long as the old cell is listed. `status` still reports the lost stores.

@@ -30,6 +30,9 @@ func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
 // LetterTakeover says whether this relay may lack letters of a name's mailbox that others hold.
 func (o *Owner) LetterTakeover(name string) wire.Takeover { return o.replicator.LetterTakeover(name) }
 
+// MayHaveLostMail reports whether this relay may lack mail that it once confirmed.
+func (o *Owner) MayHaveLostMail() bool { return o.replicator.Lost() }
+
 // MayReply reports whether this relay may answer a question about a name's answers. Whoever gets no reply asks again.
 func (o *Owner) MayReply(name string) bool {
 	return o.Serving(name) && !o.replicator.AwaitsAnswers(timers.SilentWithoutAnswers)

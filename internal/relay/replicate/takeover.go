@@ -99,6 +99,9 @@ func (r *Replicator) noteTakeover() {
 // LetterTakeover says whether this relay may lack letters of a name's mailbox that others hold.
 func (r *Replicator) LetterTakeover(name string) wire.Takeover { return r.takeoverOf(letters, name) }
 
+// Lost reports whether this relay has lost some of what it was handed.
+func (r *Replicator) Lost() bool { return r.stamps.Lost() }
+
 // AwaitsFiles reports whether it expects to be handed more files.
 func (r *Replicator) AwaitsFiles() bool { return r.takeoverOf(files, anyName).UnderWay }
 
