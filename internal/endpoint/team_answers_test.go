@@ -101,38 +101,65 @@ func TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim(t *testing
 	}
 }
 
+// restoreUnanswered restores b from before a became a manager. Of those whom he asks, only c is left.
+func (w *crew) restoreUnanswered(sync func()) {
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.b)
+	w.save(w.manager, team.Update{Appoint: just(w.a)})
+	sync()
+	w.manager.Kill()
+	w.b.Restore(backup)
+}
+
+func (w *crew) expectNoPostTo(removed *sim.Device) {
+	if w.tryPost(w.b) == nil && w.lists(w.b, removed) {
+		w.Failf("he posts to someone who was removed")
+	}
+}
+
 func TestAWakingPhoneReadsItsMailBeforeItAnswersARestoredOne(t *testing.T) {
 	for _, wake := range []string{"long", "short"} {
 		t.Run(wake, func(t *testing.T) {
-			w := startCrewOfTwoManagers(t)
-			w.ByCommand = true
-			backup := sim.BackUpAndRestart(w.b)
-			w.c.Kill()
-			w.manager.Kill()
-			w.a.Kill()
-			w.b.Restore(backup)
+			w := startCrew(t)
+			w.set(w.manager, w.b, w.c)
+			w.restoreUnanswered(func() { w.awaitList(w.manager, w.a, w.b, w.c); w.c.Kill() })
 			w.Run(sim.Soon)
 			if wake == "short" { // it ends with only the question
 				w.c.Start()
 				w.Await("the question", minute, w.c.Endpoint.Teams().Busy)
-				w.On(w.c, func() { w.c.Endpoint.Sync(func() {}) })
 				w.Run(100 * time.Millisecond)
 				w.c.Kill()
 			}
-			removal := w.signAfter(w.list(w.b).Heads(), w.manager, team.Remove, w.c)
-			apart := w.Confine(w.b)
-			w.manager.Start()
-			w.queue(w.manager, w.c, append(w.list(w.b).Changes, removal)...)
-			w.Run(sim.Soon)
-			w.manager.Kill()
-			apart.Heal()
+			w.removeUnheard()
 			w.c.Start()
 			w.Run(minute)
-			if w.tryPost(w.b) == nil && w.lists(w.b, w.c) {
-				t.Error("he posts to someone who was removed")
-			}
+			w.expectNoPostTo(w.c)
 		})
 	}
+}
+
+// removeUnheard has a remove c, and tell only her.
+func (w *crew) removeUnheard() {
+	list := w.list(w.a)
+	w.queue(w.a, w.c, append(list.Changes, w.signAfter(list.Heads(), w.a, team.Remove, w.c))...)
+	w.Run(sim.Soon)
+}
+
+func TestAPhoneTakesAllOfAPouchBeforeItAnswersARestoredOne(t *testing.T) {
+	v := newValley(t, sim.Config{})
+	for _, d := range v.Devices {
+		d.Unwatched = true
+	}
+	other := sim.Bystander(v.Network, v.member, v.second, v.courier, v.town, v.poster)
+	w := &crew{Network: v.Network, id: "north@" + v.town.Identity.Name, manager: v.town, a: other, b: v.poster, c: v.member}
+	w.save(w.manager, team.Update{Replace: true, Add: membersOf(w.b, w.c)})
+	v.trips(w.c, 2, 0)
+	w.restoreUnanswered(func() { v.trips(w.c, 2, 0) })
+	w.Run(sim.Soon)
+	w.a.Restore(sim.BackUpAndRestart(w.a)) // a restored sender's mail is taken after the others'
+	w.removeUnheard()
+	v.trips(w.c, 3, 0)
+	w.expectNoPostTo(w.c)
 }
 
 func TestARestoredManagerGivesNobodyHerOldList(t *testing.T) {

@@ -14,6 +14,6 @@ The asker takes any answer as the end of its doubt, and the phone that gave it n
 
 **Fix.** A phone that has yet to read its mailbox, or to judge a member's news, stores the question and answers it afterwards.
 
-**Left.** A question that comes by stick or nearby is answered at once, since no end of that mail can be waited for.
+One that comes in a pouch waits for the rest of that pouch.
 
-**Test.** `TestAWakingPhoneReadsItsMailBeforeItAnswersARestoredOne`.
+**Test.** `TestAWakingPhoneReadsItsMailBeforeItAnswersARestoredOne`, `TestAPhoneTakesAllOfAPouchBeforeItAnswersARestoredOne`.

@@ -133,7 +133,7 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 	switch h := s.get(ref.ID); {
 	case h.state == report.Left:
 		s.noteGuide(h, from)
-	case len(packed) > 0 || (ref.Version == 0 && ref.Serial == 0 && s.mayLackNews(h, true)):
+	case len(packed) > 0 || (ref.Version == 0 && ref.Serial == 0 && h.open() && s.isManagedByAnother(h)):
 		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), cameAt: s.env.Now()}
 		n.patient, n.inTime = s.links.Connected(), s.links.Connected() && slices.Contains(h.dismissed, from)
 		n.came = s.env.Keeper.Now().Truncate(time.Second)
@@ -154,15 +154,21 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 	}
 }
 
-// mayLackNews reports whether a change to a list may be waiting, here or else at the relays. Whoever asks for any list at all will post
-// by the answer, so her question is stored as news with no changes, and answered after the rest, in this run or a later one.
-func (s *Set) mayLackNews(h *held, atRelays bool) bool {
-	isChange := func(n *news) bool { return n.standing == unjudged && !n.isQuestion() && h.has(n.from) }
-	isUnread := atRelays && s.isManagedByAnother(h) && !s.reading.caughtUp
-	return h.open() && (isUnread || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange))
-}
-
+// isQuestion reports whether the sender asks for any list at all. She will post by the answer, so that follows the rest of the mail,
+// in this run or a later one.
 func (n *news) isQuestion() bool { return len(n.packed) == 0 }
+
+// awaitsOtherMail reports whether a change to a question's list may be waiting: at the relays, in the inbox, or to be judged.
+func (s *Set) awaitsOtherMail(question *news) bool {
+	h := s.get(question.ref.ID)
+	isChange := func(n *news) bool { return n.standing == unjudged && !n.isQuestion() && h.has(n.from) }
+	if s.hooks.Inbox().Holding && s.env.Now() < question.cameAt+longestReading {
+		s.reviewAt(s.env.Now() + readingLook)
+		return true
+	}
+	isUnread := question.patient && s.isManagedByAnother(h) && !s.reading.caughtUp
+	return isUnread || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange)
+}
 
 func (s *Set) keep(h *held, n *news) {
 	s.dropNews(func(old *news) bool {
@@ -295,7 +301,7 @@ func (s *Set) isDue(n *news) bool {
 // waits reports whether news still lacks something that it needs, and asks for that.
 func (s *Set) waits(n *news) bool {
 	if n.isQuestion() {
-		return s.mayLackNews(s.get(n.ref.ID), n.patient)
+		return s.awaitsOtherMail(n)
 	}
 	isStale := func(name string) bool {
 		at, found := s.lookedUpAt.Get(name)
