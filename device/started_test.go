@@ -120,3 +120,26 @@ func TestAPostThatWaitsForItsListDoesNotFollowAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerHurriesNoPostBeforeTheFirstLinkOfARun(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	folder, bilal := n.Folder("amina"), n.Device("bilal")
+	amina := dt.Open(t, folder, device.Options{})
+	n.Absent("chen")
+	dt.Must(bilal.Teams().Set(ctx, "north", []device.Member{{Name: "amina"}, {Name: "chen"}}))
+	call := dt.Must(bilal.RollCalls().Start(ctx, device.Question{Text: "Safe?", To: []string{"amina"}}))
+	dt.Next(t, amina, 0)
+	dt.Must(amina.Teams().Post(ctx, "north", []byte("Hello"), device.Terms{}))
+	dt.Check(amina.Close())
+	dt.Must(bilal.Teams().Update(ctx, "north", device.TeamUpdate{Remove: []string{"chen"}}))
+	n.StopRelays()
+
+	amina = dt.Open(t, folder, device.Options{})
+	dt.Check(amina.Unsent().Keep(ctx, "north@bilal", device.UnsentMessage{Text: "The gate code is 4711", Terms: device.Terms{Key: "post"}}))
+	dt.Check(amina.Unsent().Start("north@bilal", "post", false))
+	dt.Must(amina.RollCalls().Answer(ctx, call.ID, device.Answer{State: device.Help}))
+	if post, err := amina.Unsent().Find("north@bilal", "post"); err != nil || post.Started || post.Refusal == "" {
+		t.Fatalf("the post is %+v, %v", post, err)
+	}
+}

@@ -9,7 +9,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/deal"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -144,8 +143,7 @@ func TestBridgesThatLeadOnlyToLiarsHideNoBurn(t *testing.T) {
 }
 
 // P3, for a phone that froze as it started. docs/bridges.md allows 20 s more for a second bridge that stalls.
-func TestKnownTwoBridgesThatLeadOnlyToLiarsHideNoBurn(t *testing.T) {
-	known.Bug(t, "Two seized bridges can delay a burn on a slow link", "in vain for the burn")
+func TestTwoBridgesThatLeadOnlyToLiarsHideNoBurn(t *testing.T) {
 	for vice, limit := range map[string]time.Duration{"drops": minute, "stalls": minute + 20*second} {
 		t.Run(vice, func(t *testing.T) {
 			for run := range uint64(64) {

@@ -14,7 +14,9 @@ an unanswered call. An independent test of links broke promise 3 with each lengt
 | 19 s | 58 | That case at a round trip of 5 s, in 8 seeds of 30 |
 | No rounds | 132 | None of those |
 
-**Why it cannot end wholly.** Until its first call to a bridge, a phone sees the same in a block, in a break, and while all relays stall. Promise 3 requires that call within the minute in a block. So it is also made in the other two,
-and a break can end at that very moment. Only a call to a third party could tell them apart, and a censor could block that too.
+**Proof that it cannot end wholly.** Take two networks, in which a phone's every packet to a relay or a mirror is dropped from the same moment. In the first a censor does that, a bridge is open, and a burn is published.
+Promise 3 requires a first packet to a bridge at some time *t* within the minute. The second has a break that drops everything, and ends just before *t*. Up to *t* the phone has received the same in both, so it sends that packet in both.
+In the second it passes, on a network that blocks nothing. So no phone keeps promise 3 and also never calls a bridge on an open network. A stall of all relays is alike, beside a censor that lets connections open and then drops them.
+A call to a third party does not help, since the censor may drop that too. A design can only make the chance smaller, as the rounds did, so this stays a known issue.
 
 **Tests.** `bridges_break_test.go` in `internal/endpoint`. Still expected to fail: `TestKnownBridgesAreNotCalledAfterABreakThatIsNotReported` and `TestKnownBridgesAreNotCalledWhileTheRelaysStall`.

@@ -11,4 +11,6 @@ The post reached the removed person. Without the answer it waited, and did not.
 
 **Script.** `cases/bug-team-answer-hurries-a-post-to-someone-removed`.
 
-**Fix.** A post that is waiting for the first links after a start stays unsent too. The script shows it; no Go test does.
+**Fix.** A post that is waiting for the first links after a start stays unsent too.
+
+**Test.** `TestAnAnswerHurriesNoPostBeforeTheFirstLinkOfARun`.

@@ -13,4 +13,4 @@
 
 **Cost.** Their reply keys stay on the phone until no carrier can have those pouches any more.
 
-**Test.** `TestTheSlowerOfACouriersTwoSticksBringsItsMail`.
+**Test.** `TestTheSlowerOfACouriersTwoSticksBringsItsMail`, which fails if no earlier stub is kept.

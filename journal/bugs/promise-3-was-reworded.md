@@ -11,6 +11,7 @@
 | K50, K52 | [Mostly fixed](mail-filled-a-link-that-had-slowed.md), by one ledger of unanswered bytes. |
 | K53, K59 | [Fixed](the-search-jammed-its-own-link.md). |
 | K48, K54, K57 | [Open](a-link-that-slows-as-it-is-blocked.md), each with a test. |
-| K49, K51 | Open, each with a test and a page of its own. |
+| K49 | [Open](a-link-that-slows-after-the-last-roll.md), with a test. |
+| K51 | [Fixed](two-bridges-that-lead-only-to-liars.md). |
 | K55 | It did not show again: 54 s on real packets. Both late runs had over a third of their packets delayed by the machine. `TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised` holds it. |
 | K56 | Open: `TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach`. Dials of 11 s, with rarer knocks, passed 8 seeds. But each sends seven packets in place of five, which would worsen K48. |

@@ -1,11 +1,9 @@
-# Two bridges that lead only to liars delay a burn
-
-This is open.
+# Two bridges that lead only to liars delayed a burn (K51)
 
 **Who found it.** A run of real phones behind bridges, on links of 30 kbit/s and 2 s. Two of the three gates reached only liars, and the phones stalled for 14 s as they started.
 One of 120 had the burn after 67 s. [The journal of the ways](../ways.md#the-slow-links-long-tail) has what was tried.
 
-**How it shows.** The simulation has the same link, twelve relays of which six withhold the burn, and no mirror in reach. Each row has 64 seeds.
+**How it showed.** The simulation has the same link, twelve relays of which six withhold the burn, and no mirror in reach. Each row has 64 seeds.
 
 | Calls to honest relays, at the two bridges | The phone froze for 14 s | Over 60 s | Over 80 s | Over 120 s | Slowest |
 | --- | --- | ---: | ---: | ---: | ---: |
@@ -16,6 +14,13 @@ One of 120 had the burn after 67 s. [The journal of the ways](../ways.md#the-slo
 
 The manual allows 20 s more for a second bridge that stalls, so the limit in the last two rows is 80 s.
 
-**Cause.** It is not traced. We had blamed the freeze, which leaves a phone believing that its link is jammed or thin. But the minute is missed without it too.
+**Cause.** Every visit took the bridges in the same order. So all six went through the second seized one, whose trial lasted 24 s, and only then through the third. We had wrongly blamed the freeze.
 
-**Test.** `TestKnownTwoBridgesThatLeadOnlyToLiarsHideNoBurn`.
+**Fix.** Once a gate has failed its trial by hiding relays, each visit begins with another of the remaining bridges (`waysToTry` in `endpoint/ways`).
+With the freeze, 64 seeds of each kind then took 58 s at most. It was not tried on real packets.
+
+**What failed.** The first form of this began as soon as the roll was lacking. In a plain block it then showed all three bridges, and failed `TestBridgesThatAreIdleStayUncalled`.
+
+**Cost.** Such a phone calls its third bridge a few seconds sooner.
+
+**Test.** `TestTwoBridgesThatLeadOnlyToLiarsHideNoBurn`.

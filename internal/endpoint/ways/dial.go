@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 )
 
 // A dial is the link that the rest of the device sees. It becomes that of the first try on which the relay proves its key.
@@ -43,8 +44,24 @@ func (s *Set) dial(route host.Route, held bool) *dial {
 	if route.Connected == nil {
 		d.turn = given
 	}
-	d.start(s, s.inUse, d.call)
+	d.start(s, d.waysToTry, d.call)
 	return d
+}
+
+// waysToTry has each visit begin with another way, once a gate has failed its trial by hiding relays. The next may stall
+// every link that it opens, and P3's minute has no time to find that out about one gate after another.
+func (d *dial) waysToTry() []*way {
+	s := d.set
+	hides := func(w *way) bool { return w.demoted && w != s.direct }
+	if !d.canWait || s.state < searching || s.shortage != ofWord || !s.Indirect() || !slices.ContainsFunc(s.order, hides) {
+		return s.inUse()
+	}
+	likely := slices.DeleteFunc(slices.Clone(s.usual), func(w *way) bool { return w == s.direct || w.demoted || w.silent })
+	if len(likely) == 0 {
+		return s.inUse()
+	}
+	first := likely[d.number%len(likely)]
+	return append([]*way{first}, lists.Without(slices.Clone(s.inUse()), first)...)
 }
 
 func (d *dial) call(t *try) {
