@@ -73,3 +73,17 @@ func TestAGateRefusesABridgeThatIsShut(t *testing.T) {
 	n.run("%s --again", add)
 	expect(200)
 }
+
+// Release 3.0.0 kept --only in the ledger alone. A ledger that is put back after a --direct is in the same state.
+func TestADealSharesTheModeOfANameThatIsRevoked(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, programs(t), "amina")
+	n.startGate()
+	n.run("driftwood-ops bridges add %s --gate gate/url"+atDesk, n.address("bridge"))
+	n.run("driftwood-ops bridges link amina --only" + atDesk + "; cp desk/bridges.ledger older")
+	n.run("driftwood-ops bridges link amina --direct" + atDesk + "; cp older desk/bridges.ledger")
+	n.run("driftwood-ops revoke amina" + atDesk + "; driftwood-ops bridges deal --out links" + atDesk)
+
+	n.run("rm desk/bridges.ledger*; driftwood init --dir second --name amina --out second.request")
+	n.refuse(1, "--only", "driftwood-ops enrol --replace --out next second.request"+atDesk)
+}

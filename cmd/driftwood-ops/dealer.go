@@ -141,10 +141,11 @@ func (d *dealer) shareModes(ctx context.Context, wishes []bridges.Wish) error {
 }
 
 // keepRevokedToBridges notes an --only for names that are between two phones, so that the next one's pass has it.
+// As in shareModes, the ledger's word is enough.
 func (d *dealer) keepRevokedToBridges(ctx context.Context, left []desk.Outcome, wish func(*bridges.Wish)) error {
 	var names []string
 	for _, o := range left {
-		if errors.Is(o.Err, desk.ErrRevoked) && asksForOnly(wish) {
+		if (errors.Is(o.Err, desk.ErrRevoked) && asksForOnly(wish)) || (hasNoPhone(o) && d.ledger.Only(o.Name)) {
 			names = append(names, o.Name)
 		}
 	}

@@ -98,3 +98,16 @@ func TestAPhoneMayHaveAnyBridgeUntilADealAfterTheGapIsDelivered(t *testing.T) {
 		l.People["amina"].Latest().State = Delivered
 	}
 }
+
+func TestALedgerOfRelease3LeavesAnEditionThoughNoDealChanges(t *testing.T) {
+	l, amina, chen := pool(t, 3, 6, 0), Wish{Recipient: phone("amina")}, Wish{Recipient: phone("chen")}
+	dealTo(t, l, amina)
+	restored := backupOf(t, l)
+	dealTo(t, l, chen)
+	l.Editions, restored.Editions = nil, nil // that release kept none
+	dealTo(t, l, amina, chen)
+	restored.learn(saying(l.notesFor(Gate{})), noon)
+	if !restored.Gap.Open || restored.missedSerial(noon) < l.People["chen"].Latest().Serial {
+		t.Errorf("the gap is %+v", restored.Gap)
+	}
+}

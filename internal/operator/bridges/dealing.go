@@ -67,7 +67,13 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 		p.Deals = append(p.Deals, next)
 		changed, highest = changed+1, max(highest, next.Serial)
 	}
-	if changed > 0 {
+	first := len(l.Editions) == 0 // release 3.0.0 made none, so this one must stand for its deals too
+	if first {
+		for _, name := range l.Names(func(*Dealt) bool { return true }) {
+			highest = max(highest, l.People[name].Latest().Serial)
+		}
+	}
+	if changed > 0 || first {
 		l.newEdition(highest)
 	}
 	return changed, nil

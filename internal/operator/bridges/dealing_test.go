@@ -281,3 +281,13 @@ func TestAReserveThatIsDownIsPassedOver(t *testing.T) {
 		t.Errorf("the reserve has %v left", left)
 	}
 }
+
+func TestABridgeThatIsAddedAgainStaysInTheReserve(t *testing.T) {
+	l := pool(t, 3, 3, 1)
+	b := l.Pool(Reserve)[0]
+	_, err := l.Add(b.Host, b.Gate, false)
+	check(t, err)
+	if dealTo(t, l, Wish{Recipient: phone("amina")}); b.Use != Reserve {
+		t.Errorf("it is %s", b.Use)
+	}
+}

@@ -29,7 +29,7 @@ func ParseHost(typed string) (string, error) {
 	return "", fmt.Errorf("%.80q is not the name of an HTTPS site: write HOST or HOST:PORT in ASCII, as in recipes.example.org", typed)
 }
 
-// Add lists a bridge, or moves it to another gate. Its path then stays, so that no deal has to change.
+// Add lists a bridge, or moves it to another gate. Its path and its use then stay, so that no deal has to change.
 // The first path follows from the gate's secret, so every desk that adds the bridge comes to the same.
 func (l *Ledger) Add(host string, g Gate, reserve bool) (*Bridge, error) {
 	b := l.Bridges[host]
@@ -43,7 +43,7 @@ func (l *Ledger) Add(host string, g Gate, reserve bool) (*Bridge, error) {
 	case dealt:
 	case reserve:
 		b.Use = Reserve
-	default:
+	case b.Use == Retired:
 		b.Use = New
 	}
 	if b.Gate != g {
