@@ -147,7 +147,8 @@ func (s *survey) next() {
 	if s.stranded {
 		s.again.NoLater(in.env.Host, in.env.Now()+timers.StrandedLook, s.lookAgain)
 	}
-	if slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
+	// An owner cannot always tell that more will come, as from a burned relay that starts again. So a new phone doubts every list.
+	if (s.stranded && in.history.wary()) || slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
 		s.again.NoLater(in.env.Host, in.env.Now()+pace.Backoff(timers.Vigil, s.looks, timers.StrandedLook), s.lookAgain)
 	}
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
