@@ -4,7 +4,6 @@ A seed replays only at its commit.
 
 | Run | What happened | Cause |
 | --- | --- | --- |
-| `Fickle` 61000084, on code that was never committed as it ran | A sender that uses only bridges did not learn within two minutes that its mail was delivered. | Not traced |
 | `load-and-check-3`, seeds 58202, 4101 and 7101 | A saved file was not fetched, and a roll call's table was wrong. | [They did not recur](checks-of-teams-and-roll-calls.md), and their records are gone. |
 | An upgrade under load, seed 59302 | It timed out. | Not traced |
 

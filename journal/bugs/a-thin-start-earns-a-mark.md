@@ -8,6 +8,6 @@ Open.
 
 **Cause.** Mail waits 5 s for a second owner to answer the greeting, and the second handshake takes longer there. Until then the phone cannot tell that it is not an old copy.
 
-**Not tried yet.** The wait could grow with the link's pace, which would delay the first mail of each such start.
+**Tried.** Adding two handshakes' time to the wait, on a thin link, held the message for 14 s, and it was still marked. The second answer comes about 16 s after the letter. A mark costs less than such a wait at every start.
 
 **Test.** `TestKnownAPlainStartOnAThinLinkEarnsNoMark`.
