@@ -278,3 +278,20 @@ func TestARecoveryIsUnsureWhileTwoOwnersLackTheirStores(t *testing.T) {
 		t.Errorf("the recovery gave %+v and %v", got, err)
 	}
 }
+
+// The operator does not wait between the burns, so the new relays settle with none of the mail.
+func TestARecoveryIsUnsureUntilBurnedRelaysHaveHandedIn(t *testing.T) {
+	l := leaveMail(t, nil)
+	l.Lossy = true
+	old := l.next.Home()
+	for _, r := range old {
+		r.Kill()
+		l.Burn(r)
+	}
+	l.Publish()
+	l.Run(2 * minute)
+	l.expect(t, report.Recovered{Unsure: true}, nil)
+	startAll(old)
+	l.Run(minute)
+	l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+}

@@ -12,6 +12,8 @@
 
 **Fix.** An owner that reports a lost store marks its list `Unsure`. The test is `TestARecoveryIsUnsureWhileTwoOwnersLackTheirStores`.
 
-**Cost.** With one lost store and one relay down, `recover` exits with 1.
+So does one that still waits for a burned relay, as after several burns with no wait between them (`TestARecoveryIsUnsureUntilBurnedRelaysHaveHandedIn`).
+
+**Cost.** With one lost store and one relay down, `recover` exits with 1. If relays that were burned together never return, it does so for as long as they are listed.
 
 **Left.** If the mailbox has moved and all three former owners have handed over, the new owners are sure. Keeping their takeover open would also stop couriers' replies for as long as the old cell is listed. `status` still reports the lost stores.

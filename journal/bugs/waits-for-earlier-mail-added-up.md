@@ -15,3 +15,5 @@ A shorter wait would break the order that `TestARestoredPhoneWaitsForTheLastHold
 `TestKnownSavedMailPassesABodyThatOnlyALiarIsMending` shows it. In `Harsh` 41002748 at 832e7d78 a liar did the same with a trickle of old letters, whose acks the whole cell had lost.
 
 **No fix was built.** A device would have to know that the two owners which lack the body have sound stores, and `Chunks` does not say so. That would not help where the cell has lost a store, as in the second seed.
+
+A move that cannot finish has the same effect. In `Harsh` 42002625 at 93be3169, a quota of a few letters kept a lost phone's letter from its new owners. They said "not yet", and a new phone's mail waited for that.

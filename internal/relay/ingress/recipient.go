@@ -138,7 +138,7 @@ func (s *session) serveSenders(f *wire.Senders) {
 // serveLeftovers gives a page of a former phone's letters.
 func (s *session) serveLeftovers(f *wire.Leftovers) {
 	takeover := s.in.owner.LetterTakeover(s.card.Name)
-	page := &wire.Leftovers{Key: f.Key, After: f.After, NotYet: takeover.UnderWay, Unsure: takeover.Incomplete || s.in.owner.MayHaveLostMail()}
+	page := &wire.Leftovers{Key: f.Key, After: f.After, NotYet: takeover.UnderWay, Unsure: s.in.owner.MayGetOldMail(s.card.Name)}
 	if !page.NotYet {
 		s.in.mail.Leftovers(s.card.Name, page)
 	}

@@ -30,8 +30,10 @@ func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
 // LetterTakeover says whether this relay may lack letters of a name's mailbox that others hold.
 func (o *Owner) LetterTakeover(name string) wire.Takeover { return o.replicator.LetterTakeover(name) }
 
-// MayHaveLostMail reports whether this relay may lack mail that it once confirmed.
-func (o *Owner) MayHaveLostMail() bool { return o.replicator.Lost() }
+// MayGetOldMail reports whether another relay, or a store that comes back, may yet bring letters for a name.
+func (o *Owner) MayGetOldMail(name string) bool {
+	return o.LetterTakeover(name).Incomplete || o.replicator.Lost() || o.replicator.AwaitsBurned()
+}
 
 // MayReply reports whether this relay may answer a question about a name's answers. Whoever gets no reply asks again.
 func (o *Owner) MayReply(name string) bool {

@@ -196,6 +196,20 @@ func (r *Replicator) heir(old *roster.Removed) int {
 
 func (r *Replicator) ownHeir() int { return r.heir(r.node.Removed(r.node.Key)) }
 
+// awaits reports whether this relay's cell still waits for a removed relay.
+func (r *Replicator) awaits(old roster.Removed) bool {
+	done := r.hasHandedOver(old) || !old.Awaited && r.isMended(removalOf(old))
+	return r.node.Seated() && r.heir(&old) == r.node.Cell() && !done
+}
+
+// AwaitsBurned reports whether a relay that was burned out of this cell may have the only copy of some mail. That is so until
+// it has handed over, or the cell has settled before its next burn.
+func (r *Replicator) AwaitsBurned() bool {
+	return slices.ContainsFunc(r.node.Roster().Removed, func(old roster.Removed) bool {
+		return !old.Awaited && old.Cell == r.node.CellName() && r.awaits(old)
+	})
+}
+
 // remindedAtOnce bounds the dials of one turn, since most removed relays are destroyed and never answer.
 const remindedAtOnce = 32
 
@@ -206,10 +220,7 @@ func (r *Replicator) Remind() {
 		r.mesh.HangUp(c)
 	}
 	r.reminded = nil
-	awaited := slices.DeleteFunc(slices.Clone(r.node.Roster().Removed), func(old roster.Removed) bool {
-		done := r.hasHandedOver(old) || !old.Awaited && r.isMended(removalOf(old))
-		return !r.node.Seated() || r.heir(&old) != r.node.Cell() || done
-	})
+	awaited := slices.DeleteFunc(slices.Clone(r.node.Roster().Removed), func(old roster.Removed) bool { return !r.awaits(old) })
 	for range min(len(awaited), remindedAtOnce) {
 		r.remindAt = (r.remindAt + 1) % len(awaited)
 		old := awaited[r.remindAt]
