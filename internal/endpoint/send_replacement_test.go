@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -381,5 +382,30 @@ func TestOneRelaysWordKeepsNoMailFromAReplacement(t *testing.T) {
 	n.Await("the replacement to have it all", 2*minute, func() bool { return len(next.Inbox) == 2 && next.HasFiles(mail[1]) })
 	if *counted == 0 {
 		t.Error("no owner has told the sender that the acks count")
+	}
+}
+
+// One owner alone has the lost phone's acks, a second has none, and the third never replies.
+func TestAnInquiryWaitsForASilentThirdOwnerOnlyOnce(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.NewCamp(from, sim.Bystander(n, from, to)) // a member asks about all its mail
+	home := to.Home()
+	to.Kill()
+	mail := shortSends(n, from, to, 100)
+	home[1].Kill()
+	home[2].Kill()
+	takeWhileAway(n, from, to, mail...)
+	to.Destroy()
+	home[0].Kill()
+	home[1].Start()
+	next := to.Replace()
+	n.PublishCards(next.Card)
+	n.Run(10 * second)
+	home[0].Start()
+	n.Run(minute)
+	from.Start()
+	n.AwaitReceived(90*second, from.Send(next, 100))
+	if at := slices.IndexFunc(next.Endpoint.Inbox(0, len(mail)), func(m report.Incoming) bool { return !m.MayRepeat }); at >= 0 {
+		t.Errorf("repeat %d is not marked", at)
 	}
 }

@@ -1,15 +1,15 @@
 # A new phone heard of stranded mail an hour late
 
-**Who found it.** The simulation: `Harsh` 42000056 at 93be3169.
+**Who found it.** The simulation: `Harsh` 42000056 and `Moving` 42001328, both at 93be3169.
 
 **How it showed.** Mail had been saved for a lost phone, and its sender had forgotten it. Two minutes after all faults had healed, the new phone had reported no gap.
 
 **Cause.** The whole cell had been burned while it was down. Its new relays told the phone that nothing was stranded, and a burned one handed the mail over 3 s later. The phone would have asked again in an hour.
 
-**Fix.** In its first 30 days a new phone asks again after 10 s, and then after waits that double up to the hour. The seed passes with that at its commit.
+**Fix.** In its first 30 days a new phone asks again after 10 s, and then after waits that double up to the hour. Both seeds pass with that at their commit.
 
 **Cost.** About eight more rounds of short questions in each such run's first hour.
 
 **Test.** `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate`.
 
-**A failed attempt.** To call the list partial while a takeover is incomplete changed nothing in that seed.
+**A failed attempt.** To call the list partial while a takeover is incomplete changed nothing in the first seed.

@@ -12,7 +12,7 @@
 
 **Still open.** That bound is above the two minutes which the simulation allows after its faults have healed. In `Random` 62000118, near e39a70a0, saved mail waits behind a lost store's unsaved long text, which a lying owner says that it is mending.
 A shorter wait would break the order that `TestARestoredPhoneWaitsForTheLastHolderOfABody` requires.
-`TestKnownSavedMailPassesABodyThatOnlyALiarIsMending` shows it. In `Harsh` 41002748 at 832e7d78 a liar did the same with a trickle of old letters, whose acks the whole cell had lost.
+`TestKnownSavedMailPassesABodyThatOnlyALiarIsMending` shows it. In `Harsh` 41002748 at 832e7d78 a liar did the same with a trickle of old letters, whose acks the whole cell had lost. In `Harsh` 71000062 at a5855abf a liar kept silent beside an owner that had not been handed all of the mailbox, and the waits of 55 s followed each other.
 
 **No fix was built.** A device would have to know that the two owners which lack the body have sound stores, and `Chunks` does not say so. That would not help where the cell has lost a store, as in the second seed.
 

@@ -59,6 +59,8 @@ type inquiry struct {
 	tries    int
 	deadline time.Duration // for the third owner; zero until two have replied
 	alarm    host.Alarm
+
+	waitedInVain bool // for the third owner, at an earlier question
 }
 
 // inquired is how far the inquiry for a name's next key has come. It is stored, since each reply may come in another run.
@@ -298,11 +300,12 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 	disputed := func(a wire.Answer) bool { return ackAmong(byTwo, a.ToKey, a.Ref.ID) == nil }
 	if replies == 2 && slices.ContainsFunc(byOne, disputed) {
 		if q.deadline == 0 {
-			q.deadline = x.env.Now() + thirdOwnerWait
+			q.deadline = x.env.Now() + x.patienceFor(q)
 		}
 		if x.env.Now() < q.deadline {
 			return false
 		}
+		q.waitedInVain = true
 	}
 	x.closeQuestion(q)
 	if q.conclude != nil {
@@ -327,6 +330,14 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 		x.outbox.FollowCard(s.to)
 	}
 	return true
+}
+
+// patienceFor is short once the third owner has had its time, or a liar could add that to every few messages.
+func (x *inquirer) patienceFor(q *inquiry) time.Duration {
+	if q.waitedInVain {
+		return min(2*x.links.Budget().RetryTimeout(), thirdOwnerWait)
+	}
+	return thirdOwnerWait
 }
 
 // deliverIfTaken ends a message if one phone has acknowledged all of it: its letter and each of its claims.
