@@ -11,4 +11,6 @@ When it next connected, the roll call was back with its question and her row, an
 
 **Script.** `cases/bug-client-camp-brings-a-deleted-roll-call-back`.
 
-Open.
+**Fix.** A phone repeats only a call for help that was delivered while it had no relay, and does so once. A deleted call's trace keeps the ids of the calls for help that stood, and no repeat of those brings it back.
+
+**Test.** `TestARepeatOfACallForHelpBringsNoDeletedCallBack`.

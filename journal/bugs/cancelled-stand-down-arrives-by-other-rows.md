@@ -11,4 +11,6 @@ Another caller closed under 3.0.0 with no link, upgraded and cancelled. The reci
 
 **Scripts.** `cases/bug-client-cancelled-stand-down-goes-to-a-late-row` and `cases/bug-client-stand-down-from-3.0.0-arrives-though-cancelled`.
 
-Open.
+**Fix.** `cancel --post` marks the call's closing text as withheld, so no later row gets it until the user closes again. A row of 3.0.0 takes its last message for its closing one.
+
+**Test.** `TestACancelledEndGoesToNoRowThatIsMadeLater`. Only the script covers a row of 3.0.0.

@@ -10,6 +10,6 @@
 
 **Script.** `cases/bug-client-closing-again-sends-the-cancelled-text`.
 
-**Fix.** Closing again sends the text that is given then, or none, to those whose closing message was cancelled.
+**Fix.** Closing again sends only a text that is given then, and only to those whose closing message was cancelled.
 
 **Test.** `TestNoNoteCarriesACancelledEnd`, `TestACancelledEndTakesBackWhatIsStillOwed`.

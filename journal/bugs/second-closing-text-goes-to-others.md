@@ -11,4 +11,6 @@ His table then gave that as the closing text for all. Bilal had the first text, 
 
 **Script.** `cases/bug-client-second-closing-text-goes-to-others`.
 
-Open.
+**Fix.** A call has one closing text. Once anyone has been sent that, closing again takes the same text or none, and a row remembers which it got.
+
+**Test.** `TestACallHasOneClosingText`.

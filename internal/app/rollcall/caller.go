@@ -181,23 +181,26 @@ func (p *peer) silent() bool {
 }
 
 // Close tells everyone that a call is over. Answers are still taken. Closing it again is only for those whose closing message was cancelled.
+// A call has one closing text, so they get that or none, unless nobody has been told.
 func (s *Set) Close(typed, text string) error {
 	c, err := s.findMine(typed)
 	if err != nil {
 		return err
 	}
-	var untold []string
+	var untold []*peer
+	isFirst := true
 	for p := range s.peers(c, "") {
 		if c.closedMs == 0 || (p.unclosed && !p.isUntold()) {
-			untold = append(untold, p.name)
+			untold = append(untold, p)
+		} else if !p.isUntold() {
+			isFirst = false
 		}
 	}
 	switch {
-	case c.closedMs == 0 || untold != nil:
-	case text == "" || text == c.closingText:
-		return nil
-	default:
+	case !isFirst && text != "" && text != c.closingText:
 		return ErrEnded
+	case !isFirst && untold == nil:
+		return nil
 	}
 	if err := checkText(text); err != nil {
 		return err
@@ -206,11 +209,17 @@ func (s *Set) Close(typed, text string) error {
 		return err
 	}
 	now, _ := s.nowMs()
-	c.closedMs, c.closingText = cmp.Or(c.closedMs, now), text
+	if c.closedMs = cmp.Or(c.closedMs, now); isFirst || text == c.closingText {
+		c.closingText, c.withheld = text, false
+	}
 	s.save(c)
-	for _, name := range untold {
-		s.settle(duty{c.id, name}) // the end takes its own place in her order
-		s.owe(duty{c.id, name}, aloud)
+	for _, p := range untold {
+		if p.unclosed {
+			p.wordless = text != c.closingText
+			s.savePeer(c, p)
+		}
+		s.settle(duty{c.id, p.name}) // the end takes its own place in her order
+		s.owe(duty{c.id, p.name}, aloud)
 	}
 	return nil
 }
@@ -253,6 +262,12 @@ func (s *Set) erase(c *call) {
 	trace, i := &call{caller: c.caller, closedMs: erasedMs, deleted: true, keySum: c.keySum}, traceID(c.caller, c.salt)
 	if !c.mine {
 		trace.source, trace.closedMs = c.source, max(c.closedMs, erasedMs)
+	} else {
+		helps := c.erasedHelps
+		for p := range s.peers(c, "") {
+			helps = append(helps, p.answers.ids(answer.standingHelp)...)
+		}
+		trace.erasedHelps = helps[max(len(helps)-MaxPeople, 0):]
 	}
 	s.forget(c)
 	if earlier := s.byID[i]; earlier != nil {
@@ -279,7 +294,7 @@ func (s *Set) forget(c *call) {
 
 // revive returns an empty call in place of a trace.
 func (s *Set) revive(trace *call) *call {
-	c := &call{caller: trace.caller, source: trace.source, closedMs: trace.closedMs, keySum: trace.keySum}
+	c := &call{caller: trace.caller, source: trace.source, closedMs: trace.closedMs, keySum: trace.keySum, erasedHelps: trace.erasedHelps}
 	s.forget(trace)
 	return c
 }

@@ -61,13 +61,15 @@ func (s *Set) restateTo(name string) {
 	}
 }
 
-// repeatHelp is for a camp's member that has reached its relays. A call for help that was delivered nearby may be known only to a lost store,
+// repeatHelp is for a device that has reached its relays. A call for help that was delivered without them may be known only to a lost store,
 // and the next one cannot ask for what it has never heard of.
 func (s *Set) repeatHelp(c *call) {
 	if c.mine || !s.mends(c) {
 		return
 	}
-	if p := s.peer(c, c.caller); needsHelp(c, p) && !s.isUnderWay(p.pos) {
+	if p := s.peer(c, c.caller); p.deliveredAway && needsHelp(c, p) {
+		p.deliveredAway = false
+		s.savePeer(c, p)
 		s.oweSparingly(duty{c.id, p.name})
 	}
 }

@@ -138,7 +138,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 		c = &call{caller: s.Env.Identity.Name, source: m.Peer}
 		s.recoverFrom(c, n)
 		s.add(c)
-	case c.deleted && (!n.answer.help || n.overtaken):
+	case c.deleted && (!n.answer.help || n.overtaken || slices.Contains(c.erasedHelps, n.answer.id)):
 		return false, false
 	case c.deleted:
 		c = s.revive(c)
@@ -239,12 +239,14 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 	case c.mine:
 		p.reached = p.reached || (!m.Cancelled && p.askedAt != 0 && pos >= p.askedAt)
 		p.inEra = p.inEra || (!m.Cancelled && n.era == c.era)
-		p.unclosed = p.unclosed || (m.Cancelled && pos == p.closing)
+		p.unclosed = p.unclosed || (m.Cancelled && n.kind == closeNote && pos == cmp.Or(p.closing, pos))
 		if n.kind == questionNote && pos == cmp.Or(p.first, p.askedAt) {
 			copies = p.endFirst(m.Cancelled)
 		}
 	case m.Cancelled && n.kind == answerNote:
 		s.withdraw(c, p, n.answer.id, pos)
+	case n.kind == answerNote:
+		p.deliveredAway = !s.outlook.linked
 	}
 	s.savePeer(c, p)
 	s.cancel(copies)

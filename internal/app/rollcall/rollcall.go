@@ -53,7 +53,6 @@ type Set struct {
 	carried        reading // by the relays that last answered a pouch in this run
 	issuedAtOpenMs int64   // the date of the roster that the device held at its start
 	outlook        outlook
-	hasLinked      bool // since the outlook was last followed
 	reviewing      host.Alarm
 
 	changed      []*call // since the last events
@@ -149,7 +148,6 @@ func (s *Set) Review() {
 	_, now.timed = s.nowMs()
 	_, now.inCamp = s.MembersClock()
 	if now != s.outlook {
-		s.hasLinked = s.hasLinked || (now.linked && !s.outlook.linked)
 		s.outlook = now
 		s.reviewing.NoLater(s.Env.Host, s.Env.Now(), s.followOutlook)
 	}
@@ -160,8 +158,6 @@ func (s *Set) followOutlook() {
 		s.date(c)
 		if s.outlook.linked {
 			s.lookUpAfter(c, s.restLeft(c)) // a sleep stops timers
-		}
-		if s.hasLinked && s.InCamp() {
 			s.repeatHelp(c)
 		}
 		if s.outlook.hindrance != c.hindrance && s.mends(c) {
@@ -169,7 +165,6 @@ func (s *Set) followOutlook() {
 			s.announce(c)
 		}
 	}
-	s.hasLinked = false
 }
 
 // announce reports a change once it is on disk. Thousands of answers a second share a few events.

@@ -41,6 +41,8 @@ type call struct {
 	warrant     warrant
 	reminders   []tag // that an answerer has taken
 	era         era
+	withheld    bool       // the user has cancelled the post of its closing text, so that goes to nobody new
+	erasedHelps []answerID // the calls for help that the user had seen when she deleted it
 
 	// These are not stored.
 	id        id
@@ -88,6 +90,10 @@ func (c *call) Code(w *wire.Coder) {
 	if w.More() {
 		c.era.Code(w)
 	}
+	if w.More() {
+		w.Flags(&c.withheld)
+		wire.List(w, &c.erasedHelps, MaxPeople, func(id *answerID, w *wire.Coder) { w.Fixed(id[:]) })
+	}
 }
 
 // A peer is the other end of a call. A caller has one for each row of its table, and an answerer has one, for the caller.
@@ -121,11 +127,13 @@ type peer struct {
 	copies    []uint64 // those of the quiet notes that were queued behind it
 	closing   uint64   // the position of the message that tells her of the end
 	unclosed  bool     // the user has cancelled that, so for her the call goes on
+	wordless  bool     // the user has then closed it for her with no text
 	inEra     bool     // a note of the call's present era has been delivered to her
 
 	// At an answerer:
-	askedAgain bool       // and this device has yet to reply
-	helps      []answerID // hers that stood at the caller, when it last said
+	deliveredAway bool       // her last answer was delivered while this device had no relay
+	askedAgain    bool       // and this device has yet to reply
+	helps         []answerID // hers that stood at the caller, when it last said
 
 	// These are not stored.
 	name   string
@@ -155,7 +163,7 @@ func (p *peer) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Uint(&p.closing)
-		c.Flags(&p.unclosed, &p.inEra)
+		c.Flags(&p.unclosed, &p.inEra, &p.wordless, &p.deliveredAway)
 	}
 }
 

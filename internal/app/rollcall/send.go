@@ -234,9 +234,16 @@ const mostCopies = 16
 // tellAnswerer says nothing to someone whose question was cancelled, since every note has its words. Only a reminder asks her anew.
 func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 	n, body := &note{kind: questionNote, again: p.unsure || (c.uncounted && p.witness), helps: p.answers.unsettled()}, c.wording()
-	closes := c.closedMs != 0 && v == aloud
-	if closes || (c.closedMs != 0 && !p.unclosed && !s.mayBeCancelled(p.closing)) { // no other note tells of an end that may be taken back
-		n.kind, body, v = closeNote, c.closingText, min(v, aloudIf(c.closingText != ""))
+	s.followClosing(c, p, v)
+	closes := c.closedMs != 0 && v == aloud && (!c.withheld || p.wordless)
+	switch {
+	case closes || (c.closedMs != 0 && !p.unclosed && !s.mayBeCancelled(p.closing)): // no other note tells of an end that may be taken back
+		if n.kind, body = closeNote, c.closingText; p.wordless {
+			body = ""
+		}
+		v = min(v, aloudIf(body != ""))
+	case c.closedMs != 0:
+		v = quietly
 	}
 	asks, isCopy := v == aloud && n.kind == questionNote, v == quietly && s.mayBeCancelled(p.first)
 	if (p.withdrawn && !asks && (n.kind == questionNote || p.isUntold())) || (isCopy && len(p.copies) == mostCopies && n.kind == questionNote) {
@@ -258,6 +265,18 @@ func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 	}
 	if isCopy && len(p.copies) < mostCopies {
 		p.copies = append(p.copies, p.pos)
+	}
+}
+
+// followClosing is for a row of a closed call that knows of no closing message. It was made after the end, or by release 3.0.0.
+func (s *Set) followClosing(c *call, p *peer, v voice) {
+	if c.closedMs == 0 || p.closing != 0 || p.unclosed || p.withdrawn {
+		return
+	}
+	if v == aloud || p.pos == 0 {
+		p.unclosed = c.withheld
+	} else {
+		p.closing, p.unclosed = p.pos, s.progress(p).State == report.Cancelled
 	}
 }
 
@@ -289,6 +308,10 @@ func (s *Set) Withdraw(post proof.MessageID) {
 		isQuestion := post == postOf(c.salt, c.wording())
 		if !c.mine || c.deleted || (!isQuestion && (c.closedMs == 0 || post != postOf(c.salt, c.closingText))) {
 			continue
+		}
+		if !isQuestion {
+			c.withheld = true
+			s.save(c)
 		}
 		for _, p := range slices.Collect(s.peers(c, "")) {
 			d := duty{c.id, p.name}

@@ -195,3 +195,55 @@ func TestACancelledEndTakesBackWhatIsStillOwed(t *testing.T) {
 		t.Error("her roll call is still open")
 	}
 }
+
+func TestACallHasOneClosingText(t *testing.T) {
+	s := newScene(t)
+	him := sim.Bystander(s.Network, s.caller, s.her)
+	s.start(0, him.Identity.Name)
+	s.Run(sim.Soon)
+	away := s.Confine(s.caller)
+	s.Run(2 * time.Minute)
+	s.close("Go home")
+	for _, sent := range s.caller.Endpoint.Index().Sent(report.Filter{To: s.her.Identity.Name, States: []report.State{report.Queued}}, 0, 1) {
+		s.cancel(s.caller, sent.Pos)
+	}
+	away.Heal()
+	s.On(s.caller, func() {
+		if err := s.caller.RollCalls.Close(s.id, "Stay where you are"); !errors.Is(err, rollcall.ErrEnded) {
+			s.Failf("another text gives %v", err)
+		}
+	})
+	s.close("")
+	s.Run(time.Minute)
+	s.wantInbox(him, "Are you safe?", "Go home")
+	if s.wantInbox(s.her, "Are you safe?"); s.at(s.her).Owed || s.at(s.caller).ClosingText != "Go home" {
+		t.Errorf("she has %+v, and the caller %+v", s.at(s.her), s.at(s.caller))
+	}
+}
+
+func TestACancelledEndGoesToNoRowThatIsMadeLater(t *testing.T) {
+	s := newScene(t)
+	missing := s.lackOne()
+	s.On(s.caller, func() {
+		s.Must(s.caller.RollCalls.Close(s.id, "All clear"))
+		s.caller.RollCalls.Withdraw(s.caller.RollCalls.PostOf(s.id, "All clear"))
+	})
+	missing.Start()
+	s.Await("his row", 5*time.Minute, func() bool { return s.at(s.caller).Unknown == 0 })
+	s.Never("his roll call ends", time.Minute, func() bool { return s.at(missing).ClosingText != "" })
+	s.close("All clear")
+	s.Await("the end", time.Minute, func() bool { return s.at(missing).ClosingText == "All clear" })
+}
+
+func TestARepeatOfACallForHelpBringsNoDeletedCallBack(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Help)
+	s.close("")
+	s.On(s.caller, func() {
+		s.Must(s.caller.RollCalls.DeleteDespiteHelp(s.id))
+		s.caller.RollCalls.Gap(s.her.Identity.Name)
+	})
+	s.Never("it comes back", time.Minute, func() bool { return len(s.caller.RollCalls.List()) > 0 })
+	s.answer(rollcall.Help)
+	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+}
