@@ -70,3 +70,21 @@ func TestACopysAckOfARepeatHidesNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatTookNothingLeavesNoGap(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup := sim.BackUpAndRestart(to)
+	n.AwaitReceived(minute, sim.SendSome(from, to, 20, 100)...)
+	n.Run(minute)
+	away := n.Confine(to) // so that its next greeting shows it the standby's start, before it hears of a copy
+	to.NetworkChanged()
+	standby := to.Copy(backup)
+	n.Run(minute)
+	away.Heal()
+	n.Run(20 * second)
+	n.Confine(standby)
+	n.Run(5 * minute)
+	if gaps := to.Endpoint.Gaps(); len(gaps) > 0 {
+		t.Errorf("the gaps are %v", gaps)
+	}
+}

@@ -13,3 +13,7 @@ That happens for each sender from whom it has had about nine messages since its 
 `outliveTwin` in `endpoint/inbox/twin.go` has `lookBehind` take those for the twin's, and after eight rounds that reports a gap. The field `twinFrom` is new, so no release has this.
 
 **Script.** `cases/bug-order-a-copy-that-took-nothing-leaves-a-gap`.
+
+**Fix.** The survey looks behind acks below the split only if this run had taken no mail when it saw the copy.
+
+**Test.** `TestACopyThatTookNothingLeavesNoGap`.

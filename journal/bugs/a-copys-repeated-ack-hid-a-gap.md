@@ -6,10 +6,10 @@
 
 **Cause.** The survey that follows a copy's end did not look behind the last ack that owners list.
 
-**Fix.** It does so among the serials that this store has skipped since its start, and among those above its last.
+**Fix.** It does so among the serials that this store has skipped since its start, [if it had taken no mail by then](a-copy-that-took-nothing-leaves-a-gap.md), and among those above its last.
 
 **Cost.** Up to eight more rounds on each side.
 
-**What is left.** A repeat still hides the gap if its serial is among those that this store has used since it saw the copy, or is from before this store's latest start.
+**What is left.** A repeat still hides the gap if its serial is among those that this store has used since it saw the copy, or is below those and cannot be told from this store's own.
 
 **Test.** `TestACopysAckOfARepeatHidesNoGap`.

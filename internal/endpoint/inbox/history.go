@@ -52,7 +52,7 @@ type past struct {
 	inherited                uint64 // the position of the last message that an earlier release took
 
 	twinSplit wire.Serial // where its latest leap had ended when a twin was first seen; zero with no twin
-	twinFrom  wire.Serial // and where that run's first leap had begun
+	twinFrom  wire.Serial // and where that run's first leap had begun, if it had taken no mail
 
 	// timeRegained is when the relays first told the time after the last timeStamp that lacked it. It is unstamped until they have.
 	timeRegained wire.Date

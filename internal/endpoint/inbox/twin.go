@@ -20,7 +20,10 @@ func (h *History) isOnlyStore() bool {
 // seeTwin follows each sign of a twin.
 func (h *History) seeTwin() {
 	if !h.Twinned() {
-		h.twinSplit, h.twinFrom = max(h.in.serials.leaptTo, 1), h.in.serials.leaptFrom
+		h.twinSplit, h.twinFrom = max(h.in.serials.leaptTo, 1), 0
+		if h.in.taken == 0 { // or this store's own acks lie between its leaps
+			h.twinFrom = h.in.serials.leaptFrom
+		}
 		h.save()
 	}
 	h.in.env.After(&h.twinGone, timers.TwinGone, h.outliveTwin)
