@@ -355,3 +355,17 @@ func TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsAskedAbout(t *testing.T)
 		t.Errorf("what was missed is %v", missed)
 	}
 }
+
+// An appointment outlasts the cuts, with whatever else its change added. The removal of that person does not.
+func TestNoAdditionThatACutHasSeenPassesForACrossedOne(t *testing.T) {
+	c := newChronicle(t)
+	backup := c.list
+	c.do("amina", Update{Add: []Member{{Name: "elif"}}, Appoint: []string{"chen"}})
+	c.do("amina", removing("elif"))
+	for generation := 1; generation <= 2; generation++ {
+		c.renameUntil("amina", func() bool { return c.isCut() && c.list.base.generation() == generation })
+		if missed := c.list.Missed(backup, cardOf("amina")); missed != nil {
+			t.Errorf("after cut %d, what was missed is %v", generation, missed)
+		}
+	}
+}

@@ -214,7 +214,8 @@ func (l *List) crossed(earlier *List, phone *card.Card) (missed []Miss) {
 	l.steps = 0
 	repeated := repeatedRemovals(l.Changes)
 	for at, c := range l.Changes {
-		if !l.gives[at] || l.isSpent() || slices.ContainsFunc(l.cutoffs, func(by int) bool { return l.cancels(by, at) }) {
+		// What the cut's restatement had seen may have been undone by a change that is gone.
+		if !l.gives[at] || (l.base != nil && l.isNamedByBase(at)) || l.isSpent() || slices.ContainsFunc(l.cutoffs, func(by int) bool { return l.cancels(by, at) }) {
 			continue
 		}
 		for _, e := range c.Edits {
