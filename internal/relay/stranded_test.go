@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -96,16 +98,18 @@ func outlive(n *sim.Network, lost *sim.Device) {
 	lost.Destroy()
 	n.PublishCards(lost.Revoke())
 	n.Run(minute)
+	passDays(n, 16, 16)
+}
+
+// passDays has a new roster published before and after each stretch.
+func passDays(n *sim.Network, stretches ...time.Duration) {
 	n.Config.Life = rostertest.MaxLife
-	for range 2 {
+	for _, days := range slices.Insert(stretches, 0, 0) {
+		n.Skip(days * day)
 		n.Renew()
 		n.Publish()
 		n.Run(minute)
-		n.Skip(rostertest.MaxLife/2 + day)
 	}
-	n.Renew()
-	n.Publish()
-	n.Run(minute)
 }
 
 func TestAPhoneThatComesAfterThePurgeIsToldOfStrandedMail(t *testing.T) {
@@ -169,4 +173,47 @@ func TestOneLiarsNoteOfStrandedMailIsNotBelieved(t *testing.T) {
 	next := replaced(n, to)
 	next.Start()
 	n.Never("a gap was reported", 2*minute, func() bool { return len(next.Gaps()) > 0 })
+}
+
+func expectNoGapAtNextStart(n *sim.Network, d *sim.Device) {
+	d.Kill()
+	passDays(n, 1)
+	d.Start()
+	n.Never("a gap was reported", 2*minute, func() bool { return len(d.Gaps()) > 0 })
+}
+
+// Each new owner keeps the lost phone's letter for a month from the day on which it got it.
+func TestMailThatWasSentAgainIsNoGapOnceItsAckIsOld(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.Lossy = true // only to spare a month of audits
+	to.Kill()
+	m := from.Send(to, 100)
+	n.AwaitSaved(minute, m)
+	next := replaced(n, to)
+	next.Start()
+	n.AwaitReceived(minute, m)
+	sim.AwaitDelivered(n, from.Send(next, 100))
+	for range 2 {
+		passDays(n, 17)
+		sim.ReplaceHome(n, next)
+	}
+	expectNoGapAtNextStart(n, next)
+}
+
+func TestFormerOwnersDoNotBringAnEndedNoteBack(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	m := from.Send(to, 100)
+	n.AwaitSaved(minute, m)
+	outlive(n, to)
+	sim.AddHomeFor(n, to)
+	n.Publish()
+	sim.AwaitSettled(n)
+	next := replaced(n, to)
+	n.Run(5 * minute)
+	next.Start()
+	n.AwaitReceived(minute, m)
+	sim.AwaitDelivered(n, from.Send(next, 100))
+	passDays(n, 17, 17)
+	expectNoGapAtNextStart(n, next)
 }

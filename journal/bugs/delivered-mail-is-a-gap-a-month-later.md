@@ -1,7 +1,5 @@
 # Mail that a new phone took is a gap a month later
 
-Open.
-
 **Who found it.** An independent test of the fixes to gaps.
 
 **The promise.** BAK-7 and MSG-7: a new phone reports a gap for a sender who has not sent its mail again.
@@ -15,3 +13,9 @@ After day 31 the new phone reports an `unsure` gap for that sender, though it ha
 Also by reading, a former owner keeps its notes for good and gives them again under each roster. So a note that was deleted, since its message had been taken, returns once that ack has ended.
 
 **Script.** `cases/bug-record-delivered-mail-is-a-gap-a-month-later`, and the same with `BURNS=1`.
+
+**Fix.** A sender's answers are kept, and handed on, for as long as another phone of the name has mail from that sender (`mayAnswerLostMail`). A former owner deletes its notes after a roster's longest life.
+
+**Tests.** `TestMailThatWasSentAgainIsNoGapOnceItsAckIsOld` and `TestFormerOwnersDoNotBringAnEndedNoteBack`.
+
+**Cost.** Those answers can stay for a month after the last move.

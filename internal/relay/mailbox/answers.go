@@ -20,8 +20,8 @@ type Kept struct {
 	witnesses witnesses
 }
 
-// Pinned is the day under which an answer is kept outside its own 30 days. It stays there while it is its key's
-// newest, or a waiting letter or a claim names it. Owners need not agree on these.
+// Pinned is the day under which an answer is kept outside its own 30 days. It stays there while it is
+// needed (needed.go). Owners need not agree on these.
 const Pinned wire.Day = 0
 
 // An Arrival is what comes with an answer.
@@ -68,7 +68,7 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	var taken Taken
 	needed := came.Named
 	if k.Under == Pinned && !needed {
-		needed = s.pins.PinsAck(to, a.From, a.Ref.ID) || (frees && (refused != nil || q.mayName(ended[0].Ref)))
+		needed = s.pins.PinsAck(to, a.From, a.Ref.ID) || (frees && (refused != nil || q.mayName(ended[0].Ref))) || (!book.floods(a) && s.mayAnswerLostMail(a))
 	}
 	switch {
 	case !changed:

@@ -1,8 +1,12 @@
 package mailbox
 
-import "tideline.example/driftwood/internal/protocol/wire"
+import (
+	"slices"
 
-// An answer outlives its day while it is its key's newest, or a letter or a claim names it.
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// An answer outlives its day while it is its key's newest, or a letter or a claim names it, or it may answer a former phone's mail.
 
 // judgeAnswers walks the answers under some prefixes, and says of each whether it is so needed. The answer is nil if its ledger is missing.
 func (s *Store) judgeAnswers(prefixes [][]byte, visit func(key []byte, book *ledger, k *Kept, needed bool), done func()) {
@@ -100,5 +104,13 @@ func (n *neededAnswers) has(book *ledger, a *wire.Answer) bool {
 			return true
 		}
 	}
-	return a.Serial == s.newestSerial(book, a.ToKey) || s.pins.PinsAck(to, a.From, a.Ref.ID)
+	return a.Serial == s.newestSerial(book, a.ToKey) || s.pins.PinsAck(to, a.From, a.Ref.ID) || s.mayAnswerLostMail(a)
+}
+
+// mayAnswerLostMail reports whether mail from an answer's sender is kept for another phone of its name. Only the answer can
+// show that this was sent again and taken, and a new owner keeps such mail for longer than the answer's own 30 days.
+func (s *Store) mayAnswerLostMail(a *wire.Answer) bool {
+	return slices.ContainsFunc(s.mailboxes[a.To], func(m *Mailbox) bool {
+		return m.gone && m.address.Key != a.ToKey && (m.retained > 0 || m.queue(a.From, false) != nil || m.queue(a.From, true) != nil)
+	})
 }

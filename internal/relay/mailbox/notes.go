@@ -16,9 +16,10 @@ import (
 type note struct {
 	wire.StrandedNote
 	askedAt time.Time // or zero
+	leftAt  time.Time // since when the name has had other owners, or zero
 }
 
-func (n *note) Code(c *wire.Coder) { n.StrandedNote.Code(c); c.Time(&n.askedAt) }
+func (n *note) Code(c *wire.Coder) { n.StrandedNote.Code(c); c.Time(&n.askedAt); c.Time(&n.leftAt) }
 
 func notesOf(name string) []byte { return append(record.Key(node.NoteTable, name), 0) }
 
@@ -59,13 +60,16 @@ func (m *Mailbox) noteStranded() {
 	}
 }
 
-// notedSenders is the part of Stranded that rests on notes.
-func (s *Store) notedSenders(to Address, after string) (senders []wire.Sender) {
-	var notes []*note
-	for _, n := range record.Values[note](s.node.Store, notesOf(to.Name), nil) {
+func (s *Store) readNotes(prefix []byte) (notes []*note) {
+	for _, n := range record.Values[note](s.node.Store, prefix, nil) {
 		notes = append(notes, n)
 	}
-	for _, n := range notes {
+	return notes
+}
+
+// notedSenders is the part of Stranded that rests on notes.
+func (s *Store) notedSenders(to Address, after string) (senders []wire.Sender) {
+	for _, n := range s.readNotes(notesOf(to.Name)) {
 		if s.wasTaken(n.To, n.From, n.Last.ID) || (!n.askedAt.IsZero() && s.node.Outlived(n.askedAt)) {
 			s.node.Store.Delete(noteKey(&n.StrandedNote))
 			s.notes.under = nil
@@ -86,13 +90,30 @@ func (s *Store) notedSenders(to Address, after string) (senders []wire.Sender) {
 func (s *Store) NotesFor(cell int) []wire.StrandedNote {
 	if current := s.node.Roster(); s.notes.under != current {
 		s.notes.under, s.notes.byCell = current, make([][]wire.StrandedNote, len(current.Cells))
-		for _, n := range record.Values[note](s.node.Store, []byte{node.NoteTable}, nil) {
-			if home := current.Home(n.To); n.askedAt.IsZero() {
+		for _, n := range s.readNotes([]byte{node.NoteTable}) {
+			if home := current.Home(n.To); s.keepsNote(n) && n.askedAt.IsZero() {
 				s.notes.byCell[home] = append(s.notes.byCell[home], n.StrandedNote)
 			}
 		}
 	}
 	return s.notes.byCell[cell]
+}
+
+// keepsNote deletes one whose name has long had other owners. They may have ended it, and must not be given it for ever.
+func (s *Store) keepsNote(n *note) bool {
+	switch owned := s.node.Owns(n.To); {
+	case owned == n.leftAt.IsZero() && (owned || !s.node.Outlived(n.leftAt)):
+		return true
+	case owned:
+		n.leftAt = time.Time{}
+	case n.leftAt.IsZero():
+		n.leftAt = s.node.Keeper.Now()
+	default:
+		s.node.Store.Delete(noteKey(&n.StrandedNote))
+		return false
+	}
+	record.Put(s.node.Store, noteKey(&n.StrandedNote), n)
+	return true
 }
 
 // TakeNotes keeps each note that two relays of one cell have given, since a note proves nothing by itself.

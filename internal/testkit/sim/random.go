@@ -514,6 +514,9 @@ func (s *storm) addCell() {
 	if last := len(s.retired) - 1; last >= 0 {
 		name, s.retired = s.retired[last], s.retired[:last]
 	}
+	if s.Cell(name) != nil { // another fault has added it again
+		name = ""
+	}
 	name = s.AddCell(name)
 	s.publish()
 	if s.OneIn(2) {
