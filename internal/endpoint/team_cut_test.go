@@ -180,3 +180,23 @@ func TestARemovalAndItsUndoingBothOutlastACut(t *testing.T) {
 		t.Errorf("a member has %+v", w.team(w.b))
 	}
 }
+
+func TestAFarewellAfterACutNamesNobodyWhoCameLater(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.c)
+	for _, u := range []team.Update{{Remove: just(w.c)}, {Add: membersOf(w.outsider)}, {Remove: just(w.outsider)}} {
+		w.save(w.manager, u)
+	}
+	for _, times := range []int{70, 10} {
+		w.lengthen(times, w.manager, w.a, w.b)
+		w.save(w.manager, team.Update{Add: []team.Member{{Name: w.b.Identity.Name, DisplayName: fmt.Sprint(times)}}})
+		w.awaitList(w.manager, w.a, w.b)
+	}
+	w.c.Restore(backup)
+	w.Await("her to be out", spread, func() bool { return w.team(w.c).State == report.Removed })
+	w.awaitList(w.manager, w.a, w.b)
+	if slices.ContainsFunc(w.list(w.c).Changes, func(c *team.Change) bool { return c.Removes(w.outsider.Identity.Name) }) {
+		t.Error("she has been told of someone who joined after her")
+	}
+}

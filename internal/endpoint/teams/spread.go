@@ -94,7 +94,7 @@ func (s *Set) correct(h *held, from string, theirs team.Ref) {
 	case team.IsCutVersion(theirs.Version) && h.ref.Version < theirs.Version: // her cut does not count here, and she would never ask
 		s.answer(h, from)
 	case h.ref.Version <= theirs.Version || !s.mayHint(h.list, from):
-	case !h.has(from) && s.manages(h) && theirs.Serial == 0 && h.list.Farewell(from) == nil:
+	case !h.has(from) && s.manages(h) && theirs.Serial == 0 && h.list.Farewell(from) == nil && h.list.LacksFarewell(from) == nil:
 		// Only she has the change that added her. Her version is the lower, so no other rule would ask for it.
 		if question := (team.Ref{ID: h.ref.ID}); s.maySay(saying{to: from, ref: question}) {
 			s.tell(question, nil, from)
@@ -125,6 +125,10 @@ func (s *Set) answer(h *held, to string) {
 	switch {
 	case h.packed == nil || (h.has(to) && !vouches) || !s.maySayOften(saying{to: to, ref: h.ref, withList: true}, min(max(share/sharesOfSupply, mostRepeats), mostAnswers)):
 	case !h.hasFarewell() && !h.has(to):
+		if removal := h.list.LacksFarewell(to); removal != nil && s.manages(h) && !h.unsure {
+			h.missed.add(removal)
+			s.repeatMissed(h)
+		}
 		if h.list.Manages(s.self()) || h.list.Managers == nil {
 			s.sayFarewell(h.list, to, h.list.Credentials(to)...) // her list may be from before those appointments
 		}

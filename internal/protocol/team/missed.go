@@ -224,12 +224,13 @@ func (l *List) crossed(earlier *List, phone *card.Card) (missed []Miss) {
 			}
 			removals := l.against(e)
 			known := l.answered(e.Name, slices.DeleteFunc(slices.Clone(l.did[action{Demote, repeatedChanges}]), func(by int) bool { return !l.saw(at, by) })...)
+			known = append(known, l.undoneBy(at, e.Name, func(c *Change) bool { return repeated[c.Hash()] })...)
 			overrules := func(removal int) bool {
 				return !l.saw(at, removal) && (l.follows(removal, at) || !(repeated[l.Changes[removal].Hash()] || l.repeatsOnly(removal, e.Name, known)))
 			}
 			if removals != nil && !slices.ContainsFunc(removals, overrules) {
 				isOwn := c.Card.Key == phone.Key || l.Changes[removals[len(removals)-1]].Card.Key == phone.Key
-				missed = append(missed, Miss{e, c.Signer(), isOwn && l.Manages(c.Signer()) && !slices.Contains(l.whole, false), known})
+				missed = append(missed, Miss{e, c.Signer(), isOwn && l.Manages(c.Signer()) && !slices.Contains(l.whole, false), known[:min(len(known), MostRemovals)]})
 			}
 		}
 	}

@@ -8,16 +8,36 @@ import (
 // What a manager shows to those who do not get the whole list, or who may have missed a change.
 
 // Farewell returns the changes that show someone that she is out. They give nothing, so she learns of nobody new.
-func (l *List) Farewell(name string) (changes []*Change) {
+// The removals that a restatement repeats are not among them, since those name everyone who has left.
+func (l *List) Farewell(name string) []*Change {
+	repeated := repeatedRemovals(l.Changes)
+	return slices.DeleteFunc(l.reasons(name), func(c *Change) bool { return repeated[c.Hash()] })
+}
+
+// LacksFarewell returns the repeat of someone's removal, if a cut has left none but a restatement's.
+func (l *List) LacksFarewell(name string) (missed []Miss) {
+	repeated := repeatedRemovals(l.Changes)
+	for _, at := range l.did[action{Remove, name}] {
+		c := l.Changes[at]
+		if !repeated[c.Hash()] || l.Has(name) {
+			return nil
+		}
+		missed = []Miss{{Edit{Remove, Member{Name: name}}, c.Signer(), true, []Tag{c.Hash().tag()}}}
+	}
+	return missed
+}
+
+// reasons returns the changes that keep someone out, and that give nothing.
+func (l *List) reasons(name string) (changes []*Change) {
 	removals := l.did[action{Remove, name}]
 	added := slices.Concat(l.did[action{Add, name}], l.did[action{Appoint, name}])
-	reasons := l.concurrentWithAny(slices.DeleteFunc(added, func(at int) bool { return !l.sawAll(at, removals) }))
+	isReason := l.concurrentWithAny(slices.DeleteFunc(added, func(at int) bool { return !l.sawAll(at, removals) }))
 	for _, at := range removals {
-		reasons[at] = true
+		isReason[at] = true
 	}
 	room := maxFarewell
 	for at, c := range slices.Backward(l.Changes) {
-		if reasons[at] && !c.Gives() && c.size <= room {
+		if isReason[at] && !c.Gives() && c.size <= room {
 			changes, room = append(changes, c), room-c.size
 		}
 	}
@@ -28,7 +48,7 @@ func (l *List) Farewell(name string) (changes []*Change) {
 // Keepsake returns what someone who is out keeps: her farewell, and then the removals that it had not seen. Whoever adds her again
 // may still lack those, and she would then list people whom she knew to be out.
 func (l *List) Keepsake(name string) []*Change {
-	farewell := l.Farewell(name)
+	farewell := l.reasons(name)
 	kept, room := slices.Clone(farewell), maxFarewell
 	for at, c := range slices.Backward(l.Changes) {
 		saw := func(by *Change) bool { return l.follows(l.places[by.Hash()], at) }
