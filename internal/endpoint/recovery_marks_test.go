@@ -91,6 +91,8 @@ func TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate(t *testing.T) {
 	next := to.Replace()
 	n.PublishCards(next.Card)
 	n.Run(minute)
+	sim.ReplaceHome(n, next)
+	n.Run(minute)
 	handedOver = true
-	n.Await("the gap", 2*minute, func() bool { return len(next.Gaps()) > 0 })
+	n.Await("the gap", 3*minute, func() bool { return len(next.Gaps()) > 0 })
 }

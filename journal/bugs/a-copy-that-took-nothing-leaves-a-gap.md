@@ -17,3 +17,4 @@ That happens for each sender from whom it has had about nine messages since its 
 **Fix.** The survey looks behind acks below the split only if this run had taken no mail when it saw the copy.
 
 **Test.** `TestACopyThatTookNothingLeavesNoGap`.
+The same rounds kept a device from rest in `Harsh` 43000936 at 06d7d760.

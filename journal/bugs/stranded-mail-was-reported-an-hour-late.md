@@ -6,10 +6,10 @@
 
 **Cause.** The whole cell had been burned while it was down. Its new relays told the phone that nothing was stranded, and a burned one handed the mail over 3 s later. The phone would have asked again in an hour.
 
-**Fix.** In its first 30 days a new phone asks again after 10 s, and then after waits that double up to the hour. Both seeds pass with that at their commit.
+**Fix.** A replacement whose owners have changed asks again after 10 s, and then after waits that double up to the hour. Both seeds pass with that at their commit.
 
-**Cost.** About eight more rounds of short questions in each such run's first hour.
+**Cost.** About eight more rounds of short questions in the hour after such a change. A phone that starts only after the change still waits for the hour, or for its next start.
 
 **Test.** `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate`.
 
-**A failed attempt.** To call the list partial while a takeover is incomplete changed nothing in the first seed.
+**Failed attempts.** To ask so in every run of a new phone broke `TestTwoOwnersThatAgreeEndTheSurveyForAnHour`. To call the list partial while a takeover is incomplete changed nothing in the first seed.

@@ -108,7 +108,8 @@ func (v *correspondent) showsLater(l *wire.Letter, now wire.Date) bool {
 	if l.Break && v.joinedOnGuess {
 		shown = v.highestTimed
 	}
-	return timing != letter.Guessed && written < min(shown, now.Add(timers.DateMargin)) && !v.isInTurn(l)
+	followsProved := v.isInTurn(l) && v.unplaced == 0
+	return timing != letter.Guessed && written < min(shown, now.Add(timers.DateMargin)) && !followsProved
 }
 
 // precedes reports whether a phone had its name before another did. Their cards say so, whatever the dates of their letters.

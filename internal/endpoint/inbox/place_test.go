@@ -399,3 +399,13 @@ func TestAGuessHidesNoSignThatTheRelaysTimeHasGiven(t *testing.T) {
 	r.comes(lost)
 	r.has("timed", "guess", "lost*")
 }
+
+func TestALetterThatFollowsAMisplacedGuessIsLateByItsOwnTime(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	guess := bilal.writes("guess", shifted(-time.Minute), broken, guessed)
+	lost := bilal.writes("lost", shifted(-time.Minute), after(guess))
+	r.comes(bilal.writes("correction", broken))
+	r.comes(guess, lost)
+	r.has("correction", "guess", "lost*")
+}

@@ -44,6 +44,8 @@ type survey struct {
 	again   host.Alarm // for the next look at the lists that can grow
 	looks   int        // in this run
 
+	hasNewOwner bool // in this run
+
 	nextRepeat host.Alarm // see repeatAfter
 	repeats    int        // in this run
 }
@@ -130,7 +132,7 @@ func (s *survey) pageOf(owner roster.Key) *page {
 		return !slices.ContainsFunc(owners[:], func(r roster.Relay) bool { return r.Key == p.owner })
 	}
 	if slices.ContainsFunc(s.pages, isFormer) {
-		s.pages, s.looks = slices.DeleteFunc(s.pages, isFormer), 0 // a new owner's list grows as its mail arrives
+		s.pages, s.looks, s.hasNewOwner = slices.DeleteFunc(s.pages, isFormer), 0, true // a new owner's list grows as its mail arrives
 	}
 	at := slices.IndexFunc(s.pages, func(p page) bool { return p.owner == owner })
 	if at < 0 {
@@ -147,8 +149,8 @@ func (s *survey) next() {
 	if s.stranded {
 		s.again.NoLater(in.env.Host, in.env.Now()+timers.StrandedLook, s.lookAgain)
 	}
-	// An owner cannot always tell that more will come, as from a burned relay that starts again. So a new phone doubts every list.
-	if (s.stranded && in.history.wary()) || slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
+	// A new owner cannot always tell that more will come, as from a burned relay that starts again.
+	if (s.stranded && s.hasNewOwner) || slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
 		s.again.NoLater(in.env.Host, in.env.Now()+pace.Backoff(timers.Vigil, s.looks, timers.StrandedLook), s.lookAgain)
 	}
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
 )
 
 // A device's folder can go back (Restore), be emptied, or run twice.
@@ -18,6 +19,13 @@ func (d *Device) Empty() {
 	}
 	for _, m := range d.Inbox {
 		d.emptiedOf[m] = true
+	}
+	for key, value := range d.Disk.Table() { // its user is told of a message only after that is on disk
+		var row rows.Message
+		if key[0] == rows.InboxTable && record.Number([]byte(key)) > d.Endpoint.Status().InboxPos {
+			record.Read(value, &row)
+			d.emptiedOf[d.Net.Marked(row.Body)] = true
+		}
 	}
 	d.restartWith(func(table byte) bool { return table >= rows.SeedTable && table <= rows.SecretsMarkTable })
 }

@@ -56,9 +56,14 @@ func (d *Device) countGreetings() {
 }
 
 // isGreetedBy is false for the answers to the device's own letters, which any relay or neighbour shows in the same kind of frame.
+// So it is for a liar of another cell, which has had no greeting.
 func (d *Device) isGreetedBy(link host.Link, f wire.Frame) bool {
 	shown, ok := f.(*wire.Shown)
-	return ok && link != nil && d.Net.ByKey[link.Peer()] != nil &&
+	if !ok || link == nil {
+		return false
+	}
+	held := d.Endpoint.Bundle().Roster
+	return slices.ContainsFunc(held.Cells[held.Home(d.Identity.Name)].Relays[:], func(r roster.Relay) bool { return r.Key == link.Peer() }) &&
 		!slices.ContainsFunc(shown.Answers, func(a wire.Answer) bool { return a.To != d.Identity.Name })
 }
 
