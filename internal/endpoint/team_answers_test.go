@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -181,20 +180,19 @@ func TestARestoredManagerGivesNobodyHerOldList(t *testing.T) {
 // Hints and questions once shared a ration of three an hour.
 func TestADeviceThatHasHintedOftenStillAsksForANewerList(t *testing.T) {
 	w := startCrew(t)
-	old := w.list(w.b)
-	w.save(w.manager, team.Update{Add: membersOf(w.outsider)})
-	w.awaitList(w.manager, w.a, w.b)
 	w.manager.Kill()
 	held := w.list(w.b)
 	newer := held.With(w.signAfter(held.Heads(), w.manager, team.Remove, w.c))
-	for range 3 { // each earns a hint
-		w.inject(w.a, w.b, []byte("Hello"), label.TeamField(label.Post, old.Ref))
-		w.Run(second)
+	hearPost := func(ref team.Ref) {
+		w.On(w.b, func() { w.b.Endpoint.Teams().TakePost(w.a.Identity.Name, ref) })
+		w.Run(sim.Soon)
 	}
-	w.Run(sim.Soon)
+	for range 6 { // these earn more hints than the ration has
+		hearPost(team.Ref{ID: held.ID, Version: 1})
+	}
 	w.On(w.a, func() {
 		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, newer.Ref, team.Batch{Changes: newer.Changes}.Bytes())
 	})
-	w.post(w.a, "Newer")
-	w.Await("the newer list", 5*minute, func() bool { return !w.lists(w.b, w.c) })
+	hearPost(newer.Ref)
+	w.Await("the newer list", spread, func() bool { return !w.lists(w.b, w.c) })
 }

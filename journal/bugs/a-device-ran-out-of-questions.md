@@ -6,4 +6,4 @@
 
 **Fix.** Questions have their own, of 30. That seed then passes.
 
-**Test.** Only that seed. A scripted test of hints passed without the fix, so the cause is not proven: unanswered questions may have used the ration up.
+**Test.** `TestADeviceThatHasHintedOftenStillAsksForANewerList`. A test with three hints passed without the fix, since a ration lets a fourth through. The seed itself was not traced.
