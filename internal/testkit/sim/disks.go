@@ -105,9 +105,7 @@ func (r *Relay) storedLetter(key string, l *Letter) {
 	r.Rows[key], l.On = l, append(l.On, r)
 	if !slices.Contains(l.synced, r) {
 		l.synced = append(l.synced, r)
-		if len(l.synced) <= 2 {
-			l.senderHadRun = l.Message.From.Ran()
-		}
+		l.addWitness(r)
 	}
 	version := r.Machine.Bundle().Roster.Version
 	if !slices.Contains(l.ever, r) {

@@ -78,7 +78,7 @@ func (d *Device) reportsGapFrom(sender *Device) bool {
 // enterGarbled notes a spoilt copy of a letter. Relays cannot tell it from a sound one.
 func (n *Network) enterGarbled(sound *Letter, spoilt wire.Letter) {
 	l := *sound
-	l.Ref, l.Sent, l.synced = letter.RefOf(&spoilt), spoilt, nil
+	l.Ref, l.Sent, l.synced, l.witnesses = letter.RefOf(&spoilt), spoilt, nil, nil
 	n.add(&l)
 }
 

@@ -56,7 +56,8 @@ type Letter struct {
 	leftAt  time.Duration
 	synced  []*Relay // that have ever had this very sealing on their disks
 
-	senderHadRun time.Duration // when the second did, plus the time since that does not count; see noteWaits
+	witnesses    []*Relay      // those, and liars that have given a receipt for it
+	senderHadRun time.Duration // when it got its second, plus the time since that does not count; see noteWaits
 	waitedUnder  uint64
 	unlinked     bool
 }
@@ -129,6 +130,8 @@ func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 		}
 		if sender.Honest() {
 			n.watchRelay(sender, f)
+		} else {
+			n.noteLiarsReceipt(sender, f)
 		}
 	}
 }

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
@@ -48,6 +50,28 @@ func (n *Network) notePaths() {
 	n.pathsSince = open
 }
 
+// addWitness begins a letter's wait for the search, if the relay is the first or the second to speak for it.
+func (l *Letter) addWitness(r *Relay) {
+	if slices.Contains(l.witnesses, r) {
+		return
+	}
+	if l.witnesses = append(l.witnesses, r); len(l.witnesses) <= 2 {
+		l.senderHadRun = l.Message.From.Ran()
+	}
+}
+
+// noteLiarsReceipt counts one that may come long before the letter is on that disk, since no sender can tell.
+func (n *Network) noteLiarsReceipt(r *Relay, f wire.Frame) {
+	switch f := f.(type) {
+	case *wire.Return:
+		n.noteLiarsReceipt(r, f.Frame)
+	case *wire.Receipts:
+		if l := n.Letters[f.Ref]; l != nil && r.gave(l, f.Vouches) {
+			l.addWitness(r)
+		}
+	}
+}
+
 // noteWaits counts the time for which each message that two relays have has been waiting, at a sender that is awake
 // and has a link. A new roster begins that again.
 func (n *Network) noteWaits() {
@@ -58,7 +82,7 @@ func (n *Network) noteWaits() {
 			continue
 		}
 		l := m.current()
-		if l == nil || len(l.synced) < 2 {
+		if l == nil || len(l.witnesses) < 2 {
 			continue
 		}
 		if _, known := linked[d]; !known {
