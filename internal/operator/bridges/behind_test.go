@@ -111,3 +111,17 @@ func TestALedgerOfRelease3LeavesAnEditionThoughNoDealChanges(t *testing.T) {
 		t.Errorf("the gap is %+v", restored.Gap)
 	}
 }
+
+func TestADirectOfRelease3IsDealtAgainOnlyIfItHasNotArrived(t *testing.T) {
+	for state, again := range map[State]bool{Sent: true, Delivered: false} {
+		l, amina := pool(t, 3, 6, 0), phone("amina")
+		dealTo(t, l, Wish{Recipient: amina, Only: new(true)})
+		dealTo(t, l, Wish{Recipient: amina, Only: new(false)})
+		old := l.People["amina"].Latest()
+		l.Editions, old.Direct, old.State = nil, false, state
+		dealTo(t, l, Wish{Recipient: amina})
+		if last := l.People["amina"].Latest(); (last.Direct && last.Serial > old.Serial) != again {
+			t.Errorf("after one that is %s, the deal is %+v", state, last)
+		}
+	}
+}

@@ -40,6 +40,10 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 		return 0, errors.New("there is no bridge to deal: add some with driftwood-ops bridges add")
 	}
 	serial, highest := max(uint64(now.Unix()), l.missedSerial(now)+1), uint64(0)
+	first := len(l.Editions) == 0
+	if first {
+		highest = l.adoptOldDeals()
+	}
 	for _, w := range wishes {
 		p := l.People[w.Name]
 		if p == nil {
@@ -67,16 +71,29 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 		p.Deals = append(p.Deals, next)
 		changed, highest = changed+1, max(highest, next.Serial)
 	}
-	first := len(l.Editions) == 0 // release 3.0.0 made none, so this one must stand for its deals too
-	if first {
-		for _, name := range l.Names(func(*Dealt) bool { return true }) {
-			highest = max(highest, l.People[name].Latest().Serial)
-		}
-	}
 	if changed > 0 || first {
 		l.newEdition(highest)
 	}
 	return changed, nil
+}
+
+// adoptOldDeals is for a ledger of release 3.0.0. That made no editions, so the first must have its highest serial. Nor did it
+// sign a Direct, so a deal that was to end --only and has not arrived is made again.
+func (l *Ledger) adoptOldDeals() (highest uint64) {
+	for _, name := range l.Names(func(*Dealt) bool { return true }) {
+		p := l.People[name]
+		last := p.Latest()
+		highest = max(highest, last.Serial)
+		for _, d := range slices.Backward(p.Deals) {
+			if d.Only && d.Key == last.Key && !last.Only {
+				last.Direct, last.State = true, Doubted
+			}
+			if d.Only || d.State == Delivered {
+				break
+			}
+		}
+	}
+	return highest
 }
 
 func (d *Dealt) sameAs(other *Dealt) bool {
