@@ -60,13 +60,6 @@ func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.
 	}
 }
 
-func TestKnownALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
-	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the burn")
-	for run := range uint64(200) {
-		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, longAndSlow) })
-	}
-}
-
 func TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach(t *testing.T) {
 	known.Bug(t, "A link that slows during a block can miss the minute", "in vain for the roster")
 	for _, place := range []int{4, 24, 44} {
@@ -83,8 +76,4 @@ func TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach(t *testing.T) {
 			s.Await("the roster", minute, d.Current)
 		})
 	}
-}
-
-func TestADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
-	playRestarts(t, thinnest, false, 12*second, 5*second)
 }

@@ -14,3 +14,10 @@ func TestTheOneHonestRelayOf300IsFoundOnASlowLinkUnderMoreSeeds(t *testing.T) {
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{noDatagrams: true}.playOn(s, 100, link{100 * milli, 256}) })
 	}
 }
+
+// Jitter makes about three of these links in 100 seem thin.
+func TestALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
+	for run := range uint64(200) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, longAndSlow) })
+	}
+}

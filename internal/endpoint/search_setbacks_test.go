@@ -129,3 +129,14 @@ func TestABridgeThatStallsLosesItsLinksWithItsTrial(t *testing.T) {
 		s.AwaitReceived(timers.ShortGrace+timers.WayTrial+2*timers.WayGap, s.to.Send(s.from, 100))
 	})
 }
+
+func TestADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
+	playRestarts(t, thinnest, false, 12*second, 5*second)
+}
+
+// The link counts as thin, but has the time for four passes.
+func TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
+	for run := range uint64(4) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, link{2 * second, 12}) })
+	}
+}

@@ -30,4 +30,7 @@ But an overloaded fleet then never recovered (`TestAnOverloadedFleetRecovers`), 
 
 **Without UDP it is now nearer.** A link that turns thin sends its home relays a datagram at once, and if none is answered its dials no longer wait for the pass. At 30 kbit/s the median fell from 70 to 62 s, and the slowest from 76 to 68.
 
+**A dial no longer waits for an unrelated event.** The search could oversleep the time of its next dial. Without UDP, mending that cut the late runs from 11 of 48 to 6, and the slowest from 69 to 65 s.
+[Timing a bare connection](../thin-links-last-attempt.md) did more, but harmed overloaded fleets.
+
 **Tests.** `TestAnswersThatWereAskedForApartAreAskedForAgainTogether`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll` for what is open.

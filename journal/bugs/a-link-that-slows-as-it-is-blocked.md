@@ -52,5 +52,7 @@ Two runs took 59 and 62 s. A token bucket (K57) makes a link seem quick without 
 The third row is the lead to follow. We did not land it, since it brings every phone back from an ordinary break up to 4 s later. And by arithmetic, a link without UDP that falls to 30 kbit/s in a block would
 then miss the minute. None of the rows was tried on real packets.
 
+**The last row was [tried again](../thin-links-last-attempt.md).** It mended the token bucket, and harmed three other cases.
+
 **Tests.** `TestMostSearchesAreInTimeOnALinkThatFellAsItWasBlocked`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`, `TestKnownTheOneRelayInReachIsFoundBehindATokenBucket`
 and `TestKnownARosterCrossesAChainOfNeighboursWhoseLinksHaveJustFallen` for what is open.

@@ -8,6 +8,6 @@ Open.
 
 **Cause.** The device keeps dialling its honest relays on ways that stall, and has no lasting path to them for minutes. Its polls are 30 to 50 s apart by then, and most go to the liar. A long text needs two answers, of its letter and of its body.
 
-**Not tried.** No fix was built. The choice among bridges is [open too](two-bridges-that-lead-only-to-liars.md).
+**Not tried.** No fix was built. [The new choice among bridges](two-bridges-that-lead-only-to-liars.md) is only for visits, and does not help.
 
 **Test.** `TestKnownASenderBehindASeizedBridgeSoonLearnsOfItsDeliveries`.

@@ -14,4 +14,13 @@
 | K49 | [Open](a-link-that-slows-after-the-last-roll.md), with a test. |
 | K51 | [Fixed](two-bridges-that-lead-only-to-liars.md). |
 | K55 | It did not show again: 54 s on real packets. Both late runs had over a third of their packets delayed by the machine. `TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised` holds it. |
-| K56 | Open: `TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach`. Dials of 11 s, with rarer knocks, passed 8 seeds. But each sends seven packets in place of five, which would worsen K48. |
+| K56 | Open: `TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach`. Dials of 11 s, with rarer knocks, passed 8 seeds. But each sends seven packets in place of five, which would worsen K48. [A later attempt](../thin-links-last-attempt.md) failed too. |
+| L9, three datagrams lost at 30 kbit/s | Fixed. Jitter made 3 links in 100 seem thin, and any thin link was paced as one of 2 kbit/s. While no relay is heard, datagrams now take half the measured rate, if that is more. `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute`, and 200 seeds under the tag `long`. |
+
+**The rest of L9** is at 2 kbit/s, which carries 15,000 bytes a minute each way. Each case was measured again, and no fix was built.
+
+| Case | Today's bytes | Why it is neither fixed nor a limit |
+| --- | ---: | --- |
+| Three datagrams lost: 71 to 82 s | 12,800 | It fits only if the search begins within about 4 s of the last roll, so the link would do little but ask. |
+| All others lie: 95 to 108 s, or 12 minutes if they also forge on links | 19,100 | It needs shorter claims, or requests without padding, and so a new form of datagram. |
+| No UDP | 65,600 | It needs a question over bare TCP, which a reverse proxy would not pass, and a censor could pick out. |

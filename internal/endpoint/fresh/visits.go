@@ -63,6 +63,9 @@ func (s *sweep) visit() {
 		}
 		s.dialledAt += time.Duration(len(volley)-1) * s.dialGap()
 	}
+	if dial.target != nil && dial.by > now {
+		s.stepBy(dial.by)
+	}
 	if ask.target != nil {
 		s.stepBy(ask.by)
 		if s.needsWholeLink(ask) {
@@ -372,13 +375,18 @@ func (s *sweep) headStart() time.Duration {
 	return time.Duration(max(len(s.targets)-usualRelays, 0)) * timers.ProbeGap
 }
 
-// askGap is the time between two datagrams. Any thin link is paced as the thinnest, since its rate is known
-// only roughly, and even at that pace every relay is asked in time.
+// askGap is the time between two datagrams. A thin link's rate is known only roughly, so it is paced as the thinnest.
+// Once no relay is heard, no mail needs the link, and they may take half of its measured rate.
 func (s *sweep) askGap() time.Duration {
-	if s.links.Budget().Thin() {
+	budget := s.links.Budget()
+	if !budget.Thin() {
+		return max(timers.ProbeGap, linkTime(s.links, probeBytes))
+	}
+	heard := func(p *links.Path) bool { return s.env.Now() < p.HeardAt()+timers.ThinKeepAlive+timers.LongestTrip }
+	if !s.trusted() || slices.ContainsFunc(s.links.Ranked(), heard) {
 		return pace.Transfer(probeBytes, pace.LeastRate)
 	}
-	return max(timers.ProbeGap, linkTime(s.links, probeBytes))
+	return pace.Transfer(probeBytes, max(budget.SweepRate()/2, pace.LeastRate))
 }
 
 func (s *sweep) dialGap() time.Duration {
