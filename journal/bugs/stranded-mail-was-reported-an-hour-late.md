@@ -13,3 +13,5 @@
 **Test.** `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate`.
 
 **Failed attempts.** To ask so in every run of a new phone broke `TestTwoOwnersThatAgreeEndTheSurveyForAnHour`. To call the list partial while a takeover is incomplete changed nothing in the first seed.
+
+`Moving` 42001328 at 93be3169 and 43002857 at 06d7d760 had the same cause, and pass at their commits with this fix.
