@@ -1,0 +1,15 @@
+# A cut hides a dismissed manager's removal, which counts when she is appointed again
+
+**Who found it.** An independent test of the [rule for late changes](cut-keeps-a-removal-and-drops-its-undoing.md).
+
+**Promise.** Only a manager changes a team, and a removal counts if it was saved before its signer's dismissal was (TEAM-1, `docs/teams.md`).
+
+**How it showed.** Amina was demoted while her phone was off, and then removed dara with no link. The history was cut before she connected. No phone showed a doubt, so the manager had nothing
+to decline, and her own cut list went on lacking dara. When he appointed her again, dara was removed on every phone. Without the cut he declines the change, and dara stays.
+
+**Cause.** Read from the code, and not traced: a cut list drops her change with no doubt, since `MissedOf` in `protocol/team/missed.go` passes over a sender who is no manager.
+Her phone keeps it, and `missedRemoval` calls it sure without asking whether its signer was in office. `repeatMissed` signs it once she manages again.
+
+**Script.** `cases/bug-team-cut-hides-a-dismissed-managers-removal-until-she-is-back`.
+
+Open.
