@@ -12,4 +12,6 @@ Her phone keeps it, and `missedRemoval` calls it sure without asking whether its
 
 **Script.** `cases/bug-team-cut-hides-a-dismissed-managers-removal-until-she-is-back`.
 
-Open.
+**Fix.** Her own phone keeps the removal only as a doubt, and so does each manager to whom she sends it, even if she has been appointed again.
+
+**Test.** `TestALateRemovalByADismissedManagerIsOnlyAskedAbout`.

@@ -28,7 +28,7 @@ func (all *misses) Code(c *wire.Coder) {
 func (all *misses) add(more []team.Miss) {
 	for _, m := range more[:min(len(more), mostMisses)] {
 		isSame := func(old team.Miss) bool {
-			return old.Verb == m.Verb && old.Name == m.Name && (m.Verb != team.Remove || slices.Equal(old.Removals, m.Removals))
+			return old.Verb == m.Verb && old.Name == m.Name && (m.Verb != team.Remove || (!old.Sure && !m.Sure) || slices.Equal(old.Removals, m.Removals))
 		}
 		if at := slices.IndexFunc(*all, isSame); at >= 0 {
 			(*all)[at] = m

@@ -369,3 +369,16 @@ func TestNoAdditionThatACutHasSeenPassesForACrossedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestALateRemovalByADismissedManagerIsOnlyAskedAbout(t *testing.T) {
+	c := newChronicle(t)
+	late := c.plan("bilal", removing("dara"))
+	hers := c.list.With(late...)
+	c.do("amina", Update{Demote: []string{"bilal"}})
+	c.renameUntil("amina", c.isCut)
+	for _, l := range []*List{c.list, c.list.With(c.plan("amina", Update{Appoint: []string{"bilal"}})...)} {
+		if missed := append(l.Missed(hers, cardOf("bilal")), l.MissedOf("bilal", late)...); len(missed) != 2 || missed[0].Sure || missed[1].Sure {
+			t.Errorf("with the managers %v, what was missed is %v", l.Managers, missed)
+		}
+	}
+}

@@ -63,7 +63,12 @@ func (l *List) dropped(earlier *List, phone *card.Card) (missed []Miss) {
 		if !l.passesBy(c) || (upkeep[c.Hash()] && !isTrace) {
 			continue
 		}
-		isSure := l.isSurelyUnseen(c) && !upkeep[c.Hash()]
+		// Any other phone holds a change that crosses its signer's dismissal because it has believed it. Her own has only her word.
+		crosses := func(dismissal int) bool {
+			known, held := earlier.places[l.Changes[dismissal].Hash()]
+			return !held || !earlier.saw(at, known)
+		}
+		isSure := l.isSurelyUnseen(c) && !upkeep[c.Hash()] && (c.Signer() != phone.Name || !slices.ContainsFunc(l.dismissals(phone.Name), crosses))
 		for _, e := range c.Edits {
 			if !earlier.shows(e) || (isWhole && !uncut.shows(e)) || l.isSpent() || earlier.isSpent() {
 				continue
@@ -156,13 +161,14 @@ func (l *List) withoutRepeats(changes []*Change, holder *List) []*Change {
 	return changes
 }
 
-// MissedOf returns what the cut passes by, among the changes that a manager has signed and sent.
+// MissedOf returns what the cut passes by, among the changes that a manager, past or present, has signed and sent.
 func (l *List) MissedOf(sender string, sent []*Change) (missed []Miss) {
 	isLate := func(c *Change) bool { return c.Signer() == sender && l.passesBy(c) }
-	if !l.Manages(sender) || !slices.ContainsFunc(sent, isLate) {
+	if !l.hasAppointed(sender) || !slices.ContainsFunc(sent, isLate) {
 		return nil
 	}
 	all, upkeep := placed(l.ID, nil, slices.Concat(l.Changes, sent), 2), upkeepAmong(sent)
+	isTrusted := l.Manages(sender) && len(l.dismissals(sender)) == 0 // nothing shows which of those a late change has seen
 	l.steps = 0
 	for _, c := range sent {
 		if !isLate(c) || upkeep[c.Hash()] || !all.Holds(c.Hash()) {
@@ -173,8 +179,8 @@ func (l *List) MissedOf(sender string, sent []*Change) (missed []Miss) {
 			switch {
 			case l.isSpent() || all.isSpent() || all.isSuperseded(all.places[c.Hash()], e):
 			case e.Verb < Add:
-				missed = append(missed, l.missedRemoval(c, e, l.isSurelyUnseen(c))...)
-			case !l.shows(e) && !slices.ContainsFunc(l.against(e), isChosen):
+				missed = append(missed, l.missedRemoval(c, e, l.isSurelyUnseen(c) && isTrusted)...)
+			case l.Manages(sender) && !l.shows(e) && !slices.ContainsFunc(l.against(e), isChosen):
 				missed = append(missed, Miss{e, sender, false, l.answered(e.Name, l.against(e)...)})
 			}
 		}
