@@ -12,7 +12,7 @@ import (
 // No damage to any file shows a value that was never written.
 func FuzzDamage(f *testing.F) {
 	dir, rows := filled(f, 3)
-	files := filesOf(f, dir)
+	files := filesWithData(f, dir)
 	for file := range uint8(3) {
 		f.Add(file, uint32(5000), []byte("noise"), file == 1)
 	}

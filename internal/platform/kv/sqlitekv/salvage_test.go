@@ -57,13 +57,19 @@ func filesOf(t testing.TB, dir string) []string {
 	return names
 }
 
+// filesWithData leaves out the empty mark that a crash may leave beside a bulk file.
+func filesWithData(t testing.TB, dir string) []string {
+	return slices.DeleteFunc(filesOf(t, dir), func(name string) bool { return strings.HasSuffix(name, pendingSuffix) })
+}
+
 func TestAFlippedBitCostsNothingAndIsReported(t *testing.T) {
 	t.Parallel()
 	dir, rows := filled(t, 3)
 	chance, reported := rand.New(rand.NewPCG(7, 8)), 0
+	files := filesWithData(t, dir)
 	const rounds = 60
 	for round := range rounds {
-		name := filesOf(t, dir)[[]int{0, 0, 1, 2 + round%4}[round%4]]
+		name := files[[]int{0, 0, 1, 2 + round%4}[round%4]]
 		clone := spoiled(t, dir, name, func(data []byte) []byte {
 			data[chance.IntN(len(data))] ^= 1 << chance.IntN(8)
 			return data
