@@ -82,6 +82,7 @@ func frames() map[string]wire.Frame {
 		"OfferClaim.body":    &wire.OfferClaim{Claim: claim, Nonce: 5, Body: true},
 		"ClaimManifest.body": &wire.ClaimManifest{Round: 5, Items: []wire.HandedClaim{{Claim: claim}, {Claim: claim, Body: true}}},
 		"Chunks.claimed":     &wire.Chunks{Handle: 5, Have: 70, Claimed: true},
+		"Owing.lost":         &wire.Owing{Version: 7, LostStore: true},
 
 		"Version":                  &wire.Version{Version: 300, Sum: [8]byte(run(1, 8)), Whole: true, Crowd: 125},
 		"Roster":                   &wire.Roster{Data: []byte("a roster")},

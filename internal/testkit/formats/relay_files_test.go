@@ -2,8 +2,10 @@ package formats
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,7 +23,10 @@ func TestAMergeFailsUntilItHasTheFilesThatTheStorePromised(t *testing.T) {
 			eachSiteWithATeam(t, func(s *site) {
 				dt.Check(os.CopyFS(s.path("copy"), os.DirFS(s.path("c01-a/data"))))
 				dt.Check(os.Rename(s.path("c01-a/data"), s.path("old-disk")))
-				dt.Check(spoil(dt.Must(filepath.Glob(s.path("copy/blobs/*")))[0]))
+				files := slices.DeleteFunc(dt.Must(filepath.Glob(s.path("copy/blobs/*"))), func(path string) bool {
+					return strings.HasSuffix(path, fmt.Sprint("-", len(givenUp))) // that text was never saved
+				})
+				dt.Check(spoil(files[0]))
 				merge := func(from string) error {
 					_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path(from)}, storedir.Assurance{})
 					return err
