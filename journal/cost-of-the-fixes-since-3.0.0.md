@@ -11,5 +11,22 @@ The table has the median and the range. Every run kept the promises.
 | p99 until saved, ms | 13.5 (13.2 to 13.9) | 14.8 (14.7 to 14.9) |
 | Link bytes a message | 1,589 (1,588 to 1,594) | 1,596 (1,589 to 1,614) |
 
-That is one calm cell on loopback. The highest rate, thin links, fleets and the commands were not measured again.
-Each file in [`bugs/`](bugs) has what its own fix costs under faults.
+That is one calm cell on loopback. Each file in [`bugs/`](bugs) has what its own fix costs under faults.
+
+## Before the release
+
+17cefac5 and 06d7d760 took turns, three times each. [Performance](../docs/performance.md) has the tables.
+
+- The median time until saved rose from 8.2 to 9.2 ms. The highest rate, CPU, bytes and photos did not change beyond the spread of the runs.
+- In the worst run, a failing relay adds about one round trip more to a text's p99. Our guess is the rule that a device sends only as fast as answers come. We did not test that.
+
+17cefac5 and 832e7d78 each ran the three fleet scenarios once, with 16,000 devices. [The fleet](../docs/fleet.md) has the rosters' times.
+
+| | 3.0.0 | 832e7d78 |
+| --- | --- | --- |
+| `fleet-burn-storm`: relays' CPU seconds; bytes on devices' links, a send | 985; 7,098 | 991; 6,906 |
+| `fleet-mixed-window` | 3,233; 12,389. It broke promise 3 five times. | 3,075; 14,200 |
+| `fleet-freeze` | 1,550; 4,609 | 1,725; 4,568 |
+
+[The commands](../docs/command-times.md) ran once at 3275e6cd, at a load of 50 to 200, and not beside 3.0.0. For 40,000 people, `bridges deal` took 177 s where 3.0.0 had taken 45,
+and the list of bridges 149 s where it had taken 18. That is more than the load slowed other commands, so it is probably a cost of the fixes.
