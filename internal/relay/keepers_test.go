@@ -316,11 +316,15 @@ func TestAnEmptyStoreDoesNotSpeakForWhatItsCellWasGiven(t *testing.T) {
 			if status := fresh.Status(); !status.LacksCards {
 				t.Fatalf("it vouches with %d of %d cards", status.Cards, want)
 			}
-			for _, r := range away {
+			back := away
+			if liar != nil && liar.Cell == slow[0].Cell { // then one relay is enough
+				back = slow[:1]
+			}
+			for _, r := range back {
 				r.Resume()
 			}
 			n.Await("it to vouch, once an honest keeper is heard", 2*minute, func() bool { return !fresh.Status().LacksCards })
-			if has := fresh.Status().Cards; has < want {
+			if has := fresh.Status().Cards; has != want {
 				t.Errorf("it ends with %d of %d cards", has, want)
 			}
 		})
