@@ -409,3 +409,29 @@ func TestAnInquiryWaitsForASilentThirdOwnerOnlyOnce(t *testing.T) {
 		t.Errorf("repeat %d is not marked", at)
 	}
 }
+
+// The cut is too short to end the owners' links, so the acks come behind it, once their key has ended.
+func TestAnOwnerThatGetsAcksTooLateSoonCountsThemOnItsCellmatesWord(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	owners := to.Home()
+	to.Kill()
+	mail := sim.SendSome(from, to, 10, 100)
+	n.AwaitSaved(minute, mail...)
+	from.Kill()
+	n.Run(30 * second)
+	cut := n.Sever(owners[0], owners[1], owners[2], to)
+	to.Start()
+	n.AwaitReceived(minute, mail...)
+	n.Run(second)
+	to.Destroy()
+	next := to.Replace()
+	n.PublishCards(next.Card)
+	n.Run(second)
+	cut.Heal()
+	n.Run(45 * second)
+	owners[1].Kill()
+	from.Start()
+	text := from.Send(next, 100)
+	n.AwaitReceived(2*minute, text)
+	sim.WantInbox(t, next, text)
+}

@@ -10,6 +10,6 @@
 
 **Cost.** Up to eight more rounds on each side.
 
-**What is left.** A repeat still hides the gap if its serial is among those that this store has used since it saw the copy, or is below those and cannot be told from this store's own.
+**What is left.** A repeat still hides the gap if its serial is among those that this store has used since it saw the copy, or is below those and cannot be told from this store's own. `TestKnownACopysAckOfARepeatHidesNoGapFromOneThatHasTakenMail` shows that. Looking behind those acks too was tried, and gave false gaps.
 
 **Test.** `TestACopysAckOfARepeatHidesNoGap`.

@@ -21,7 +21,7 @@ The marks that leave at once were never confirmed, so full disks lost them. They
 
 **Cost.** Two more acks for each sender's burst, and a second giving of each mark that left at once. After a loss in arrears, new keyed mail from that sender has the mark for 30 days, if that sender has ever lost a store too.
 
-**What is left.** A phone that is restored twice within 30 days may replace the second store's arrears with its own, and pay them.
+**What is left.** A phone that is restored twice within 30 days may replace the second store's arrears with its own, and pay them. `TestKnownARepeatIsMarkedThoughItsRecipientWasRestoredTwice` shows that. Not tried: a store that has gone back could put off no marks.
 
 | Also considered | Why not |
 | --- | --- |

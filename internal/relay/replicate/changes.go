@@ -94,6 +94,18 @@ func (r *Replicator) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
 	}
 }
 
+// AnswerChanged implements mailbox.Observer. Letters whose ack does not count are offered again, since both cellmates may count it.
+// They must say so while they can, or the mail would go to the next phone as soon as one of them failed.
+func (r *Replicator) AnswerChanged(k mailbox.Kept) {
+	if a := &k.Answer; !k.Counts && a.Kind == wire.Acked {
+		if q := r.mail.Queue(mailbox.Address{Name: a.To, Key: a.ToKey}, a.From); q != nil {
+			for _, c := range r.mates {
+				c.changes.note(wholeOf(q))
+			}
+		}
+	}
+}
+
 // listChanges must come before any cellmate's changes are read.
 func (r *Replicator) listChanges() {
 	for _, s := range r.unlisted {
