@@ -8,7 +8,6 @@ A seed replays only at its commit.
 | `Moving` 42000692 at 93be3169 | After three faults in a row, a cell was not called safe again. No mail was lost. | [Known](bugs/a-refilled-store-stays-lost-after-hasty-burns.md) |
 | `Keepers` 41002046 and 41000155 at 832e7d78 | New cells waited for the desk before they would say who is enrolled. | [Two rosters had one date](bugs/rosters-of-one-date.md) |
 | `Keepers` 41002509 at 832e7d78 | A rival card took over a minute to reach two relays. | [Gossip is random](bugs/rosters-of-one-date.md#a-slow-spread-in-the-same-sweep) |
-| `Harsh` 41000716 at 832e7d78 | A sender did not see a message as delivered. | [The check is wrong](a-file-that-a-stopped-copy-had-fetched.md) |
 | `load-and-check-3`, seeds 58202, 4101 and 7101 | A saved file was not fetched, and a roll call's table was wrong. | [They did not recur](checks-of-teams-and-roll-calls.md), and their records are gone. |
 | An upgrade under load, seed 59302 | It timed out. | Not traced |
 
