@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -174,6 +175,7 @@ func TestARestoredManagerGivesNobodyHerOldList(t *testing.T) {
 	w.Must(w.update(w.manager, team.Update{Remove: just(w.b)}))
 	away.Heal()
 	w.expectOut(w.c, w.manager)
+	w.Run(sim.Soon)
 	w.Must(w.update(w.manager, team.Update{Add: membersOf(w.outsider)}))
 }
 
@@ -195,4 +197,62 @@ func TestADeviceThatHasHintedOftenStillAsksForANewerList(t *testing.T) {
 	})
 	hearPost(newer.Ref)
 	w.Await("the newer list", spread, func() bool { return !w.lists(w.b, w.c) })
+}
+
+func TestAPausedPhoneReadsItsMailBeforeItAnswersARestoredOne(t *testing.T) {
+	w := startCrew(t)
+	w.set(w.manager, w.b, w.c)
+	w.restoreUnanswered(func() { w.awaitList(w.manager, w.a, w.b, w.c); w.Run(sim.Soon); w.c.Pause() })
+	w.Run(5 * second)
+	w.backlog(w.a, w.c)
+	w.removeUnheard()
+	w.c.Resume()
+	w.Run(minute)
+	w.expectNoPostTo(w.c)
+}
+
+func TestAPausedPhoneTakesNoRemovalThatWasSavedAfterItsSignersDismissal(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.Run(sim.Soon)
+	old := w.list(w.a)
+	late := w.signAfter(old.Heads(), w.a, team.Remove, w.c)
+	w.b.Pause()
+	w.backlog(w.manager, w.b)
+	w.save(w.manager, team.Update{Remove: just(w.a)})
+	w.queue(w.a, w.b, append(old.Changes, late)...)
+	w.Run(5 * second)
+	w.b.Resume()
+	w.Never("it counts", minute, func() bool { return !w.lists(w.b, w.c) })
+}
+
+// crossWhileLost has a add someone with no word of a removal, which b takes before he is restored. Nobody can answer him.
+func (w *crew) crossWhileLost(hers team.Update) {
+	w.ByCommand = true
+	backup, away := sim.BackUpAndRestart(w.b), w.Confine(w.a)
+	w.c.Kill()
+	w.Must(w.update(w.a, hers))
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	w.awaitList(w.manager, w.b)
+	w.Run(sim.Soon)
+	w.b.Kill()
+	away.Heal()
+	w.awaitList(w.manager, w.a)
+	w.Run(sim.Soon)
+	w.manager.Kill()
+	w.a.Kill()
+	w.b.Restore(backup)
+	w.Run(minute)
+}
+
+func TestOneChangeEndsNoRestoredPhonesDoubt(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.crossWhileLost(team.Update{Add: membersOf(w.outsider)})
+	w.expectNoPostTo(w.c)
+}
+
+func TestKnownAListThatWaitedEndsNoRestoredPhonesDoubt(t *testing.T) {
+	known.Bug(t, "A restored phone can take an old list for the present one", "he posts to someone who was removed")
+	w := startCrewOfTwoManagers(t)
+	w.crossWhileLost(team.Update{Replace: true, Add: membersOf(w.a, w.b, w.c, w.outsider)})
+	w.expectNoPostTo(w.c)
 }

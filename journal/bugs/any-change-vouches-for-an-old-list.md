@@ -11,4 +11,9 @@ He was restored while nobody could answer. His post exited with 0, and reached d
 
 **Scripts.** `cases/bug-team-crossed-change-vouches-for-an-old-list` and `cases/bug-team-restored-managers-removal-vouches-for-an-old-list`.
 
-Open.
+**Fix.** Only a whole list ends the doubt.
+
+**Test.** `TestOneChangeEndsNoRestoredPhonesDoubt`.
+
+**Open.** A whole list that has waited at the relays, from a crossed `team set`, still passes for an answer (`TestKnownAListThatWaitedEndsNoRestoredPhonesDoubt`).
+An answer has no mark, and its time is its sender's. A fix would have the answer repeat a number from the question, which 3.0.0 does not do. That has not been tried.

@@ -11,4 +11,8 @@ He woke and took the removal. All the others kept dara, and his next post exited
 
 **Script.** `cases/bug-team-paused-phone-takes-a-dismissed-managers-removal`.
 
-Open.
+**Fix.** A change that takes something from a team of several managers waits for a reading that ends after it came (`hasReadPast`).
+
+**Cost.** It counts about half a second later, or up to a minute later while mail keeps coming. A post waits for that, for up to 20 s, and then has it judged at once.
+
+**Test.** `TestAPausedPhoneTakesNoRemovalThatWasSavedAfterItsSignersDismissal`.

@@ -11,4 +11,6 @@ the old list, and her post reached the person who was removed. Five texts of 8 k
 
 **Script.** `cases/bug-team-paused-phone-vouches-for-an-old-list`.
 
-Open.
+**Fix.** A member's question waits for a reading that ends after it came, [as a removal does](paused-phone-takes-a-dismissed-managers-removal.md).
+
+**Test.** `TestAPausedPhoneReadsItsMailBeforeItAnswersARestoredOne`.

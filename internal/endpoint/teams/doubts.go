@@ -102,7 +102,7 @@ func (s *Set) doubt(h *held, n *news, merged *team.List, contested bool) {
 	n.packed, n.effect, n.id = team.Batch{Changes: fresh}.Bytes(), effect, merged.Version
 	// Posts wait if they might reach someone who is out, and no manager is left who could say.
 	n.pressing = list.Has(n.from) && list.Exceeds(merged) && (contested || s.isOrphaned(list, merged))
-	n.contested, n.answers = contested, n.answers || (h.unsure && s.isWanted(list.ID, n.from) && n.ref.Version == merged.Version)
+	n.contested, n.answers = contested, n.answers || (h.unsure && n.isWhole && s.isWanted(list.ID, n.from) && n.ref.Version == merged.Version)
 	s.setAside(h, n, doubted)
 	s.notify(list.ID)
 }

@@ -22,8 +22,10 @@ const (
 
 // A reading is the wait for the lead's answer to a check, behind which no mail is left.
 type reading struct {
-	caughtUp bool   // one has ended since the device last had no link
+	caughtUp bool   // one has ended since the device last had no link, and since the last news that needs one
 	firstPos uint64 // of the inbox, when the link came
+
+	endedAt time.Duration
 
 	running           bool
 	began, quietSince time.Duration
@@ -94,6 +96,16 @@ func (s *Set) read() {
 	s.env.After(&r.look, 0, s.goOnReading)
 }
 
+// hasReadPast reports whether a reading has ended since some news came, and otherwise begins one. Mail also piles up behind
+// an open link, while the program is paused or the link is slow.
+func (s *Set) hasReadPast(n *news) bool {
+	if r := &s.reading; r.caughtUp && r.endedAt < n.cameAt && s.links.Connected() {
+		r.caughtUp, r.firstPos, r.quietSince = false, s.hooks.Inbox().Last, s.env.Now()
+		s.read()
+	}
+	return s.reading.caughtUp
+}
+
 func (s *Set) goOnReading() {
 	r, now, inbox := &s.reading, s.env.Now(), s.hooks.Inbox()
 	if inbox.Holding || (!r.caughtUp && (inbox.Taken != r.taken || inbox.Fetching)) {
@@ -113,7 +125,7 @@ func (s *Set) goOnReading() {
 	case !s.links.Connected():
 		r.running = false
 	case answered || now >= r.began+longestReading:
-		r.running, r.caughtUp = false, true
+		r.running, r.caughtUp, r.endedAt = false, true, now
 		for _, h := range s.load() {
 			h.dismissed = nil
 		}

@@ -52,6 +52,7 @@ type news struct {
 	id        uint64      // of a doubt: the version that it would give
 
 	cameAt    time.Duration
+	isWhole   bool // it is its sender's whole list, and so may end the doubt that follows a restore
 	confirmed bool // by the user
 	backlog   bool // it came before the mailbox had been read
 	needs     needs
@@ -166,7 +167,7 @@ func (s *Set) awaitsOtherMail(question *news) bool {
 		s.reviewAt(s.env.Now() + readingLook)
 		return true
 	}
-	isUnread := question.patient && s.isManagedByAnother(h) && !s.reading.caughtUp
+	isUnread := question.patient && s.isManagedByAnother(h) && h.has(question.from) && !s.hasReadPast(question)
 	return isUnread || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange)
 }
 
@@ -316,7 +317,7 @@ func (s *Set) waits(n *news) bool {
 		return false
 	case n.needs.sender && isStale(n.from):
 		s.lookUp(n.from, n.from)
-	case !n.needs.reading || s.reading.caughtUp:
+	case !n.needs.reading || s.hasReadPast(n):
 		return false
 	}
 	s.reviewAt(s.env.Now() + time.Second)

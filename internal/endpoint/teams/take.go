@@ -25,6 +25,7 @@ func (s *Set) judge(n *news) (work int) {
 		return toUnpack + min(len(n.packed)<<10, stepsATurn)
 	}
 	work = toUnpack + team.Work(batch.Changes)
+	n.isWhole = n.ref.Version != 0 && !batch.Partial && (n.standing != doubted || n.answers)
 	fresh := h.list.Unknown(slices.Concat(s.doubtedBefore(n, batch), batch.Changes))
 	if slices.ContainsFunc(fresh, func(c *team.Change) bool { return !c.Signed(s.env.Roster().Network) }) {
 		s.drop(n)
@@ -238,7 +239,7 @@ func (s *Set) follow(h *held, n *news, merged *team.List, verdict team.Verdict, 
 	switch {
 	case verdict == team.Take || isAnew || isRestored || wasDismissedFirst:
 		s.drop(n)
-		if n.ref.Version != 0 && verdict != team.TakeBack {
+		if n.isWhole && verdict != team.TakeBack {
 			h.unsure, h.forgetful = false, false
 		}
 		s.advance(h, n, merged)
@@ -276,7 +277,7 @@ func (s *Set) hearNothingNew(h *held, n *news) {
 	if !s.sourceOf(n).Ended {
 		s.hearWitness(h, n.ref, n.from, n.key)
 	}
-	if n.ref.Version != 0 && (h.unsure || h.forgetful) {
+	if n.isWhole && (h.unsure || h.forgetful) {
 		h.unsure, h.forgetful = false, false
 		s.store(h)
 		s.notify(h.ref.ID)
