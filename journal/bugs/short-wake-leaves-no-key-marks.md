@@ -28,3 +28,5 @@ The marks that leave at once were never confirmed, so full disks lost them. They
 | Send every mark before its ack | That was tried before. It cut a flooded cell's rate, and halved the acks of a pouch. |
 | Confirm each mark of arrears at once | Two flood tests of the relay failed. On a link it now goes to one owner, and is confirmed with the key marks. |
 | Mark every keyed message whenever both ends have lost a store | `Forgetful` stays for good, so each new phone would mark a month of such a sender's mail. |
+
+`TestAStandbyThatReadsItsCellmatesLateSendsFewNotices` counts those acks too. It takes 1.59 for each text at its own seed, against a limit of 1.75, but two of 30 other seeds now take 1.76 and 1.78.

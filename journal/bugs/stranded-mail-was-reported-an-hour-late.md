@@ -14,4 +14,4 @@
 
 **Failed attempts.** To ask so in every run of a new phone broke `TestTwoOwnersThatAgreeEndTheSurveyForAnHour`. To call the list partial while a takeover is incomplete changed nothing in the first seed.
 
-`Moving` 42001328 at 93be3169 and 43002857 at 06d7d760 had the same cause, and pass at their commits with this fix.
+**Still open.** In `Moving` 43002857 at 06d7d760 and 44002844 at a1feb2e7 the phone started after the change, so this fix does not help. `TestKnownAPhoneThatStartsAfterAMoveSoonHearsOfStrandedMail` shows that.
