@@ -4,7 +4,7 @@ One patch mended K49, K51, K56, K57 and K58 together, and failed six tests of ot
 
 | Piece | What it mended | Result |
 | --- | --- | --- |
-| A run hands its search to the next | K58 | [Landed](bugs/restarts-put-off-the-search.md) |
+| A run hands its search to the next | K58, in part | [Landed, and undone](bugs/restarts-put-off-the-search.md). It held up the mail of short wakes. |
 | Visits begin with different bridges | K51 | [Landed](bugs/two-bridges-that-lead-only-to-liars.md), once it waited for a gate to fail its trial |
 | A silent thin link asks at half its rate | Three lost datagrams at 30 kbit/s | [Landed](bugs/promise-3-was-reworded.md) |
 | A dial is made when it is due | A part of K49 | [Landed](bugs/a-link-that-slows-after-the-last-roll.md) |
@@ -31,3 +31,19 @@ On a loaded machine, the scripts of thin links had failed 4 of 6 runs, against 1
 | `roster-link-falls-to-2-kbit-with-mail-on-it` | 0 | 0 |
 
 All four failures came while the machine had at least five times more work than cores. Six runs could not show a small difference.
+
+## The table on real packets
+
+These are rows of [the threat model's table](../docs/threat-model.md#the-link-that-promise-3-needs), with 60 relays on a busy machine. Each had 18 phones in three runs, behind buffers of 1.5, 8 and 30 s.
+The code was that of a1feb2e7, and no phone restarted.
+
+| The other relays | The link | The slowest phone |
+| --- | --- | ---: |
+| Blocked | 2 kbit/s, 2 s | 40 s |
+| Blocked, and one datagram is lost | 2 kbit/s, 2 s | 52 s |
+| Blocked, and three are lost | 30 kbit/s, 0.7 s | 35 s |
+| The same | 30 kbit/s, 2 s | 47 s |
+| Blocked, with no UDP | 30 kbit/s, 2 s | 41 s |
+| In reach but cut off from that relay, with no UDP | 30 kbit/s, 2 s | 34 s |
+
+The rows with liars were not run again. [Performance](../docs/performance.md#rosters-on-thin-links) has the run in which all others lie.

@@ -77,3 +77,8 @@ func TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
+	known.Bug(t, "Restarts on a thin link can cost the minute", "in vain for the roster")
+	playRestarts(t, thinnest, false, 12*second, 5*second)
+}

@@ -130,8 +130,31 @@ func TestABridgeThatStallsLosesItsLinksWithItsTrial(t *testing.T) {
 	})
 }
 
-func TestADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
-	playRestarts(t, thinnest, false, 12*second, 5*second)
+// Each wake is just long enough to fetch mail, so the search must take no more of it because the last one was cut short.
+func TestAWakeThatWasTooShortDoesNotSpoilTheNextOnAThinLink(t *testing.T) {
+	for l, length := range map[link]time.Duration{{2 * second, 4}: 14 * second, thinnest: 28 * second} {
+		play(t, sim.Config{Cells: 20}, func(s *stage) {
+			d := s.from
+			d.NoDatagrams = true
+			s.put(l, d)
+			wake := func(length time.Duration) {
+				d.Kill()
+				s.Run(20 * second)
+				d.Start()
+				s.Run(length)
+			}
+			wake(5 * second)
+			d.Kill()
+			m := s.to.Send(d, 100)
+			s.AwaitSaved(2*minute, m)
+			for wakes := 0; !m.Received; wakes++ {
+				if wakes == 6 {
+					t.Fatalf("at %d kbit/s the text has not come in %d wakes", l.kbit, wakes)
+				}
+				wake(length)
+			}
+		})
+	}
 }
 
 // The link counts as thin, but has the time for four passes.

@@ -7,11 +7,10 @@
 //	roll.go     hears from nearly all relays at once, through one of them
 //	target.go   says what the device knows of each relay, and what it tries next
 //	sweep.go    times the datagrams and dials to the relays that the roll has missed
-//	caution.go  allows for a link that has fallen silent to have slowed too
+//	caution.go  slows those datagrams on a link that has fallen silent
 //	guests.go   judges those dials, and finds another way in for a device without a proof
 //	mirrors.go  polls the mirrors
 //	linger.go   says how long a short command stays for the search
-//	handover.go lets the next run go on with a search that a restart has cut short
 //	tally.go    adds up a message's wait for the search over short wakes
 package fresh
 

@@ -53,8 +53,6 @@ type search struct {
 	progress
 	linger
 	tally      tally
-	handedOver []byte        // the stored handover
-	thinFor    int           // see handover
 	brief      bool          // the device stops once its work is done, and somebody sits waiting for that
 	phaseAt    time.Duration // when the phase began
 	brokenAt   time.Duration // the latest start, sleep, change of network or gap in the proofs
@@ -84,7 +82,6 @@ func (s *search) start(brief bool) {
 	s.brief, s.since, s.brokenAt, s.wokeAt = brief, now, now, now
 	record.Get(s.env.Store, tallyKey, &s.tally)
 	s.startLinger()
-	s.takeOver()
 	s.roll.start()
 	s.mirrors.startedAt = now
 	s.eager = brief || s.stay != stayForLink
@@ -187,7 +184,6 @@ func (s *search) step() {
 	s.reviewLinger()
 	s.advance()
 	s.reviewTally()
-	s.handOver()
 	s.links.Dialer().Review()
 }
 

@@ -31,7 +31,6 @@ type target struct {
 	listedAt time.Duration // when a roster last added it, moved it, or made it a home relay
 
 	state   targetState
-	owed    bool          // a visit, by the search that began with this run or was handed over to it
 	heardAt time.Duration // as of then it had nothing newer; zero if it has not said so in this run
 	clearAt time.Duration // its visits count from then: heardAt, or when it was listed or a search began
 

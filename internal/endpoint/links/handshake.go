@@ -104,6 +104,3 @@ func (l *Set) ConnectTime() (longest time.Duration) {
 	}
 	return min(longest, timers.PresumedQueue)
 }
-
-// HoldHandshakes keeps the link free of them, and of dials to home relays, until some time.
-func (l *Set) HoldHandshakes(until time.Duration) { l.turns.holdUntil(until) }

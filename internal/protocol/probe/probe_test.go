@@ -131,7 +131,7 @@ func TestOneHonestRelayOfSixtyIsFound(t *testing.T) {
 		{"stale, and no difference is kept", 2, whole, serving(nil), 40 * time.Second},
 		{"claiming as much", 2, burn, serving(make([]byte, 230)), 90 * time.Second},
 		{"claiming as much", 30, burn, serving(make([]byte, 230)), 12 * time.Second},
-		{"claiming the most", 30, burn, serving(make([]byte, LargestUpdate)), 12 * time.Second},
+		{"claiming the most", 30, burn, serving(make([]byte, largestUpdate)), 12 * time.Second},
 	} {
 		took := searchTime(t, world.Radio{Rate: c.kbit * 125}, c.kbit*125, c.update, c.others, false)
 		t.Logf("%2d kbit/s, the others %s: %.1f s", c.kbit, c.name, took.Seconds())

@@ -15,8 +15,8 @@ const (
 	packetHeaders = 28  // IPv4 and UDP
 	leastPiece    = 320 // a burn's update fits
 
-	// LargestUpdate is the most that is fetched. A larger one is left to TLS, which does not pay for each byte twice.
-	LargestUpdate = 16 << 10
+	// A larger update is left to TLS, which does not pay for each byte twice.
+	largestUpdate = 16 << 10
 	fetchRounds   = 3
 	leastRound    = 3 * time.Second
 
@@ -85,7 +85,6 @@ type sent struct {
 
 type claim struct {
 	question
-	resumed       bool
 	rank          uint64
 	pieces        [][]byte // nil for one that has not come
 	size          int
@@ -197,10 +196,7 @@ func (s *Search) endRounds() {
 			s.failed++
 		}
 		c.next = c.missingFrom(0)
-		if c.resumed { // the relay may have a newer update by now, and is not to blame
-			s.drop(c)
-			s.questions = append(s.questions, c.question)
-		} else if c.round == fetchRounds {
+		if c.round == fetchRounds {
 			s.drop(c)
 			s.Learnt(c.relay, Unproven, c.askedAt)
 		}
@@ -231,35 +227,16 @@ func (s *Search) askForSize(q question) {
 		case s.claimed(q.relay.Key): // an earlier answer has come
 		case answer.Size == 0:
 			s.Learnt(q.relay, NothingNewer, askedAt)
-		case answer.Size > LargestUpdate:
+		case answer.Size > largestUpdate:
 			s.Learnt(q.relay, Unproven, askedAt)
 		default:
-			s.fetch(&claim{question: q, size: answer.Size, askedAt: askedAt, trip: s.Host.Now() - askedAt})
+			c := &claim{question: q, rank: rank, size: answer.Size, piece: min(max(s.Rate(), leastPiece), maxPiece), askedAt: askedAt, trip: s.Host.Now() - askedAt}
+			c.pieces = make([][]byte, (c.size+c.piece-1)/c.piece)
+			s.claims = append(s.claims, c)
+			slices.SortStableFunc(s.claims, func(a, b *claim) int { return a.size - b.size })
+			s.flush()
 		}
 	})
-}
-
-func (s *Search) fetch(c *claim) {
-	c.rank, c.piece = s.Rank(), min(max(s.Rate(), leastPiece), maxPiece)
-	c.pieces = make([][]byte, (c.size+c.piece-1)/c.piece)
-	s.claims = append(s.claims, c)
-	slices.SortStableFunc(s.claims, func(a, b *claim) int { return a.size - b.size })
-	s.flush()
-}
-
-// SmallestClaim is the one that a later run should resume, or has no size. Each is resumed only once, since it may be false.
-func (s *Search) SmallestClaim() (relay roster.Key, size int) {
-	for _, c := range s.claims {
-		if !c.resumed {
-			return c.relay.Key, c.size
-		}
-	}
-	return relay, 0
-}
-
-// Resume fetches an update that a relay has claimed to an earlier run.
-func (s *Search) Resume(relay roster.Relay, size int) {
-	s.fetch(&claim{question: question{relay: relay}, size: size, askedAt: s.Host.Now(), resumed: true})
 }
 
 func (s *Search) askForPiece(c *claim) {
