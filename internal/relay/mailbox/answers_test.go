@@ -90,19 +90,23 @@ func TestAnAnswerGoesOnlyWhenBothTheClockAndTheRosterCallItOld(t *testing.T) {
 }
 
 func TestAnAnswerOfAWrongDayDeletesAndIsKeptOnlyIfALetterNamesIt(t *testing.T) {
-	for off, withinTheRoster := range map[int]bool{-40: false, 3: true, 40: false} {
+	for _, c := range []struct {
+		off, rosterLife int // in days
+		kept            bool
+	}{{-40, 7, false}, {3, 7, true}, {10, 7, false}, {40, 7, false}, {25, 30, true}, {33, 30, false}} {
 		l := enrolled(t, 2, mailbox.Limits{})
+		l.Publish(func(r *roster.Roster) { r.Expires = r.Issued.Add(time.Duration(c.rosterLife) * day) })
 		alone, named := l.Write(0, 1, nil), l.Write(0, 1, nil)
 		waiting := l.Write(0, 1, named)
 		acks := map[*relaytest.Letter]*wire.Answer{alone: l.NewAck(alone), named: l.NewAck(named)}
 		l.Acknowledge(l.Write(0, 1, nil))
 		for of, ack := range acks {
-			ack.Day = wire.Day(int(ack.Day) + off)
+			ack.Day = wire.Day(int(ack.Day) + c.off)
 			l.Take(ack, mailbox.Arrival{Date: of.Date})
 		}
 		expectWaiting(t, l, waiting)
-		if isKept(l, alone) != withinTheRoster || !isKept(l, named) {
-			t.Errorf("%d days off, kept: the one alone %v, the named %v", off, isKept(l, alone), isKept(l, named))
+		if isKept(l, alone) != c.kept || !isKept(l, named) {
+			t.Errorf("%d days off, kept: the one alone %v, the named %v", c.off, isKept(l, alone), isKept(l, named))
 		}
 	}
 }
