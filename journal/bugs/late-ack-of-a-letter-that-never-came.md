@@ -1,0 +1,15 @@
+# An owner that missed a letter too never asks about its late ack
+
+Open.
+
+**Who found it.** An independent test of [the fix for late acks](late-acks-waited-for-the-full-comparison.md), on the real programs.
+
+**The promise.** B2: saved mail arrives exactly once.
+
+**How it showed.** One owner was cut off for about 10 s. Meanwhile two texts were saved, their sender stopped, and a phone took them and was replaced.
+The cut healed, and 50 s later another owner stopped. The new phone got both texts again, marked `may_repeat`. Texts and photos that were saved before the cut did not come again.
+
+**Cause.** The letters and their acks arrive behind the cut, after the key has ended. The owner refuses the letters, and does not count the acks.
+`AnswerChanged` in `relay/replicate/changes.go` asks the cellmates only by offering a queue, and this owner has none. So the acks wait for the full comparison of every ten minutes.
+
+**Script.** `cases/bug-core-late-ack-of-a-letter-that-never-came`.
