@@ -73,23 +73,3 @@ func TestKnownARepeatIsMarkedThoughItsRecipientWasRestoredTwice(t *testing.T) {
 		}
 	}
 }
-
-// The pages stand for those of owners that are handed the mail only once a burned relay has come back.
-func TestKnownAPhoneThatStartsAfterAMoveSoonHearsOfStrandedMail(t *testing.T) {
-	known.Bug(t, "A new phone can hear of lost mail an hour late", "in vain for the gap")
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	to.Destroy()
-	sim.SaveAndVanish(n, from, to, 1)
-	handedOver := false
-	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if page, is := f.(*wire.Senders); is && !handedOver {
-			page.Items, page.Partial = nil, false
-		}
-		return 0
-	})
-	next := to.Replace()
-	n.PublishCards(next.Card)
-	n.Run(minute)
-	handedOver = true
-	n.Await("the gap", 2*minute, func() bool { return len(next.Gaps()) > 0 })
-}

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster/rostertest"
 )
 
@@ -216,4 +217,43 @@ func TestFormerOwnersDoNotBringAnEndedNoteBack(t *testing.T) {
 	sim.AwaitDelivered(n, from.Send(next, 100))
 	passDays(n, 17, 17)
 	expectNoGapAtNextStart(n, next)
+}
+
+// startAfterHastyBurns starts a new phone whose owners have settled with none of its predecessor's mail. It returns the burned relays, which are off.
+func startAfterHastyBurns(t *testing.T) (n *sim.Network, next *sim.Device, burned []*sim.Relay) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Lossy = true
+	to.Kill()
+	sim.SaveAndVanish(n, from, to, 1)
+	burned = to.Home()
+	for _, r := range burned {
+		r.Kill()
+		n.Burn(r)
+	}
+	n.Publish()
+	n.Run(2 * minute)
+	next = replaced(n, to)
+	next.Start()
+	return n, next, burned
+}
+
+func TestStrandedMailThatBurnedRelaysHandInLateIsReported(t *testing.T) {
+	n, next, burned := startAfterHastyBurns(t)
+	n.Run(minute)
+	startAll(burned)
+	n.Await("a gap to be reported", 2*minute, func() bool { return len(next.Gaps()) > 0 })
+}
+
+func TestANewPhoneAsksEverLessOftenIfBurnedRelaysNeverReturn(t *testing.T) {
+	n, next, _ := startAfterHastyBurns(t)
+	questions := sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
+		if _, is := f.(*wire.Senders); is && from == next.Node {
+			return 1
+		}
+		return 0
+	})
+	n.Run(2 * time.Hour)
+	if rounds := *questions / len(next.Home()); rounds > 12 {
+		t.Errorf("it asked its owners %d times", rounds)
+	}
 }

@@ -8,10 +8,20 @@
 
 **Fix.** A replacement whose owners have changed asks again after 10 s, and then after waits that double up to the hour. Both seeds pass with that at their commit.
 
-**Cost.** About eight more rounds of short questions in the hour after such a change. A phone that starts only after the change still waits for the hour, or for its next start.
+**Cost.** About eight more rounds of short questions in the hour after such a change.
 
 **Test.** `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate`.
 
 **Failed attempts.** To ask so in every run of a new phone broke `TestTwoOwnersThatAgreeEndTheSurveyForAnHour`. To call the list partial while a takeover is incomplete changed nothing in the first seed.
 
-**Still open.** In `Moving` 43002857 at 06d7d760 and 44002844 at a1feb2e7 the phone started after the change, so this fix does not help. `TestKnownAPhoneThatStartsAfterAMoveSoonHearsOfStrandedMail` shows that.
+## A phone that starts after the change
+
+In `Moving` 43002857 at 06d7d760 and 44002844 at a1feb2e7 the phone saw no change of owners, so it still waited for the hour.
+
+**Cause.** Its owners called their lists whole, though former owners had not said that they owed nothing.
+
+**Fix.** The list is partial while a takeover is incomplete, a burned relay is awaited, or the store is lost. Both seeds pass with that at their commits. Phones of 3.0.0 ask again too.
+
+**Cost.** If those relays never return, a new phone asks ten times in the first two hours of each run, and then hourly as before. That ends after its first 30 days. Mail that is handed in late is reported after at most as long again, and an hour at most.
+
+**Tests.** `TestStrandedMailThatBurnedRelaysHandInLateIsReported` and `TestANewPhoneAsksEverLessOftenIfBurnedRelaysNeverReturn`. The first replaces an expected failure that rewrote the owners' pages as whole, which no relay's fix could pass. It has the same minute's wait and limit of two, with real burns.

@@ -130,7 +130,7 @@ func (s *session) serveSenders(f *wire.Senders) {
 		return
 	}
 	stranded := s.in.mail.Stranded(s.address(), f.After, wire.MaxSenders/2)
-	page.Partial = page.Partial || s.in.mail.MayStrandMore(s.card.Name)
+	page.Partial = page.Partial || s.in.mail.MayStrandMore(s.card.Name) || s.in.owner.MayGetOldMail(s.card.Name)
 	page.Items = stranded[:min(len(stranded), wire.MaxSenders)]
 	s.contact.Send(page)
 }
