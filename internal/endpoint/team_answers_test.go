@@ -7,7 +7,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -48,7 +47,7 @@ func TestANewcomerLearnsThatHerManagerHadBeenDismissed(t *testing.T) {
 	away.Heal()
 	for _, d := range []*sim.Device{w.manager, w.outsider} {
 		w.On(d, func() {
-			d.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, hers.Ref, team.Batch{Changes: hers.Changes}.Bytes())
+			d.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, hers.Ref, team.Batch{Changes: hers.Changes}.Bytes(), 0)
 		})
 	}
 	w.Run(minute)
@@ -79,7 +78,7 @@ func TestAManagerIsNotBroughtBackByOneWhoHasNotHeardThatSheRemovedHim(t *testing
 	his := old.With(removal, w.signAfter([]*team.Change{removal}, w.manager, team.Add, w.a))
 	give := func(ref team.Ref, changes ...*team.Change) {
 		w.On(w.a, func() {
-			w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, ref, team.Batch{Changes: changes}.Bytes())
+			w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, ref, team.Batch{Changes: changes}.Bytes(), 0)
 		})
 		w.Run(minute)
 	}
@@ -193,7 +192,7 @@ func TestADeviceThatHasHintedOftenStillAsksForANewerList(t *testing.T) {
 		hearPost(team.Ref{ID: held.ID, Version: 1})
 	}
 	w.On(w.a, func() {
-		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, newer.Ref, team.Batch{Changes: newer.Changes}.Bytes())
+		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, newer.Ref, team.Batch{Changes: newer.Changes}.Bytes(), 0)
 	})
 	hearPost(newer.Ref)
 	w.Await("the newer list", spread, func() bool { return !w.lists(w.b, w.c) })
@@ -250,9 +249,46 @@ func TestOneChangeEndsNoRestoredPhonesDoubt(t *testing.T) {
 	w.expectNoPostTo(w.c)
 }
 
-func TestKnownAListThatWaitedEndsNoRestoredPhonesDoubt(t *testing.T) {
-	known.Bug(t, "A restored phone can take an old list for the present one", "he posts to someone who was removed")
+func TestAListThatWaitedEndsNoRestoredPhonesDoubt(t *testing.T) {
 	w := startCrewOfTwoManagers(t)
 	w.crossWhileLost(team.Update{Replace: true, Add: membersOf(w.a, w.b, w.c, w.outsider)})
 	w.expectNoPostTo(w.c)
+}
+
+func TestAnAnswerToALostStoresQuestionEndsNoDoubt(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	w.set(w.manager, w.b, w.c)
+	w.awaitList(w.manager, w.b, w.c)
+	w.manager.Kill()
+	w.c.Kill()
+	w.b.Restore(sim.BackUpAndRestart(w.b))
+	w.Run(20 * second)
+	asking := sim.BackUpAndRestart(w.b)
+	w.b.Kill()
+	w.c.Start()
+	w.Run(minute) // her answer waits for him
+	w.c.Kill()
+	w.b.Restore(asking)
+	w.Run(minute)
+	if err := w.tryPost(w.b); !errors.Is(err, report.ErrOldList) {
+		t.Errorf("his post gave %v", err)
+	}
+	w.c.Start()
+	w.Await("a new answer", spread, func() bool { return w.tryPost(w.b) == nil })
+}
+
+func TestARestoredPhoneAsksWhoeverSendsItAList(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	w.set(w.manager, w.b)
+	w.awaitList(w.manager, w.b)
+	backup := sim.BackUpAndRestart(w.b)
+	w.save(w.manager, team.Update{Appoint: just(w.outsider)})
+	w.awaitList(w.manager, w.b, w.outsider)
+	w.manager.Kill()
+	w.b.Restore(backup)
+	w.Run(minute)
+	w.save(w.outsider, team.Update{Add: membersOf(w.b)})
+	w.Await("her answer", spread, func() bool { return w.tryPost(w.b) == nil })
 }

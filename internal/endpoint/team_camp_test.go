@@ -13,7 +13,7 @@ func TestAListThatWaitsForTheRelaysHidesNoLaterRemoval(t *testing.T) {
 	w.Confine(w.b)
 	w.Run(2 * minute)
 	give := func(from *sim.Device, batch team.Batch) {
-		w.On(w.b, func() { w.b.Endpoint.Teams().TakeNews(from.Identity.Name, false, w.list(from).Ref, batch.Bytes()) })
+		w.On(w.b, func() { w.b.Endpoint.Teams().TakeNews(from.Identity.Name, false, w.list(from).Ref, batch.Bytes(), 0) })
 		w.Run(second)
 	}
 	w.save(w.manager, team.Update{Appoint: just(w.a)})

@@ -70,7 +70,7 @@ func (w *crew) aloneAcrossACut(how string, hers team.Update, founders ...team.Up
 	}
 	w.Must(w.update(w.a, hers))
 	give := func(batch team.Batch) {
-		w.On(w.a, func() { w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.Ref, batch.Bytes()) })
+		w.On(w.a, func() { w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.Ref, batch.Bytes(), 0) })
 	}
 	for turn := 0; !team.IsCutVersion(list.Version); turn++ {
 		var u team.Update
@@ -147,7 +147,7 @@ func TestAMemberPostsToNobodyWhoseRemovalMissedACut(t *testing.T) {
 	w.awaitList(w.manager, w.b)
 	w.manager.Kill()
 	w.On(w.b, func() {
-		w.b.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, team.Ref{ID: late.Team, Version: 1}, team.Batch{Changes: []*team.Change{late}, Partial: true}.Bytes())
+		w.b.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, team.Ref{ID: late.Team, Version: 1}, team.Batch{Changes: []*team.Change{late}, Partial: true}.Bytes(), 0)
 	})
 	w.Run(minute)
 	restartDevice(w.b)

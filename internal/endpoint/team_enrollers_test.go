@@ -109,7 +109,7 @@ func TestARemovalCountsBeforeItsManagersAdoptedCardHasCome(t *testing.T) {
 	w.Publish()
 	w.Run(minute)
 	w.On(w.a, func() {
-		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, team.Ref{ID: removal.Team}, team.Batch{Changes: []*team.Change{removal}}.Bytes())
+		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, team.Ref{ID: removal.Team}, team.Batch{Changes: []*team.Change{removal}}.Bytes(), 0)
 	})
 	if w.lists(w.a, w.c) {
 		t.Errorf("the members are %v", w.team(w.a).Members)

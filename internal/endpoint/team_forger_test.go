@@ -210,7 +210,7 @@ func (f *forger) release(c forgery) bool {
 func (w *crew) send(from, to *sim.Device, c *team.Change) {
 	if from != to {
 		w.On(to, func() {
-			to.Endpoint.Teams().TakeNews(from.Identity.Name, false, team.Ref{ID: c.Team, Version: 1}, team.Batch{Changes: []*team.Change{c}}.Bytes())
+			to.Endpoint.Teams().TakeNews(from.Identity.Name, false, team.Ref{ID: c.Team, Version: 1}, team.Batch{Changes: []*team.Change{c}}.Bytes(), 0)
 		})
 	}
 }

@@ -18,7 +18,7 @@ func TestARevokedPhoneAddsNobodyByWithdrawingTheListFirst(t *testing.T) {
 			// As when mail that was saved earlier is taken after the revocation is known.
 			send := func(version uint64, c *team.Change) {
 				w.On(w.b, func() {
-					w.b.Endpoint.Teams().TakeNews(w.manager.Identity.Name, true, team.Ref{ID: c.Team, Version: version}, team.Batch{Changes: []*team.Change{c}}.Bytes())
+					w.b.Endpoint.Teams().TakeNews(w.manager.Identity.Name, true, team.Ref{ID: c.Team, Version: version}, team.Batch{Changes: []*team.Change{c}}.Bytes(), 0)
 				})
 			}
 			if withdraws {

@@ -116,7 +116,7 @@ func TestAManagerWhoIsRemovedAndAddedAgainStillKnowsWhomSheRemoved(t *testing.T)
 	w.Await("her to be out", minute, func() bool { return !w.includes(w.a, w.a) })
 	w.On(w.a, func() {
 		list := start.With(out, back)
-		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.Ref, team.Batch{Changes: list.Changes}.Bytes())
+		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.Ref, team.Batch{Changes: list.Changes}.Bytes(), 0)
 	})
 	w.Await("her to be back", minute, func() bool { return w.includes(w.a, w.a) })
 	if w.includes(w.a, w.c) {

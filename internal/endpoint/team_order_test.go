@@ -87,7 +87,7 @@ func TestAListThatCannotBeCheckedWaitsForTheRelaysThroughARestart(t *testing.T) 
 	list := w.list(w.a).With(w.signAfter(w.list(w.a).Heads(), w.manager, team.Add, w.outsider))
 	away := w.Confine(w.outsider)
 	w.On(w.outsider, func() {
-		w.outsider.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, list.Ref, team.Batch{Changes: list.Changes}.Bytes())
+		w.outsider.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, list.Ref, team.Batch{Changes: list.Changes}.Bytes(), 0)
 		w.outsider.Endpoint.Sync(func() {})
 	})
 	w.Run(sim.Soon)
@@ -283,4 +283,21 @@ func TestChangesThatThreeManagersMadeInTurnRaiseNoDoubt(t *testing.T) {
 	}
 	w.b.Start()
 	w.Await("the last list", minute, func() bool { return w.team(w.b).Version == last })
+}
+
+func TestAnUpdateNamesNoRemovalThatItOnlyFetched(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	shown := w.manager.Endpoint.Teams().Shown()
+	w.save(w.a, team.Update{Remove: just(w.c)})
+	w.awaitList(w.a, w.manager)
+	expect := func(u team.Update, want []string) {
+		w.On(w.manager, func() {
+			if got, err := w.manager.Endpoint.Teams().UpdateFrom(shown, w.id, u); err != nil || !slices.Equal(got.Dropped, want) {
+				t.Errorf("%+v names %v, with %v", u, got.Dropped, err)
+			}
+		})
+	}
+	expect(team.Update{Add: membersOf(w.outsider)}, nil)
+	expect(team.Update{Add: membersOf(w.c)}, just(w.c)) // nothing else would say that she stays out
+	expect(team.Update{Remove: just(w.b)}, just(w.b))
 }

@@ -11,9 +11,12 @@ He was restored while nobody could answer. His post exited with 0, and reached d
 
 **Scripts.** `cases/bug-team-crossed-change-vouches-for-an-old-list` and `cases/bug-team-restored-managers-removal-vouches-for-an-old-list`.
 
-**Fix.** Only a whole list ends the doubt.
+**Fix.** Only an answer ends the doubt. A restored device asks with a random number, which it draws anew after each restore, and the answer repeats that (the field `Question`).
+Any other list is merged as usual, and its sender is asked too.
 
-**Test.** `TestOneChangeEndsNoRestoredPhonesDoubt`.
+**Cost.** Ten bytes in such a question and its answer, and a number at the end of two rows. A phone of 3.0.0 repeats no number, so a restored user whom only such phones answer must run `team accept`.
+Their answers proved little, since they also [answer before they read their mail](waking-phone-vouches-for-an-old-list.md).
 
-**Open.** A whole list that has waited at the relays, from a crossed `team set`, still passes for an answer (`TestKnownAListThatWaitedEndsNoRestoredPhonesDoubt`).
-An answer has no mark, and its time is its sender's. A fix would have the answer repeat a number from the question, which 3.0.0 does not do. That has not been tried.
+**A failed attempt.** The first fix let any whole list end the doubt. One from a crossed `team set`, which had waited at the relays, then passed for an answer (`cases/bug-team-crossed-set-vouches-for-an-old-list`).
+
+**Tests.** `TestOneChangeEndsNoRestoredPhonesDoubt`, `TestAListThatWaitedEndsNoRestoredPhonesDoubt`, `TestAnAnswerToALostStoresQuestionEndsNoDoubt` and `TestARestoredPhoneAsksWhoeverSendsItAList`.

@@ -199,7 +199,7 @@ func (s *Set) Close(typed, text string) error {
 	switch {
 	case !isFirst && text != "" && text != c.closingText:
 		return ErrEnded
-	case !isFirst && untold == nil:
+	case !isFirst && untold == nil && !c.withheld: // a text that is withheld may still be for rows that are made later
 		return nil
 	}
 	if err := checkText(text); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/app/rollcall"
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
 )
 
 func TestAnAnswerWithoutTheRelaysTimeSaysWhoseItHas(t *testing.T) {
@@ -71,4 +72,34 @@ func TestAnAnswerUnderAKeyIsGivenOnce(t *testing.T) {
 	answer("two injured", nil)
 	answer("three injured", report.ErrKeyReused)
 	s.wantInbox(s.caller, "HELP: two injured")
+}
+
+// Her phone forgets an answer that only the caller's lost phone could open, and she gives the other to his new one.
+func TestAnAnswerThatIsRecoveredLateMakesNobodySafe(t *testing.T) {
+	for first, second := range map[rollcall.State]rollcall.State{rollcall.Help: rollcall.Safe, rollcall.Safe: rollcall.Help} {
+		t.Run(first.String(), func(t *testing.T) {
+			s := newScene(t)
+			s.ByCommand = true
+			s.start(0)
+			s.awaitRow(rollcall.Reached, rollcall.NoDoubt)
+			lost, his, hers := s.caller, sim.BackUpAndRestart(s.caller), sim.BackUpAndRestart(s.her)
+			s.Run(sim.Soon)
+			lost.Kill()
+			s.answer(first)
+			s.Run(sim.Soon)
+			s.her.Restore(hers)
+			s.replaceCaller()
+			s.Run(time.Minute)
+			s.answer(second)
+			s.awaitRow(second, rollcall.NoDoubt)
+			if _, err := s.caller.Recover(lost, his); err != nil || len(s.row().Answers) != 2 {
+				t.Fatalf("the recovery gave %v, and her row is %+v", err, s.row())
+			}
+			s.Never("she is safe", time.Minute, func() bool { return s.row().State != rollcall.Help })
+			s.awaitRow(rollcall.Help, rollcall.OrderUnknown)
+			s.awaitOwed()
+			s.answer(rollcall.Safe)
+			s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+		})
+	}
 }

@@ -247,3 +247,15 @@ func TestARepeatOfACallForHelpBringsNoDeletedCallBack(t *testing.T) {
 	s.answer(rollcall.Help)
 	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
 }
+
+func TestAnEndThatWasCancelledTooLateAndGivenAgainGoesToARowThatIsMadeLater(t *testing.T) {
+	s := newScene(t)
+	missing := s.lackOne()
+	s.close("All clear")
+	s.Await("her end", time.Minute, func() bool { return s.at(s.her).ClosingText == "All clear" })
+	s.On(s.caller, func() { s.caller.RollCalls.Withdraw(s.caller.RollCalls.PostOf(s.id, "All clear")) })
+	s.close("All clear")
+	missing.Start()
+	s.Await("his end", 5*time.Minute, func() bool { return s.at(missing).ClosingText == "All clear" })
+	s.wantInbox(s.her, "Are you safe?", "All clear")
+}

@@ -49,7 +49,7 @@ type Hooks struct {
 	Reported func(from string, r label.Report) // a recipient has told this device
 
 	Post     func(from string, ref team.Ref) (unlisted, private bool)
-	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte)
+	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte, question uint64)
 	Deal     func(from string, sealed []byte)
 	Annotate func(*report.Incoming) // adds what teams say of a message
 

@@ -27,7 +27,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 		record.Read(value, &r)
 		in.hooks.Reported(m.Peer, r)
 	case isNews:
-		in.hooks.TeamNews(m.Peer, sender != nil && in.cards.View(m.Peer).Excludes(sender.KeyID()), news, m.Body)
+		in.hooks.TeamNews(m.Peer, sender != nil && in.cards.View(m.Peer).Excludes(sender.KeyID()), news, m.Body, m.Fields.Question())
 	case isDeal:
 		in.hooks.Deal(m.Peer, sealed)
 	case !m.Fields.Automatic():

@@ -56,12 +56,12 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 }
 
 // SendAutomatic queues a message from this program to others. It leaves the outbox when it is delivered.
-func (o *Outbox) SendAutomatic(to []string, body []byte, field label.Field) {
+func (o *Outbox) SendAutomatic(to []string, body []byte, fields ...label.Field) {
 	if o.MayAccept(len(body), len(to)) != nil {
 		return
 	}
 	for _, name := range to {
-		o.enter(name, parcel{body: body, fields: label.Fields{field}})
+		o.enter(name, parcel{body: body, fields: fields})
 	}
 }
 

@@ -2,6 +2,7 @@ package teams
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -47,7 +48,7 @@ func (s *Set) isMet(w *want, h *held) bool {
 	if w.ref.Version == anyList || w.ref.Serial == anyList { // release 2 marked the serial
 		return !s.needsAnyList(h) && (h.open() || h.state != report.Accepted)
 	}
-	return !h.behind(w.ref)
+	return !h.behind(w.ref) && !h.unsure
 }
 
 // needsAnyList reports whether posts wait for another's list, even if that is the same as this device's.
@@ -64,7 +65,7 @@ func (s *Set) WentBack() {
 		if h.list.Changes == nil {
 			continue
 		}
-		h.unsure, h.dismissedBlind = !h.justSet, h.hasDismissed
+		h.unsure, h.question, h.dismissedBlind = !h.justSet, 0, h.hasDismissed
 		if h.justSet { // the user set it before the device knew, and it is to stand
 			s.publishOrLog(h, h.list, team.Update{}, s.cutoff(true))
 		}
@@ -168,7 +169,7 @@ func (s *Set) ask(h *held, w *want) {
 	}
 	// A question that is still on its way needs no second.
 	if (w.asked == 0 || !s.outbox.Owes(w.from)) && s.maySayOften(saying{to: w.from, ref: ref, asks: true}, mostAnswers) {
-		s.tell(ref, nil, w.from)
+		s.tellNumbered(ref, nil, s.questionOf(h), w.from)
 		maps.DeleteFunc(s.awaited, func(_ team.ID, until time.Duration) bool { return until <= s.env.Now() })
 		s.awaited[ref.ID] = s.env.Now() + askAfter
 	}
@@ -176,6 +177,31 @@ func (s *Set) ask(h *held, w *want) {
 	w.dueMs = s.nowMs() + w.patience().Milliseconds()
 	record.Put(s.env.Store, w.key(), w)
 	s.nextAsk.NoLater(s.env.Host, s.env.Now()+w.patience(), s.askIfDue)
+}
+
+// questionOf returns the number with which the device asks for a list, or zero if any list will do.
+func (s *Set) questionOf(h *held) uint64 {
+	if !h.unsure {
+		return 0
+	}
+	if h.question == 0 {
+		var drawn [8]byte
+		s.env.Host.Random(drawn[:])
+		h.question = max(binary.BigEndian.Uint64(drawn[:]), 1)
+		s.store(h)
+	}
+	return h.question
+}
+
+// hearWholeList follows a member's list that the device takes, and reports whether that has ended the doubt which follows a restore.
+// Only an answer to a question asked since then does. Any other list may have waited from before a removal that the lost store took.
+func (s *Set) hearWholeList(h *held, n *news) (ended bool) {
+	if n.question != 0 && n.question == h.question {
+		ended, h.unsure, h.forgetful = h.unsure || h.forgetful, false, false
+	} else if h.unsure && !s.isWanted(h.ref.ID, n.from) { // those who were asked first may all have left
+		s.want(team.Ref{ID: h.ref.ID, Version: anyList}, n.from, 0)
+	}
+	return ended
 }
 
 // Ask is for a caller that waits for a list, when the device may just have become able to send.

@@ -205,7 +205,7 @@ func (s *Set) believe(h *held, n *news, merged *team.List) {
 	s.drop(n)
 	n.confirmed = true
 	if n.answers {
-		h.unsure, h.forgetful = false, false
+		s.hearWholeList(h, n)
 	}
 	if h.list.Changes != nil && merged.Fits() {
 		s.advance(h, n, merged)

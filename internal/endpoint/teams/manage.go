@@ -41,6 +41,8 @@ func (s *Set) UpdateFrom(shown Shown, typed string, u team.Update) (report.Team,
 		return report.Team{}, err
 	}
 	seen, isEnd := cmp.Or(shown[h.ref.ID], h.list), ends(u)
+	// Those whom another manager has removed meanwhile are named only if this update is about them.
+	concerned := slices.DeleteFunc(seen.Others(s.self()), func(name string) bool { return !concerns(u, name) })
 	if isEnd {
 		u.Remove = h.list.Others(s.self())
 	} else {
@@ -66,12 +68,17 @@ func (s *Set) UpdateFrom(shown Shown, typed string, u team.Update) (report.Team,
 		s.store(h)
 	}
 	updated := s.describe(h)
-	listed := slices.Concat(before.Others(s.self()), seen.Others(s.self()))
+	listed := slices.Concat(before.Others(s.self()), concerned)
 	slices.Sort(listed)
 	updated.Dropped = slices.DeleteFunc(slices.Compact(listed), func(name string) bool {
 		return h.list.Has(name) || (h.list.Changes == nil && !slices.Contains(u.Remove, name))
 	})
 	return updated, nil
+}
+
+func concerns(u team.Update, name string) bool {
+	isHer := func(m team.Member) bool { return m.Name == name }
+	return u.Replace || slices.ContainsFunc(u.Add, isHer) || slices.Contains(u.Appoint, name) || slices.Contains(u.Remove, name)
 }
 
 func ends(u team.Update) bool { return u.Replace && len(u.Add)+len(u.Appoint) == 0 }

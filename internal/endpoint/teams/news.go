@@ -41,18 +41,19 @@ type news struct {
 	patient     bool       // it came from a relay, so relays can say more of it; see waits
 	ref         team.Ref
 	packed      []byte
+	question    uint64    // the number that it asks with or repeats, or zero
 	came        time.Time // to the second, as a pouch has its time
 
 	standing  standing
 	judgedBy  uint64      // the version of the list that gave it that standing
 	pressing  bool        // no post goes until it is settled, or the user accepts the team again
 	contested bool        // another manager's dismissal of its signer has come too
-	answers   bool        // it is the list with which a member has answered this device, after a restore
+	answers   bool        // it is the list of a member whom this device has asked, after a restore
 	effect    []team.Edit // what a doubted change would do
 	id        uint64      // of a doubt: the version that it would give
 
 	cameAt    time.Duration
-	isWhole   bool // it is its sender's whole list, and so may end the doubt that follows a restore
+	isWhole   bool // it is its sender's whole list; see hearWholeList
 	confirmed bool // by the user
 	backlog   bool // it came before the mailbox had been read
 	needs     needs
@@ -88,6 +89,9 @@ func (n *news) Code(c *wire.Coder) {
 	team.CodeEdits(c, &n.effect)
 	if c.More() {
 		c.Time(&n.came)
+	}
+	if c.More() {
+		c.Uint(&n.question)
 	}
 }
 
@@ -130,12 +134,12 @@ func (s *Set) newsOf(id team.ID) (found []*news) {
 }
 
 // TakeNews takes changes to a team, or hears which list a member holds.
-func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byte) {
+func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byte, question uint64) {
 	switch h := s.get(ref.ID); {
 	case h.state == report.Left:
 		s.noteGuide(h, from)
 	case len(packed) > 0 || (ref.Version == 0 && ref.Serial == 0 && h.open() && s.isManagedByAnother(h)):
-		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), cameAt: s.env.Now()}
+		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), question: question, cameAt: s.env.Now()}
 		n.patient, n.inTime = s.links.Connected(), s.links.Connected() && slices.Contains(h.dismissed, from)
 		n.came = s.env.Keeper.Now().Truncate(time.Second)
 		n.backlog = n.patient && !s.reading.caughtUp && h.isShared()
@@ -147,7 +151,7 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 	case h.behind(ref):
 		s.want(ref, from, 0)
 	case h.ref.Version > ref.Version || ref.Serial != 0:
-		s.answer(h, from)
+		s.answerQuestion(h, from, question)
 	case ref.Version == 0 && ref.Founder == from:
 		s.answerCanvass(ref.ID)
 	case ref.Version == 0:

@@ -43,7 +43,7 @@ func (s *Set) publish(before, base *team.List, u team.Update, cutoff uint64) err
 func (s *Set) publishOrLog(h *held, before *team.List, u team.Update, cutoff uint64) {
 	if err := s.publish(before, h.list, u, cutoff); err != nil {
 		s.env.Log.Warn("could not send a change to a team", "error", err)
-		h.unsure = true
+		h.unsure, h.question = true, 0
 		s.store(h)
 	}
 }

@@ -116,7 +116,10 @@ func (s *Set) mayHint(list *team.List, poster string) bool {
 
 // answer gives a member the list. If this device is out, it gives the changes that show that, and so does
 // a manager if the other is.
-func (s *Set) answer(h *held, to string) {
+func (s *Set) answer(h *held, to string) { s.answerQuestion(h, to, 0) }
+
+// answerQuestion is answer for a question that may have a number.
+func (s *Set) answerQuestion(h *held, to string, question uint64) {
 	share := mostSupplied / max(len(h.packed), 1)
 	// Two restored members would confirm each other's lists. And others take a manager's word, which she has not given to an invitation.
 	// But one who has signed the last change herself needs nobody's word.
@@ -133,7 +136,7 @@ func (s *Set) answer(h *held, to string) {
 			s.sayFarewell(h.list, to, h.list.Credentials(to)...) // her list may be from before those appointments
 		}
 	case s.supplied.Take(s.env.Now(), period/time.Duration(share), share):
-		s.tell(h.ref, h.packed, to)
+		s.tellNumbered(h.ref, h.packed, question, to)
 	}
 }
 
@@ -151,9 +154,16 @@ func farewell(list *team.List, name string, credentials ...*team.Change) []byte 
 }
 
 // tell says which list this device holds, and may send changes too.
-func (s *Set) tell(ref team.Ref, packed []byte, to ...string) {
+func (s *Set) tell(ref team.Ref, packed []byte, to ...string) { s.tellNumbered(ref, packed, 0, to...) }
+
+// tellNumbered adds the number of a question, unless that is zero.
+func (s *Set) tellNumbered(ref team.Ref, packed []byte, question uint64, to ...string) {
+	fields := label.Fields{label.TeamField(label.TeamNews, ref)}
+	if question != 0 {
+		fields = append(fields, label.QuestionField(question))
+	}
 	if len(to) > 0 {
-		s.outbox.SendAutomatic(to, packed, label.TeamField(label.TeamNews, ref))
+		s.outbox.SendAutomatic(to, packed, fields...)
 	}
 }
 

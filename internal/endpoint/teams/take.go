@@ -15,7 +15,7 @@ func (s *Set) judge(n *news) (work int) {
 	h := s.get(n.ref.ID)
 	if n.isQuestion() {
 		s.drop(n)
-		s.answer(h, n.from)
+		s.answerQuestion(h, n.from, n.question)
 		return 0
 	}
 	batch, err := team.Parse(n.ref.ID, n.packed)
@@ -240,7 +240,7 @@ func (s *Set) follow(h *held, n *news, merged *team.List, verdict team.Verdict, 
 	case verdict == team.Take || isAnew || isRestored || wasDismissedFirst:
 		s.drop(n)
 		if n.isWhole && verdict != team.TakeBack {
-			h.unsure, h.forgetful = false, false
+			s.hearWholeList(h, n)
 		}
 		s.advance(h, n, merged)
 	case verdict == team.TakeBack:
@@ -277,8 +277,7 @@ func (s *Set) hearNothingNew(h *held, n *news) {
 	if !s.sourceOf(n).Ended {
 		s.hearWitness(h, n.ref, n.from, n.key)
 	}
-	if n.isWhole && (h.unsure || h.forgetful) {
-		h.unsure, h.forgetful = false, false
+	if n.isWhole && s.hearWholeList(h, n) {
 		s.store(h)
 		s.notify(h.ref.ID)
 	}

@@ -63,8 +63,10 @@ type held struct {
 	weights map[string]int // of the list's changes, by signer
 
 	// unsure marks a list that may have members who were removed, as after a restore. No post goes until
-	// another member has sent its list, or the user has said that this one will do.
+	// another member has answered with its list, or the user has said that this one will do.
 	unsure bool
+	// question is the number that such an answer repeats. It is drawn when the device first asks, after each restore.
+	question uint64
 	// forgetful marks such a list once the user has said so. It may lack members whom she had added.
 	forgetful bool
 	// justSet marks a list that the user has set since this start, perhaps before the device knew that it was restored.
@@ -95,6 +97,9 @@ func (h *held) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		h.missed.Code(c)
+	}
+	if c.More() {
+		c.Uint(&h.question)
 	}
 }
 

@@ -1,6 +1,7 @@
 package label
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 
@@ -73,6 +74,19 @@ func TeamField(kind Kind, ref team.Ref) Field { return Field{kind, wire.Marshal(
 func (f Fields) Team(kind Kind) (ref team.Ref, found bool) {
 	found = f.Has(kind) && f.read(kind, &ref)
 	return ref, found
+}
+
+// QuestionField returns a field of kind Question.
+func QuestionField(number uint64) Field {
+	return Field{Question, binary.BigEndian.AppendUint64(nil, number)}
+}
+
+// Question returns the number in a field of that kind, or zero.
+func (f Fields) Question() uint64 {
+	if value, _ := f.Get(Question); len(value) == 8 {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
 }
 
 // Automatic reports whether a message is from one program to another. It enters no inbox.

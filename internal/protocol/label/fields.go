@@ -45,9 +45,11 @@ const (
 	Deal Kind = 25
 	// GivenUp holds the id of a long text that its sender has given up. An empty Unread stands beside it, which hides the message from release 3.0.0 too.
 	GivenUp Kind = 26
+	// Question holds a random number beside TeamNews. A restored device asks for a list with it, and the answer repeats it.
+	Question Kind = 28
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Question}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }
