@@ -292,3 +292,46 @@ func TestARestoredPhoneAsksWhoeverSendsItAList(t *testing.T) {
 	w.save(w.outsider, team.Update{Add: membersOf(w.b)})
 	w.Await("her answer", spread, func() bool { return w.tryPost(w.b) == nil })
 }
+
+func TestAnOldListThatOneUserHasAcceptedEndsNoOtherPhonesDoubt(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	hers, his := sim.BackUpAndRestart(w.a), sim.BackUpAndRestart(w.b)
+	w.c.Kill()
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	w.awaitList(w.manager, w.a, w.b)
+	w.Run(sim.Soon)
+	w.manager.Kill()
+	w.b.Kill()
+	w.a.Restore(hers)
+	w.On(w.a, func() { w.a.Endpoint.Teams().Accept(w.id) })
+	w.b.Restore(his)
+	w.Run(minute)
+	w.expectNoPostTo(w.c)
+}
+
+func TestAPostThatComesBehindItsSendersRemovalIsMarked(t *testing.T) {
+	for _, wake := range []string{"long", "short"} {
+		t.Run(wake, func(t *testing.T) {
+			w := startCrewOfTwoManagers(t)
+			w.post(w.c, "Before")
+			w.awaitPost("Before", w.b)
+			w.Run(sim.Soon)
+			removal := w.signAfter(w.list(w.b).Heads(), w.manager, team.Remove, w.c)
+			w.On(w.b, func() {
+				w.b.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, w.list(w.b).With(removal).Ref, team.Batch{Changes: []*team.Change{removal}, Partial: true}.Bytes(), 0)
+			})
+			w.post(w.c, "After")
+			if w.awaitPost("After", w.b); !w.lists(w.b, w.c) {
+				t.Fatal("the removal did not wait")
+			}
+			if wake == "short" {
+				restartDevice(w.b)
+			}
+			w.Await("her to be out", spread, func() bool { return !w.lists(w.b, w.c) })
+			if before, after := w.awaitPost("Before", w.b), w.awaitPost("After", w.b); before.Unlisted || !after.Unlisted {
+				t.Errorf("the marks are %v and %v", before.Unlisted, after.Unlisted)
+			}
+		})
+	}
+}

@@ -10,4 +10,8 @@
 
 **Script.** `cases/bug-team-accepted-old-list-ends-anothers-doubt`.
 
-Open.
+**Fix.** Such a phone gives its list without the [question's number](any-change-vouches-for-an-old-list.md), so that ends no doubt.
+
+**Cost.** It stays so until one of its own questions is answered, or its user sets the team.
+
+**Test.** `TestAnOldListThatOneUserHasAcceptedEndsNoOtherPhonesDoubt`.

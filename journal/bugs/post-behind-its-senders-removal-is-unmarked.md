@@ -11,4 +11,6 @@
 
 **Script.** `cases/bug-team-post-behind-its-senders-removal-is-unmarked`.
 
-Open.
+**Fix.** Each change is stored with the inbox's position when it came. Once it removes someone, her posts since then are marked, whatever it waited for, and across a restart.
+
+**Test.** `TestAPostThatComesBehindItsSendersRemovalIsMarked`.

@@ -2,6 +2,7 @@ package teams
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -42,6 +43,7 @@ type news struct {
 	ref         team.Ref
 	packed      []byte
 	question    uint64    // the number that it asks with or repeats, or zero
+	behind      uint64    // posts after this position of the inbox may have been written after it
 	came        time.Time // to the second, as a pouch has its time
 
 	standing  standing
@@ -55,7 +57,6 @@ type news struct {
 	cameAt    time.Duration
 	isWhole   bool // it is its sender's whole list; see hearWholeList
 	confirmed bool // by the user
-	backlog   bool // it came before the mailbox had been read
 	needs     needs
 	removals  []*team.Change // see ownRemovals
 }
@@ -92,6 +93,9 @@ func (n *news) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Uint(&n.question)
+		c.Uint(&n.behind)
+	} else {
+		n.behind = math.MaxUint64 // an older row has no place among the posts
 	}
 }
 
@@ -142,7 +146,9 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), question: question, cameAt: s.env.Now()}
 		n.patient, n.inTime = s.links.Connected(), s.links.Connected() && slices.Contains(h.dismissed, from)
 		n.came = s.env.Keeper.Now().Truncate(time.Second)
-		n.backlog = n.patient && !s.reading.caughtUp && h.isShared()
+		if n.behind = s.hooks.Inbox().Last; n.patient && !s.reading.caughtUp && h.isShared() { // mail that has waited comes in no order
+			n.behind = s.reading.firstPos
+		}
 		if phone := s.cards.Usable(from); phone != nil {
 			n.key = phone.KeyID()
 		}

@@ -34,7 +34,7 @@ func (p *span) code(c *wire.Coder) { c.Uint(&p.after); c.Uint(&p.last) }
 
 const mostSuspect = 64
 
-// suspect notes posts that had waited in the mailbox beside a removal. They came ahead of it, but may have been written after it.
+// suspect notes posts that came while a removal waited, in the mailbox or on this device. They were taken ahead of it, but may have been written after it.
 func (h *held) suspect(after, last uint64) {
 	if after < last {
 		h.suspects = slices.DeleteFunc(h.suspects, func(p span) bool { return p.after == after })

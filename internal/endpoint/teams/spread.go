@@ -120,6 +120,9 @@ func (s *Set) answer(h *held, to string) { s.answerQuestion(h, to, 0) }
 
 // answerQuestion is answer for a question that may have a number.
 func (s *Set) answerQuestion(h *held, to string, question uint64) {
+	if h.forgetful { // its user has accepted the list for this device alone, so it ends nobody else's doubt
+		question = 0
+	}
 	share := mostSupplied / max(len(h.packed), 1)
 	// Two restored members would confirm each other's lists. And others take a manager's word, which she has not given to an invitation.
 	// But one who has signed the last change herself needs nobody's word.

@@ -294,8 +294,8 @@ func (s *Set) showTheDoor(list *team.List, n *news) {
 // moveTo stores the list that some news has brought.
 func (s *Set) moveTo(h *held, n *news, list *team.List) {
 	s.noteNewcomers(h, n, list)
-	if n.backlog && h.list.Exceeds(list) {
-		h.suspect(s.reading.firstPos, s.hooks.Inbox().Last)
+	if h.list.Exceeds(list) {
+		h.suspect(n.behind, s.hooks.Inbox().Last)
 	}
 	switch {
 	case !list.Has(s.self()):
