@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -334,4 +335,42 @@ func TestAPostThatComesBehindItsSendersRemovalIsMarked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPhoneThatCannotReadItsMailInAMinuteEndsNoRestoredOnesDoubt(t *testing.T) {
+	w := startCrew(t)
+	w.set(w.manager, w.b, w.c)
+	w.restoreUnanswered(func() { w.awaitList(w.manager, w.a, w.b, w.c); w.c.Kill() })
+	w.On(w.a, func() {
+		text := make([]byte, 600_000)
+		rand.NewChaCha8([32]byte{}).Read(text)
+		w.a.Endpoint.Send(w.c.Identity.Name, text, "", func(_ report.Outgoing, err error) { w.Must(err) })
+	})
+	w.awaitSaved(w.a)
+	w.removeUnheard()
+	sim.Thin(w.c)
+	w.c.Start()
+	w.Run(2 * minute)
+	if !w.lists(w.c, w.c) {
+		t.Fatal("her mail came too soon")
+	}
+	w.expectNoPostTo(w.c)
+}
+
+func TestAPhoneWhosePostsWaitEndsNoRestoredOnesDoubt(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.ByCommand = true
+	backup, list := sim.BackUpAndRestart(w.b), w.list(w.c)
+	unsent := w.signAfter(list.Heads(), w.manager, team.Add, w.outsider)
+	dismissal := w.signAfter([]*team.Change{unsent}, w.manager, team.Remove, w.a)
+	w.a.Kill()
+	w.manager.Kill()
+	w.On(w.c, func() {
+		packed := team.Batch{Changes: []*team.Change{dismissal}, Partial: true}.Bytes()
+		w.c.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, list.With(unsent, dismissal).Ref, packed, 0)
+	})
+	w.Run(sim.Soon)
+	w.b.Restore(backup)
+	w.Run(minute)
+	w.expectNoPostTo(w.a)
 }

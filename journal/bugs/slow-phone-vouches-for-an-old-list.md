@@ -10,4 +10,7 @@
 
 **Script.** `cases/bug-team-slow-phone-vouches-for-an-old-list`.
 
-Open.
+**Fix.** A phone whose wait has run out gives its list without the [question's number](any-change-vouches-for-an-old-list.md). That ends no doubt, and the restored phone asks again.
+So does a phone whose own posts wait for a change that it has set aside.
+
+**Tests.** `TestAPhoneThatCannotReadItsMailInAMinuteEndsNoRestoredOnesDoubt` and `TestAPhoneWhosePostsWaitEndsNoRestoredOnesDoubt`.

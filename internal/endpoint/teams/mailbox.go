@@ -25,7 +25,8 @@ type reading struct {
 	caughtUp bool   // one has ended since the device last had no link, and since the last news that needs one
 	firstPos uint64 // of the inbox, when the link came
 
-	endedAt time.Duration
+	endedAt  time.Duration
+	cutShort bool // by longestReading, so mail may be left
 
 	running           bool
 	began, quietSince time.Duration
@@ -125,6 +126,7 @@ func (s *Set) goOnReading() {
 	case !s.links.Connected():
 		r.running = false
 	case answered || now >= r.began+longestReading:
+		r.cutShort = !answered || (r.caughtUp && r.cutShort) // a mere check waits for no lull
 		r.running, r.caughtUp, r.endedAt = false, true, now
 		for _, h := range s.load() {
 			h.dismissed = nil

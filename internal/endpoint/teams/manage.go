@@ -229,13 +229,17 @@ func (s *Set) Audience(typed string) (id string, others []string, err error) {
 	return h.ref.String(), s.audience(h), s.mayPost(h)
 }
 
+func (s *Set) hasPressingNews(h *held) bool {
+	return slices.ContainsFunc(s.newsOf(h.ref.ID), func(n *news) bool { return n.pressing })
+}
+
 func (s *Set) mayPost(h *held) error {
 	switch {
 	case !h.open() || len(s.audience(h)) == 0:
 		return fmt.Errorf("%w, or is alone in it: %s is %s", report.ErrNotMember, h.ref.ID, h.state)
 	case h.unsure:
 		return report.ErrOldList
-	case slices.ContainsFunc(s.newsOf(h.ref.ID), func(n *news) bool { return n.pressing }), s.awaitsWitness(h):
+	case s.hasPressingNews(h), s.awaitsWitness(h):
 		return report.ErrDoubtedList
 	case h.list.Announcements && !h.list.Manages(s.self()):
 		return fmt.Errorf("%w: write to one of %v", report.ErrOnlyManagers, h.list.Managers)

@@ -181,6 +181,12 @@ func (s *Set) awaitsOtherMail(question *news) bool {
 	return isUnread || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange)
 }
 
+// hasReadAllBefore reports whether a question's wait has ended because no mail is left, and not for lack of time or of a link.
+func (s *Set) hasReadAllBefore(question *news) bool {
+	isUnread := question.patient && s.isManagedByAnother(s.get(question.ref.ID)) && s.reading.endedAt < question.cameAt
+	return !isUnread && !s.reading.cutShort && !s.hooks.Inbox().Holding
+}
+
 func (s *Set) keep(h *held, n *news) {
 	s.dropNews(func(old *news) bool {
 		return old.standing == early && old.from == n.from && bytes.Equal(old.packed, n.packed)

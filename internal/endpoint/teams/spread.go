@@ -120,7 +120,8 @@ func (s *Set) answer(h *held, to string) { s.answerQuestion(h, to, 0) }
 
 // answerQuestion is answer for a question that may have a number.
 func (s *Set) answerQuestion(h *held, to string, question uint64) {
-	if h.forgetful { // its user has accepted the list for this device alone, so it ends nobody else's doubt
+	// A list ends nobody's doubt if only this device's user has accepted it, or if this device holds its own posts back for a removal.
+	if h.forgetful || s.hasPressingNews(h) {
 		question = 0
 	}
 	share := mostSupplied / max(len(h.packed), 1)

@@ -15,6 +15,9 @@ func (s *Set) judge(n *news) (work int) {
 	h := s.get(n.ref.ID)
 	if n.isQuestion() {
 		s.drop(n)
+		if !s.hasReadAllBefore(n) { // the list still goes, but ends no doubt, and a restored device asks again
+			n.question = 0
+		}
 		s.answerQuestion(h, n.from, n.question)
 		return 0
 	}
