@@ -16,6 +16,7 @@ import (
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -112,6 +113,8 @@ func (c *upgradeCommand) describe(ctx context.Context) (changeover.Device, error
 			err = c.readOutline()
 		}
 		switch {
+		case c.outline.Upgraded:
+			return changeover.Device{Current: true}, nil
 		case c.outline.Roster != nil:
 			return changeover.Device{Name: c.outline.Name, Roster: c.outline.Roster, Proxy: c.proxy}, nil
 		case !errors.Is(err, device.ErrInUse) || ctx.Err() != nil:
@@ -147,8 +150,8 @@ func askHolder(ctx context.Context) (changeover.Device, error) {
 	defer cancel()
 	client := share.Client()
 	status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
-	if err != nil {
-		return changeover.Device{}, err
+	if err != nil || status.Protocol >= wire.OldestProtocol {
+		return changeover.Device{Current: err == nil}, err
 	}
 	file, err := client.Roster(ctx)
 	if err != nil {

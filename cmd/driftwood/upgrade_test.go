@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tideline.example/driftwood/internal/app/share"
@@ -35,17 +36,35 @@ func TestWhicheverCommandUpgradesAFolderSaysSoOnce(t *testing.T) {
 	}
 }
 
-func TestAFolderThatRelease3StillRunsIsNotCalledUpgraded(t *testing.T) {
-	t.Parallel()
+// besideRelease3 returns a user whose folder that release runs. It notes whether the program is asked for its roster.
+func besideRelease3(t *testing.T, askedForRoster *atomic.Bool) user {
 	amina := user{t, dt.Must(os.MkdirTemp("", "dw"))} // a socket's path must be short
-	defer os.RemoveAll(amina.dir)
-	defer dt.Must(durable.Lock(amina.dir)).Close()
+	lock := dt.Must(durable.Lock(amina.dir))
 	socket := filepath.Join(amina.dir, share.Socket)
 	dt.Check(os.MkdirAll(filepath.Dir(socket), 0o700))
 	listener := dt.Must(net.Listen("unix", socket))
-	defer listener.Close()
-	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, `{"name":"amina","protocol":3}`) }))
-	if said := amina.run(1, "upgrade").remarks; !strings.Contains(said, "stop it") {
+	t.Cleanup(func() { listener.Close(); lock.Close(); os.RemoveAll(amina.dir) })
+	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "roster") {
+			askedForRoster.Store(true)
+		}
+		fmt.Fprintln(w, `{"name":"amina","protocol":3}`)
+	}))
+	return amina
+}
+
+func TestAFolderThatRelease3StillRunsIsNotCalledUpgraded(t *testing.T) {
+	t.Parallel()
+	if said := besideRelease3(t, new(atomic.Bool)).run(1, "upgrade").remarks; !strings.Contains(said, "stop it") {
 		t.Errorf("it says %s", said)
+	}
+}
+
+// That release may have been told to use only its bridges. Without the roster, no relay can be called.
+func TestAnUpgradeBesideRelease3CallsNoRelay(t *testing.T) {
+	t.Parallel()
+	var askedForRoster atomic.Bool
+	if said := besideRelease3(t, &askedForRoster).run(1, "upgrade", "--when-ready").remarks; !strings.Contains(said, "stop it") || askedForRoster.Load() {
+		t.Errorf("it has asked for the roster: %v, and says %s", askedForRoster.Load(), said)
 	}
 }

@@ -22,6 +22,8 @@ type Device struct {
 	Roster    *roster.Bundle
 	Proxy     string
 	Connected int // relays, with the old program
+	// Current says that the device speaks this program's protocol already. It has nothing to wait for, and may have been told to call no relay directly.
+	Current bool
 }
 
 const (
@@ -35,13 +37,13 @@ const (
 	searchTime, calmSearchWait = 20 * time.Second, time.Hour
 )
 
-// Await returns once two of a device's home relays speak this program's protocol.
+// Await returns once two of a device's home relays speak this program's protocol, or the device itself does.
 func Await(ctx context.Context, describe func() (Device, error)) error {
 	var triedAt time.Time
 	var rosters search
 	for wait := time.Duration(0); ; {
 		d, err := describe()
-		if err != nil {
+		if err != nil || d.Current {
 			return err
 		}
 		due := wait
