@@ -94,5 +94,5 @@ func TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate(t *testing.T) {
 	sim.ReplaceHome(n, next)
 	n.Run(minute)
 	handedOver = true
-	n.Await("the gap", 3*minute, func() bool { return len(next.Gaps()) > 0 })
+	n.Await("the gap", 2*minute, func() bool { return len(next.Gaps()) > 0 })
 }

@@ -15,9 +15,8 @@ func TestTheOneHonestRelayOf300IsFoundOnASlowLinkUnderMoreSeeds(t *testing.T) {
 	}
 }
 
-// Jitter makes about three of these links in 100 seem thin.
-func TestALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
-	for run := range uint64(200) {
+func TestALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinuteUnderMoreSeeds(t *testing.T) {
+	for run := uint64(16); run < 200; run++ {
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, longAndSlow) })
 	}
 }

@@ -163,3 +163,10 @@ func TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, link{2 * second, 12}) })
 	}
 }
+
+// Jitter makes about three of these links in 100 seem thin.
+func TestALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
+	for run := range uint64(16) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, longAndSlow) })
+	}
+}

@@ -252,6 +252,27 @@ func TestALateRemovalIsRepeatedOnceThoughItComesAgain(t *testing.T) {
 	}
 }
 
+// A removal wins over an addition that had not seen it, with or without a cut. One that was undone stays so.
+func TestALateRemovalCountsThoughAnotherOfThatPersonWasUndone(t *testing.T) {
+	for _, cuts := range []bool{false, true} {
+		c := newChronicle(t)
+		late := c.plan("bilal", removing("dara"))
+		c.do("amina", removing("chen"))
+		restored := c.phoneOf("amina")
+		c.do("amina", adding("chen", ""))
+		if cuts {
+			c.renameUntil("amina", c.isCut)
+		}
+		c.do("amina", removing("dara"))
+		c.do("amina", adding("dara", ""))
+		restored.hear("", c.list.Changes...)
+		restored.hear("bilal", late...)
+		if l := restored.list; l.Has("dara") || !l.Has("chen") || len(restored.missed) > 0 {
+			t.Errorf("with a cut: %v, it lists dara: %v and chen: %v, and misses %v", cuts, l.Has("dara"), l.Has("chen"), restored.missed)
+		}
+	}
+}
+
 func TestALateChangeIsAskedAboutOnceTheRestatementMayHaveForgottenIt(t *testing.T) {
 	c := newChronicle(t)
 	forgotten := c.plan("bilal", removing("dara"))

@@ -153,3 +153,22 @@ func TestOnlyACellThatCannotCountAnAckTwiceExcusesQuestions(t *testing.T) {
 	n.Republish()
 	want(false, "after a republish")
 }
+
+func TestOnlyACopysLostAnswerExcusesAnUndeliveredFile(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 1})
+	twin := to.Copy(to.Snapshot())
+	n.Await("the warning of a copy", time.Minute, func() bool { return to.Status().Copied })
+	n.Confine(to)
+	m := from.SendFile(to, 1000)
+	n.Await("the copy to take it", 2*time.Minute, func() bool { return m.Delivered })
+	if to.leavesFileToCopy(m) {
+		t.Error("an answer that relays have stored is excused")
+	}
+	ack := n.ackOf(n.claimsOf(m)[0].id, twin.Card.KeyID())
+	if ack.reached = nil; !to.leavesFileToCopy(m) {
+		t.Error("the copy's answer is not excused, though no relay has stored it")
+	}
+	if n.enterAnswer(to, ack.Sent[0]); to.leavesFileToCopy(m) {
+		t.Error("the device's own answer is excused")
+	}
+}

@@ -94,6 +94,7 @@ type Ack struct {
 	Sent    []wire.Answer
 	On      []*Relay      // on whose synced disks it is
 	reached []*world.Disk // or has been
+	sentBy  []*world.Disk // the folders that have given it
 	witness *witness
 	toRelay bool // its signer has sent it to one before it was revoked, or to a liar
 	nearby  bool // it was given straight to the sender
@@ -258,5 +259,8 @@ func (n *Network) enterAnswer(d *Device, a wire.Answer) {
 	}
 	if !slices.Contains(ack.Sent, a) {
 		ack.Sent = append(ack.Sent, a)
+	}
+	if !slices.Contains(ack.sentBy, d.Disk) {
+		ack.sentBy = append(ack.sentBy, d.Disk)
 	}
 }

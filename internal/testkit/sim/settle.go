@@ -126,11 +126,11 @@ func (m *Message) isHeldWholeFor(to *Device) bool {
 }
 
 // leavesFileToCopy reports whether a message went to a copy of the device, which stopped before its answer for a file was on any relay's disk.
-// Nobody can tell that copy from one that sleeps, so the message is rightly not delivered.
+// Nobody can tell that copy from one that sleeps, so the message is rightly not delivered. The device must see its own answers through.
 func (d *Device) leavesFileToCopy(m *Message) bool {
 	unanswered := func(c *claim) bool {
 		ack := d.Net.ackOf(c.id, c.letter.Sent.ToKey)
-		return c.letter.To == d && (ack == nil || len(ack.reached) == 0)
+		return c.letter.To == d && (ack == nil || (len(ack.reached) == 0 && !slices.Contains(ack.sentBy, d.Disk)))
 	}
 	return d.copies > 0 && d.Status().Copied && !slices.Contains(d.Inbox, m) && slices.ContainsFunc(d.Net.claimsOf(m), unanswered)
 }

@@ -69,7 +69,8 @@ func TestAFlippedBitCostsNothingAndIsReported(t *testing.T) {
 	files := filesWithData(t, dir)
 	const rounds = 60
 	for round := range rounds {
-		name := files[[]int{0, 0, 1, 2 + round%4}[round%4]]
+		bulk := 2 + round/4%(len(files)-2) // each in turn, since nothing reads a second copy while the first is sound
+		name := files[[]int{0, 0, 1, bulk}[round%4]]
 		clone := spoiled(t, dir, name, func(data []byte) []byte {
 			data[chance.IntN(len(data))] ^= 1 << chance.IntN(8)
 			return data
