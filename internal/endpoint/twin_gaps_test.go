@@ -88,3 +88,49 @@ func TestACopyThatTookNothingLeavesNoGap(t *testing.T) {
 		t.Errorf("the gaps are %v", gaps)
 	}
 }
+
+// The survivor has taken mail, so the other copy's serials lie between its own.
+func TestACopysAckOfARepeatHidesNoGapFromOneThatHasTakenMail(t *testing.T) {
+	for _, restarts := range []int{0, 20} {
+		for lost := range 2 {
+			t.Run(fmt.Sprint(restarts, lost), func(t *testing.T) {
+				n, from, other := sim.Script(t, sim.Config{Cells: 1})
+				var old *wire.Deliver
+				sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+					if deliver, is := f.(*wire.Deliver); is && old == nil {
+						old = deliver
+					}
+					return 0
+				})
+				sim.AwaitDelivered(n, from.Send(other, 100))
+				backup := sim.BackUpAndRestart(other)
+				n.Run(minute)
+				asleep := n.Confine(other)
+				n.Run(2 * minute)
+				survivor := other.Copy(backup)
+				m := sim.Bystander(n, from, other).Send(other, 100)
+				n.Await("the survivor to take mail", minute, func() bool { return m.Delivered })
+				asleep.Heal()
+				n.Run(minute)
+				away := n.Confine(survivor)
+				for range lost {
+					m = from.Send(other, 100)
+					n.Await("the other copy to take mail", 2*minute, func() bool { return m.Delivered })
+				}
+				n.On(other, func() { other.Endpoint.Bring(old) })
+				n.Run(sim.Soon)
+				away.Heal()
+				for range restarts { // more stretches than a store remembers
+					survivor.Kill()
+					survivor.Start()
+					n.Run(5 * second)
+				}
+				n.Confine(other)
+				n.Run(5 * minute)
+				if gaps := survivor.Endpoint.Gaps(); (len(gaps) > 0) != (lost > 0) {
+					t.Errorf("the gaps are %v", gaps)
+				}
+			})
+		}
+	}
+}

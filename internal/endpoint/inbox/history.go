@@ -52,7 +52,6 @@ type past struct {
 	inherited                uint64 // the position of the last message that an earlier release took
 
 	twinSplit wire.Serial // where its latest leap had ended when a twin was first seen; zero with no twin
-	twinFrom  wire.Serial // and where that run's first leap had begun, if it had taken no mail
 
 	// timeRegained is when the relays first told the time after the last timeStamp that lacked it. It is unstamped until they have.
 	timeRegained wire.Date
@@ -87,7 +86,7 @@ func (p *past) Code(c *wire.Coder) {
 		p.timeRegained.Code(c)
 	}
 	if c.More() {
-		p.twinFrom.Code(c)
+		new(wire.Serial).Code(c) // no longer used
 	}
 }
 
@@ -115,6 +114,7 @@ func (p *formerPast) Code(c *wire.Coder) {
 
 func loadHistory(in *Inbox) *History {
 	h, store := &History{in: in, ungreeted: loadStopwatch(in.env, []byte{rows.OwnerTable})}, in.env.Store
+	in.serials.twinned = h.Twinned
 	if record.Get(store, []byte{rows.PastTable}, &h.past) {
 		return h
 	}

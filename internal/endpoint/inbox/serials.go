@@ -17,6 +17,8 @@ import (
 const (
 	// mostLeaps is how many stay open while an owner is out of reach.
 	mostLeaps = 8
+	// mostUnused is how many stretches of unused serials a store remembers.
+	mostUnused = 16
 	// A leap ends at a random place among so many serials past the clock's. That is about a second's worth.
 	leapSpread = 1 << 20
 	// A thief can sign any serial. No leap goes above this one, which leaves more than a device can use.
@@ -25,16 +27,18 @@ const (
 
 // serials numbers a store's answers.
 type serials struct {
-	store host.Store
+	store   host.Store
+	twinned func() bool // see History.Twinned
 
 	last  wire.Serial // the highest that has been used or leapt over
 	noted wire.Serial // the device knows that other stores may have used any serial up to this one
 	leaps []leap      // that some owner has yet to clear, the oldest first
 	// A start's id lets the owners tell a restart from a second copy.
 	current, previous wire.StartID
+	// unused lists the latest stretches that it has leapt over, the oldest first. An answer from inside one is another store's.
+	unused []wire.Leap
 
 	startedAt uint64      // the inbox's position; not stored
-	leaptFrom wire.Serial // the start of this run's first leap; not stored
 	leaptTo   wire.Serial // the end of this run's latest leap; not stored
 	unsaved   bool
 }
@@ -54,6 +58,9 @@ func (s *serials) Code(c *wire.Coder) {
 		c.Uint(&l.position)
 		wire.List(c, &l.clearedBy, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 	})
+	if c.More() {
+		wire.List(c, &s.unused, mostUnused, (*wire.Leap).Code)
+	}
 }
 
 func loadSerials(store host.Store) *serials {
@@ -80,8 +87,40 @@ func (s *serials) flush() {
 }
 
 func (s *serials) leapPast(serial wire.Serial, now wire.Date, chance host.Chance) {
+	first := s.last + 1
 	s.last = max(s.last, min(max(serial, wire.Serial(now)), highestLeap)) + 1 + wire.Serial(chance.Uint64N(leapSpread))
 	s.leaptTo = s.last
+	s.noteUnused(wire.Leap{First: first, Last: s.last})
+}
+
+// noteUnused forgets no stretch while a twin may be using it. It makes room by joining the two with the fewest serials between
+// them. This store's acks there then pass for the twin's, which can cost an unsure gap but hides none.
+func (s *serials) noteUnused(l wire.Leap) {
+	s.unused = append(s.unused, l)
+	usedBefore := func(i int) wire.Serial { return s.unused[i].First - s.unused[i-1].Last - 1 }
+	at := len(s.unused) - 1
+	switch {
+	case at > 0 && usedBefore(at) == 0:
+	case len(s.unused) <= mostUnused:
+		return
+	case !s.twinned():
+		s.unused = slices.Delete(s.unused, 0, 1)
+		return
+	default:
+		for i := len(s.unused) - 2; i > 0; i-- {
+			if usedBefore(i) < usedBefore(at) {
+				at = i
+			}
+		}
+	}
+	s.unused[at-1].Last = s.unused[at].Last
+	s.unused = slices.Delete(s.unused, at, at+1)
+}
+
+// forgetUnused drops the stretches that ended before a date.
+func (s *serials) forgetUnused(before wire.Date) {
+	s.unused = slices.DeleteFunc(s.unused, func(l wire.Leap) bool { return l.Last < wire.Serial(before) })
+	s.save()
 }
 
 // start makes this start's id and leap.
@@ -90,9 +129,9 @@ func (s *serials) start(now wire.Date, chance host.Chance, position uint64) {
 	for i := range s.current {
 		s.current[i] = byte(chance.Uint32())
 	}
-	s.leaptFrom = s.last + 1
+	first := s.last + 1
 	s.leapPast(0, now, chance)
-	s.leaps = append(s.leaps, leap{Leap: wire.Leap{First: s.leaptFrom, Last: s.last}, position: position})
+	s.leaps = append(s.leaps, leap{Leap: wire.Leap{First: first, Last: s.last}, position: position})
 	if len(s.leaps) > mostLeaps {
 		s.dropOne()
 	}

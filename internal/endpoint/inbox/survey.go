@@ -27,14 +27,14 @@ type survey struct {
 	in       *Inbox
 	stranded bool
 
-	lost  wire.Leap // the serials to look among; zero when there is nothing to do
-	then  wire.Leap // those to look among afterwards, if any
-	pages []page
+	lost   wire.Leap   // the serials to look among; zero when there is nothing to do
+	then   wire.Leap   // those to look among afterwards, if any
+	unused []wire.Leap // and last these, each by itself, in which every ack is another store's
+	pages  []page
 
-	others     wire.Serial // as in a fork
-	thenOthers wire.Serial // likewise, for then
-	hidden     wire.Serial // the highest ack of this round that may hide a gap; see lookBehind
-	descent    uint64      // how many rounds have looked behind such acks, or repeated the whole
+	others  wire.Serial // as in a fork
+	hidden  wire.Serial // the highest ack of this round that may hide a gap; see lookBehind
+	descent uint64      // how many rounds have looked behind such acks, or repeated the whole
 
 	asked   Way // that was asked last, until it replies
 	unheard int // questions in a row
@@ -83,7 +83,10 @@ func (s *survey) Code(c *wire.Coder) {
 		c.Uint(&s.descent)
 	}
 	if c.More() {
-		s.thenOthers.Code(c)
+		new(wire.Serial).Code(c) // no longer used
+	}
+	if c.More() {
+		wire.List(c, &s.unused, mostUnused, (*wire.Leap).Code)
 	}
 }
 
@@ -178,10 +181,13 @@ func (s *survey) next() {
 }
 
 func (s *survey) endRound() {
-	if s.hidden > s.others {
+	switch latest := len(s.unused) - 1; {
+	case s.hidden > s.others:
 		s.lost, s.descent = wire.Leap{First: s.others, Last: s.hidden - 1}, s.descent+1
-	} else {
-		s.lost, s.others, s.then, s.thenOthers = s.then, s.thenOthers, wire.Leap{}, 0
+	case s.then == wire.Leap{} && latest >= 0:
+		s.lost, s.others, s.unused = s.unused[latest], s.unused[latest].First, s.unused[:latest]
+	default:
+		s.lost, s.others, s.then = s.then, 0, wire.Leap{}
 	}
 	s.hidden, s.pages, s.unheard = 0, nil, 0
 	s.save()

@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -17,26 +19,24 @@ func (h *History) isOnlyStore() bool {
 	return len(h.greeted) >= 2 && (h.in.env.Now() >= h.greetedAt+timers.Vigil || !h.Restored()) && !h.Twinned() && !h.Copied()
 }
 
-// seeTwin follows each sign of a twin.
+// seeTwin follows each sign of a twin. A store that connects leaps past all that the owners show it, so the twin uses no
+// old stretch of serials. Acks there are of stores that were lost long ago, whose gaps have been reported.
 func (h *History) seeTwin() {
 	if !h.Twinned() {
-		h.twinSplit, h.twinFrom = max(h.in.serials.leaptTo, 1), 0
-		if h.in.taken == 0 { // or this store's own acks lie between its leaps
-			h.twinFrom = h.in.serials.leaptFrom
-		}
+		h.twinSplit = max(h.in.serials.leaptTo, 1)
+		h.in.serials.forgetUnused(h.in.now().Add(-timers.HistoryNotice))
 		h.save()
 	}
 	h.in.env.After(&h.twinGone, timers.TwinGone, h.outliveTwin)
 }
 
-// outliveTwin surveys each side of the split by itself. An owner lists only the highest ack of each name, so this
-// store's own would hide those of a twin that had started before it. On each side it looks behind the acks that this store cannot have given.
+// outliveTwin surveys each side of the split, since a snapshot uses this store's own serials. But an owner lists only the highest ack
+// of each name, which may be this store's or a repeat. So each stretch that this store has left unused then has a survey of its own.
 func (h *History) outliveTwin() {
 	in, split := h.in, h.twinSplit
+	in.serials.note(in.serials.last+1, in.now(), in.env.Chance)
 	h.twinSplit = 0
-	unused := in.serials.last + 1
-	in.serials.note(unused, in.now(), in.env.Chance)
-	in.lost.then, in.lost.thenOthers = wire.Leap{First: 1, Last: split}, h.twinFrom
-	h.rollBack(fork{lost: wire.Leap{First: split + 1, Last: in.serials.last}, others: unused}, false)
+	in.lost.then, in.lost.unused = wire.Leap{First: 1, Last: split}, slices.Clone(in.serials.unused)
+	h.rollBack(fork{lost: wire.Leap{First: split + 1, Last: in.serials.last}}, false)
 	h.announce()
 }
