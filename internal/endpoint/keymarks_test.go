@@ -186,3 +186,87 @@ func TestARepeatIsHiddenOrMarkedThoughItsKeyMarkWasLostWithTheStore(t *testing.T
 		}
 	}
 }
+
+// The second store is lost either before or after it has learned that it may put marks off. The third must not pay its arrears.
+func TestARepeatIsHiddenOrMarkedThoughItsRecipientWasRestoredTwice(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		for _, awake := range []time.Duration{0, 2 * minute} {
+			for _, byStick := range []bool{false, true} {
+				t.Run(fmt.Sprint(settled, awake, byStick), func(t *testing.T) {
+					n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+					hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+					send := func(what string, carry func()) {
+						for i := range 12 {
+							key := fmt.Sprint(what, i)
+							n.On(hq, func() {
+								hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+							})
+							n.Run(second / 10)
+						}
+						carry()
+						n.Await("their delivery", 2*minute, func() bool { return hq.Status().Undelivered == 0 })
+					}
+					byLink := func() {}
+					standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+					her.Restore(hers)
+					n.Run(minute)
+					if settled {
+						send("earlier", byLink)
+						n.Run(2 * minute)
+					}
+					send("order", byLink)
+					n.Run(awake)
+					her.Restore(hers)
+					n.Run(minute)
+					if byStick {
+						away, stick := n.Confine(her), new(sim.Stick)
+						send("between", func() {
+							for range 3 {
+								n.Run(minute)
+								her.Swap(stick)
+								sim.Bystander(n, hq, her).Swap(stick)
+								her.Swap(stick)
+							}
+						})
+						away.Heal()
+					} else {
+						send("between", byLink)
+					}
+					n.Run(2 * minute)
+					send("more", byLink)
+					n.Run(2 * minute)
+					hq.Restore(standby)
+					for _, what := range []string{"order", "between", "more", "new"} {
+						send(what, byLink)
+					}
+					shown := make(map[string]bool)
+					for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {
+						text := string(m.Body)
+						isRepeat := strings.HasPrefix(text, "order") || shown[text]
+						if isRepeat && !m.MayRepeat || !isRepeat && m.MayRepeat && awake > minute {
+							t.Errorf("%q is marked as a possible repeat: %v", text, m.MayRepeat)
+						}
+						shown[text] = true
+					}
+					if !shown["new11"] {
+						t.Error("new mail is not shown")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestARestoredDevicePutsOffKeyMarksOnceItHasSeenNoArrears(t *testing.T) {
+	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	marks := tallyKeyMarks(n)
+	her.Restore(sim.BackUpAndRestart(her))
+	n.AwaitReceived(minute, hq.Send(her, 20))
+	n.Run(2 * minute)
+	n.AwaitReceived(minute, sim.SendSome(hq, her, 50, 20)...)
+	n.Run(second)
+	if len(marks) > 10 {
+		t.Errorf("%d marks left with their acks", len(marks))
+	}
+}

@@ -36,6 +36,39 @@ func (s subject) isOfArrears() bool {
 	return s.ref.ID.IsMark() && slices.Contains(arrearsIDs(s.from), s.ref.ID)
 }
 
+// mayFallBehind is false while the mark could take the place of an unpaid one, since all stores that have gone back share its id.
+func (u *unreported) mayFallBehind(from string) bool {
+	return !u.in.mayInheritArrears(from) || !u.in.history.wary()
+}
+
+func (in *Inbox) mayInheritArrears(from string) bool {
+	return in.history.rollbacks > 0 && in.ledger.correspondent(from).arrearsAfter != in.history.rollbacks
+}
+
+// checksArrears reports whether the question about an answer also asks for the mark of arrears.
+func (in *Inbox) checksArrears(ack *wire.Acknowledge) bool {
+	return subjectOf(ack).isKeyMark() && in.mayInheritArrears(ack.Answer.From)
+}
+
+// checkArrears takes an answer that two owners have shown, and all the replies to its batch. One that was signed before the last
+// rollback proves nothing, since the replies may be as old.
+func (in *Inbox) checkArrears(ack *wire.Acknowledge, replies []*wire.Reply) {
+	if !in.checksArrears(ack) || ack.Answer.Serial <= in.serials.noted {
+		return
+	}
+	name := ack.Answer.From
+	id := arrearsID(name, true)
+	isUnpaid := func(k wire.KeptAnswer) bool {
+		return k.Answer.Ref.ID == id && k.Answer.RunSum != paid && in.isOwn(&k.Answer)
+	}
+	if slices.ContainsFunc(replies, func(f *wire.Reply) bool { return f.Unsure || slices.ContainsFunc(f.Answers, isUnpaid) }) {
+		return
+	}
+	from := in.ledger.correspondent(name)
+	from.arrearsAfter = in.history.rollbacks
+	in.ledger.putCorrespondent(name, from)
+}
+
 // fallBehind comes before one of a sender's marks is put off.
 func (u *unreported) fallBehind(from string, links []Way) {
 	history := u.in.history
@@ -78,7 +111,7 @@ func (u *unreported) disownArrears() {
 // isOfLostArrears reports whether an answer is a mark of arrears that an earlier store of this device gave.
 func (in *Inbox) isOfLostArrears(from string, a *wire.Answer) bool {
 	at := slices.Index(arrearsIDs(from), a.Ref.ID)
-	return at >= 0 && in.history.rollbacks > 0 && (at == 0 || a.Serial <= in.serials.noted) && in.isOwn(a)
+	return at >= 0 && in.history.rollbacks > 0 && (at == 0 || a.Serial <= in.serials.noted || in.mayInheritArrears(from)) && in.isOwn(a)
 }
 
 // wasInArrears goes by the latest signing of each mark that the owners have shown, of a lost store or of a former phone.

@@ -84,12 +84,17 @@ const (
 
 func (u *unreported) leaveKeyMark(mark subject, carriers []Way) {
 	in, links := u.in, slices.DeleteFunc(slices.Clone(carriers), func(way Way) bool { return !isLink(way) })
-	if len(links) > 0 && u.keyMarks.Take(in.env.Now(), keyMarkGap, keyMarksAtOnce) {
+	switch {
+	case len(links) > 0 && u.keyMarks.Take(in.env.Now(), keyMarkGap, keyMarksAtOnce):
 		// The message's own ack leaves first, and has the later serial, so that it is the one which owners show to a store that went back.
 		in.answers.sign(mark)
 		in.answers.afterCommit(func() { in.answers.give(mark, 0, links) })
-	} else {
+	case u.mayFallBehind(mark.from):
 		u.fallBehind(mark.from, links)
+	case len(links) > 0: // no mark of arrears covers it, so it leaves ahead of the message's ack
+		in.answers.give(mark, 0, links)
+	default:
+		u.addAt(mark.answerKey(), mark, 0)
 	}
 	record.Put(in.env.Store, mark.unreportedKey(), &unreportedRow{subject: mark})
 	u.later.NoLater(in.env.Host, in.env.Now()+keyMarkDelay, func() {

@@ -157,6 +157,7 @@ type correspondent struct {
 	onlyUnseen    bool   // no message has been for the user
 	gapAfter      uint64 // History.rollbacks, as it was when a gap was last reported
 	takenAfter    uint64 // and when the last letter was shown
+	arrearsAfter  uint64 // and when the owners showed no unpaid arrears; see mayFallBehind
 	shownSinceGap bool   // a letter has come in time since then
 }
 
@@ -184,6 +185,9 @@ func (v *correspondent) Code(c *wire.Coder) {
 		v.highestTimed.Code(c)
 	} else if inDoubt {
 		v.unplaced = 1
+	}
+	if c.More() {
+		c.Uint(&v.arrearsAfter)
 	}
 }
 

@@ -45,12 +45,13 @@ type telling struct {
 	sentAt    time.Duration
 	cost      int // in bytes, to all the owners
 	question  uint64
-	unreplied map[roster.Key]int                 // how many of those questions each owner has yet to answer
+	unreplied map[roster.Key]int // how many of those questions each owner has yet to answer
+	replies   []*wire.Reply
 	holders   map[*wire.Acknowledge][]roster.Key // for each answer that fewer than two owners have shown
 }
 
 // questionsAbout has one for each run of answers to the same sender.
-func questionsAbout(acks []*wire.Acknowledge, number uint64) (asks []*wire.Ask) {
+func (in *Inbox) questionsAbout(acks []*wire.Acknowledge, number uint64) (asks []*wire.Ask) {
 	for i, ack := range acks {
 		a := &ack.Answer
 		if i == 0 || a.From != acks[i-1].Answer.From {
@@ -58,6 +59,9 @@ func questionsAbout(acks []*wire.Acknowledge, number uint64) (asks []*wire.Ask) 
 		}
 		last := asks[len(asks)-1]
 		last.IDs = append(last.IDs, a.Ref.ID)
+		if in.checksArrears(ack) && !slices.Contains(last.IDs, arrearsID(a.From, true)) {
+			last.IDs = append(last.IDs, arrearsID(a.From, true))
+		}
 	}
 	return asks
 }
@@ -90,6 +94,11 @@ func (s subject) unreportedKey() []byte {
 	case s.isKeyMark():
 		return append([]byte{rows.UnreportedTable, keyMarkRows}, name...)
 	}
+	return s.answerKey()
+}
+
+// answerKey puts a sender's marks ahead of its acks.
+func (s subject) answerKey() []byte {
 	return s.ref.Append(rows.NamePrefix(rows.UnreportedTable, s.from))
 }
 
@@ -101,9 +110,11 @@ func mayMissOwners(kind wire.AnswerKind, ways []Way) bool {
 }
 
 // add never lets an answer wait for key marks, since the store may be lost at any moment.
-func (u *unreported) add(s subject, date wire.Date) {
+func (u *unreported) add(s subject, date wire.Date) { u.addAt(s.unreportedKey(), s, date) }
+
+func (u *unreported) addAt(key []byte, s subject, date wire.Date) {
 	env := u.in.env
-	record.Put(env.Store, s.unreportedKey(), &unreportedRow{s, date})
+	record.Put(env.Store, key, &unreportedRow{s, date})
 	u.none = false
 	u.reviewCancels(false)
 	u.alarm.NoLater(env.Host, max(env.Now(), u.busyUntil), u.send)
@@ -146,7 +157,7 @@ func (u *unreported) send() {
 	u.tries++
 	u.alarm.Set(in.env.Host, retryAt, u.send)
 	u.sign(owed, func(acks []*wire.Acknowledge) {
-		u.batch = telling{acks, in.env.Now(), 0, in.env.Chance.Uint64(), make(map[roster.Key]int), make(map[*wire.Acknowledge][]roster.Key)}
+		u.batch = telling{acks, in.env.Now(), 0, in.env.Chance.Uint64(), make(map[roster.Key]int), nil, make(map[*wire.Acknowledge][]roster.Key)}
 		for _, ack := range acks {
 			u.batch.holders[ack] = nil
 		}
@@ -157,7 +168,7 @@ func (u *unreported) send() {
 				u.batch.cost += links.Cost(ack)
 			}
 			owner, _ := way.Owner()
-			for _, ask := range questionsAbout(acks, u.batch.question) {
+			for _, ask := range in.questionsAbout(acks, u.batch.question) {
 				way.Send(ask)
 				u.batch.unreplied[owner]++
 			}
@@ -172,6 +183,7 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 		return false
 	}
 	b.unreplied[owner]--
+	b.replies = append(b.replies, f)
 	var stored []*wire.Acknowledge
 	for _, ack := range b.acks {
 		holders, open := b.holders[ack]
@@ -184,7 +196,7 @@ func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
 			b.holders[ack] = holders
 		}
 	}
-	u.in.reported(stored)
+	u.in.reported(stored, b.replies)
 	if len(stored) > 0 && len(b.holders) == 0 {
 		if subjectOf(stored[0]).isKeyMark() {
 			u.restingUntil = u.in.env.Now() + u.rest()
@@ -247,7 +259,7 @@ func (in *Inbox) Unreported(most int, done func(batches [][]wire.Frame)) {
 			for _, ack := range acks {
 				batch = append(batch, ack)
 			}
-			for _, ask := range questionsAbout(acks, in.env.Chance.Uint64()) {
+			for _, ask := range in.questionsAbout(acks, in.env.Chance.Uint64()) {
 				batch = append(batch, ask)
 			}
 			batches = append(batches, batch)
@@ -258,11 +270,13 @@ func (in *Inbox) Unreported(most int, done func(batches [][]wire.Frame)) {
 
 // ReportedByPouch takes what each of two or three owners has said to a pouch. As on a link, an answer is forgotten only if two show it.
 func (in *Inbox) ReportedByPouch(acks []*wire.Acknowledge, said [][]wire.Frame) {
+	var replies []*wire.Reply
 	shown := make([]map[shownAnswer]wire.Serial, len(said))
 	for i, frames := range said {
 		shown[i] = make(map[shownAnswer]wire.Serial)
 		for _, frame := range frames {
 			if f, isReply := frame.(*wire.Reply); isReply {
+				replies = append(replies, f)
 				for _, kept := range f.Answers {
 					shown[i][shownAs(&kept.Answer)] = kept.Answer.Serial
 				}
@@ -277,10 +291,10 @@ func (in *Inbox) ReportedByPouch(acks []*wire.Acknowledge, said [][]wire.Frame) 
 			}
 		}
 		return a.Kind != wire.Refused && holders < 2
-	}))
+	}), replies)
 }
 
-// answersOwed lists up to so many that are no key marks.
+// answersOwed lists up to so many, but no key marks that may be put off.
 func (u *unreported) answersOwed(most int) (owed []*unreportedRow) {
 	for key, row := range record.Values[unreportedRow](u.in.env.Store, []byte{rows.UnreportedTable}, nil) {
 		if key[1] == keyMarkRows || len(owed) == most {
@@ -327,11 +341,16 @@ func (u *unreported) wouldDelayAcks(marks int) bool {
 }
 
 // reported forgets answers that two owners have.
-func (in *Inbox) reported(acks []*wire.Acknowledge) {
+func (in *Inbox) reported(acks []*wire.Acknowledge, replies []*wire.Reply) {
 	for _, ack := range acks {
-		if s := subjectOf(ack); s.sum != paid || !in.unreported.inArrears[s.ref.ID] {
+		s := subjectOf(ack)
+		if s.sum != paid || !in.unreported.inArrears[s.ref.ID] {
 			in.env.Store.Delete(s.unreportedKey())
 		}
+		if s.isKeyMark() && !s.isOfArrears() && in.history.rollbacks > 0 { // it may have waited among the acks; see leaveKeyMark
+			in.env.Store.Delete(s.answerKey())
+		}
+		in.checkArrears(ack, replies)
 	}
 	in.unreported.reviewCancels(len(acks) > 0)
 }
