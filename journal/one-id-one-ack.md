@@ -60,7 +60,7 @@ Of 20,000 `Random` and `Harsh` seeds at 22ab5663, three failed. One was [a bug](
 | `Harsh` seed | What happened | Reading |
 | --- | --- | --- |
 | 400738 | A phone showed an earlier message of its own after a later one. | A live copy of it had acknowledged a message between the two, and roots were stolen. The earlier one had been sealed again, and no owner had it yet. That is the threat model's limit on two copies. |
-| 409893 | The same, after a wait of about 55 s and a reported gap. | The phone's whole cell was destroyed, and it was restored twice. This was not traced. |
+| 409893 | The same, after a wait of about 55 s and a reported gap. | The phone's whole cell was destroyed, and it was restored twice. It was [traced later](bugs/order-faults-without-a-repro.md). |
 
 ## What is slower
 

@@ -1,7 +1,5 @@
 # A copy that took nothing leaves a gap
 
-Open.
-
 **Who found it.** An independent test of the fixes to gaps.
 
 **The promise.** BAK-8 and MSG-7: the other copy "reports as gaps what it took".
@@ -14,7 +12,7 @@ That happens for each sender from whom it has had about nine messages since its 
 
 **Script.** `cases/bug-order-a-copy-that-took-nothing-leaves-a-gap`.
 
-**Fix.** The survey looks behind acks below the split only if this run had taken no mail when it saw the copy.
+**Fix.** The survey looks behind acks below the split only if this run had taken no mail when it saw the copy. [A later rule](a-copys-repeated-ack-hid-a-gap.md) replaced that, and `twinFrom`.
 
 **Test.** `TestACopyThatTookNothingLeavesNoGap`.
 The same rounds kept a device from rest in `Harsh` 43000936 at 06d7d760.

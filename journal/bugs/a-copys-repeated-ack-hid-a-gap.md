@@ -6,10 +6,15 @@
 
 **Cause.** The survey that follows a copy's end did not look behind the last ack that owners list.
 
-**Fix.** It does so among the serials that this store has skipped since its start, [if it had taken no mail by then](a-copy-that-took-nothing-leaves-a-gap.md), and among those above its last.
+**A first fix.** It looked behind the acks above this store's last serial, and those of this run's first leap [if it had taken no mail](a-copy-that-took-nothing-leaves-a-gap.md).
+A repeat still hid the gap once the two copies had leapt over each other. Looking behind all acks gave false gaps, since this store's own passed for the copy's.
 
-**Cost.** Up to eight more rounds on each side.
+**Fix.** A store keeps the last 16 stretches of serials that it has leapt over (`serials.unused`). Every ack inside one is another store's. Once a copy has gone, each stretch that ended at most a day
+before the copy was seen has a survey of its own, which looks behind every ack. While a copy runs no stretch is dropped: the two with the fewest serials between them are joined.
 
-**What is left.** A repeat still hides the gap if its serial is among those that this store has used since it saw the copy, or is below those and cannot be told from this store's own. `TestKnownACopysAckOfARepeatHidesNoGapFromOneThatHasTakenMail` shows that. Looking behind those acks too was tried, and gave false gaps.
+**Cost.** Up to 16 more rounds after a copy has gone, besides eight behind repeats, and up to 16 stored ranges. Joined stretches can give a needless `unsure` gap.
+The gap of a restore can be reported a second time, if a copy runs within a day of it. A plain restore asks nothing more.
 
-**Test.** `TestACopysAckOfARepeatHidesNoGap`.
+**Not covered.** A snapshot of a running machine shares this store's serials until one of the two leaps. Among those serials only each name's last ack is seen, as before. No test has shown a gap hidden there.
+
+**Tests.** `TestACopysAckOfARepeatHidesNoGap`, `TestACopysAckOfARepeatHidesNoGapFromOneThatHasTakenMail` and `TestNoUnusedSerialIsForgottenWhileATwinRuns`.

@@ -17,4 +17,4 @@ A shorter wait would break the order that `TestARestoredPhoneWaitsForTheLastHold
 **No fix was built.** A device would have to know that the two owners which lack the body have sound stores, and `Chunks` does not say so. That would not help where the cell has lost a store, as in the second seed.
 
 A move that cannot finish has the same effect. In `Harsh` 42002625 at 93be3169, a quota of a few letters kept a lost phone's letter from its new owners. They said "not yet", and a new phone's mail waited for that.
-In `Harsh` 44002451 at a1feb2e7, mail to a restored phone beside a liar came, whole, five minutes after the faults had healed. Which wait held it was not traced.
+In `Harsh` 44002451 at a1feb2e7, mail to a restored phone beside a liar came, whole, five minutes after the faults had healed. A replay that printed each wait showed the first case again: a lost store's text of 9.5 kB had no body at the two honest owners, and the liar said that it was mending it.
