@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // The lost phone had an order, and had put its file off. A correction was saved later.
@@ -106,5 +108,63 @@ func TestARecoveryLeavesOutWhatItsBackupHadTaken(t *testing.T) {
 	next.Start()
 	if got, err := next.Recover(to, backup); got != (report.Recovered{}) || err != nil {
 		t.Errorf("it gives %+v, %v", got, err)
+	}
+}
+
+// The lost phone had both messages, and the ack of the first one's file was spoilt. So the sender gives that one again, after the second has been recovered.
+func TestARepeatIsLateBehindAMessageFromAFormerPhonesBackup(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	order, correction := from.SendFile(to, 2000), from.SendFile(to, sim.PhotoSize)
+	n.AwaitSaved(minute, order, correction)
+	from.Kill()
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if ack, is := f.(*wire.Acknowledge); is && ack.Answer.Kind == wire.FileCame && ack.Answer.ToKey == to.Card.KeyID() {
+			ack.Answer.Sig, ack.Tags = wire.Signature{}, wire.Acknowledge{}.Tags
+		}
+		return 0
+	})
+	to.Rate = 2000
+	to.Start()
+	n.AwaitReceived(minute, order, correction)
+	n.Run(20 * second)
+	to.Kill()
+	backup := to.Backup()
+	next := replaced(n, to)
+	next.Unwatched = true
+	next.Start()
+	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	from.Start()
+	n.Await("their delivery", 5*minute, func() bool { return order.Delivered })
+	from.Send(next, 100)
+	n.Run(minute)
+	inbox := next.Endpoint.Inbox(0, 4)
+	if len(inbox) != 3 || !inbox[1].Late || inbox[2].Late || inbox[2].OrderUnknown {
+		t.Errorf("the inbox is %+v", inbox)
+	}
+}
+
+// The lost phone took the first message after its backup, and never fetched the file. Only the sender can bring that one.
+func TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Rate = 2000
+	backup := sim.BackUpAndRestart(to)
+	first := from.SendFile(to, sim.PhotoSize)
+	n.AwaitReceived(minute, first)
+	n.Run(10 * second)
+	to.Kill()
+	n.AwaitSaved(minute, first, from.Send(to, 100))
+	from.Kill()
+	next := replaced(n, to)
+	next.Start()
+	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	from.Start()
+	n.Await("the first to come again", 5*minute, func() bool { return len(next.Inbox) == 2 })
+	if again := next.Endpoint.Inbox(0, 2)[1]; !again.Late || !again.MayRepeat {
+		t.Errorf("it is shown as %+v", again)
 	}
 }

@@ -19,6 +19,7 @@ import (
 type Awaited struct {
 	message rows.Message
 	sender  roster.Key
+	reached correspondent         // how far that name's mail had come in the backup
 	files   []blob.Secret         // that the owners may have; the first is being asked for
 	fetched []wire.Blob           // the others
 	claims  map[wire.Blob]wire.ID // as the backup had them
@@ -41,7 +42,8 @@ func ReadAwaited(store host.Store) (all []*Awaited) {
 			}
 		}
 		a.claims = owed[a.message.LongID]
-		a.sender = ledger{store: store}.correspondent(a.message.Peer).phone
+		a.reached = ledger{store: store}.correspondent(a.message.Peer)
+		a.sender = a.reached.phone
 		all = append(all, a)
 	}
 	return all
@@ -118,6 +120,7 @@ func (in *Inbox) addAwaited(a *Awaited) {
 	m.Late = m.Late || in.ledger.correspondent(m.Peer).last != wire.ID{} // the lost phone had it before anything that came here
 	m.MayRepeat, m.OrderUnknown, m.Order, m.ExpiresMs = true, !m.Late, 0, 0
 	in.noteKnown(m.Peer, a.id())
+	in.moveTipToBackup(a)
 	for _, b := range m.Fields.Blobs() {
 		in.files.Named(a.sender, b)
 	}

@@ -65,6 +65,8 @@ func (in *Inbox) followsAllShown(h *held, from *correspondent) bool {
 	timed := timing == letter.Timed && !in.isDatedAhead(l)
 	sinceJoin := timed && written > in.history.latestTimeOf(from.joinedAt)
 	switch {
+	case from.last == wire.ID{} && from.joinedAt != 0: // all that has been shown is from a former phone's backup
+		return names(l, from.tip) || sinceJoin
 	case from.tip == wire.ID{}, h.isLegacy, namesNothing(l) && from.highest <= old.LastDate: // no letter can name a converted one
 		return true
 	case from.isNamedBy(h): // a doubt ends with the first message that was written after a doubtful one had been shown
@@ -178,6 +180,26 @@ func (in *Inbox) moveTip(h *held, v *correspondent, at place) {
 	}
 	v.tip, v.tipIsLong = l.ID, h.message.Fields.Has(label.LargeBody)
 	v.highest, v.phone, v.shownSinceGap = max(v.highest, min(written, now)), h.from.Key, true
+}
+
+// moveTipToBackup follows a message from a former phone's backup. That has no letter, and is known only to be no later than the backup's
+// tip. A restored sender may yet send earlier ones again, so only a letter that follows that tip has a proved place.
+func (in *Inbox) moveTipToBackup(a *Awaited) {
+	from, backup := in.ledger.correspondent(a.message.Peer), &a.reached
+	if from.last != (wire.ID{}) && from.highest >= backup.highest {
+		return
+	}
+	from.tip, from.tipIsLong, from.joinedAt, from.joinedOnGuess = backup.tip, false, backup.highest, true
+	if backup.joinedOnGuess {
+		from.joinedAt = in.history.timeStamp()
+	}
+	if backup.tip == a.id() {
+		from.highest, from.highestTimed = backup.highest, backup.highestTimed
+	}
+	if from.last != (wire.ID{}) { // a letter that names that one proves nothing now
+		from.unplaced = 1
+	}
+	in.ledger.putCorrespondent(a.message.Peer, from)
 }
 
 // noteUnshown follows a letter that is acknowledged in its turn and not shown.

@@ -31,7 +31,7 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 		if link != nil && len(d.greetedBy) < 2 {
 			known.Message.cameUngreetedTo = d
 		}
-		if _, came := known.Message.garbledAt[d]; !came && known.garbled() && known.Sent.Sig == l.Sig {
+		if _, came := known.Message.garbledAt[d]; !came && known.garbled() && known.Ref == letter.RefOf(l) {
 			d.gotGarbled[l.From], known.Message.garbledAt[d] = true, d.Net.Elapsed()
 		}
 	}

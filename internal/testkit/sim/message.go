@@ -42,6 +42,7 @@ type Message struct {
 	writtenUngreeted   bool     // likewise for its sender
 	sentUnder          uint64   // the version that its sender held
 	AfterBreak         bool     // its sender marked it
+	recoveredBy        *Device  // that took it with a former phone's backup, before it was sealed anew
 	savedIn, finalIn   *keeping // when it was seen saved, and when its recipient was replaced after having it
 	finalAt            *Device
 	filesHad           []fileAt // that were shown complete, or declined
@@ -173,7 +174,9 @@ func (d *Device) read(in report.Incoming) {
 	}
 	for _, earlier := range d.Inbox {
 		// Unless the owners have its acks of a message and all its files, nobody knows that the phone before this one had it.
-		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		// Its sender then gives it again, and cannot put it ahead of mail that it has forgotten, or that has been recovered.
+		outOfTurn := m.From.Restored || (earlier.recoveredBy == d && in.MayRepeat)
+		if repeat := in.Late && m.Begun() && outOfTurn && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -193,6 +196,9 @@ func (d *Device) read(in report.Incoming) {
 	d.checkPositionByName(m, in.Pos)
 	d.checkOnceAcrossRestore(m, in.Pos)
 	d.checkFiles(m, in)
+	if !slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == d }) && len(d.recoveredFrom) > 0 {
+		m.recoveredBy = d
+	}
 	n.Logf("%s is received", m)
 	script := n.cursorOf(m.To)
 	script.new, m.receivedAt = append(script.new, m), n.Elapsed()
