@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 func TestTextsThatWereGivenUpHoldUpNoLaterMail(t *testing.T) {
@@ -87,6 +88,38 @@ func TestGivingUpRecallsNoTextThatTheRelaysHave(t *testing.T) {
 	sim.Thin(v.town)
 	v.town.Start()
 	v.AwaitReceived(60*minute, long)
+}
+
+// The relays have all of the text, but its body takes a second trip. The wait for that runs out between the two.
+func TestATextThatWasGivenUpIsLateBehindLaterMail(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	n, from, to := v.Network, v.town, v.member
+	long := from.Send(to, 600_000)
+	isGivenUp := false
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if status, is := f.(*wire.ClaimStatus); is && !isGivenUp { // so its sender does not learn that it is saved
+			status.Claim = wire.ID{}
+		}
+		return 0
+	})
+	n.Run(10 * second)
+	long.GiveUp()
+	isGivenUp = true
+	trip := func() {
+		to.Swap(v.stick)
+		n.Run(2 * minute)
+		sim.Bystander(n, v.member, v.second, v.courier, v.town).Swap(v.stick)
+	}
+	trip()
+	later := from.Send(to, 100)
+	n.AwaitSaved(minute, later)
+	for range 3 {
+		trip()
+	}
+	n.AwaitReceived(minute, later, long)
+	if inbox := to.Endpoint.Inbox(0, 100); !inbox[len(inbox)-1].Late {
+		t.Error("the last message is not marked late")
+	}
 }
 
 func TestGivingUpStopsANearbyText(t *testing.T) {

@@ -176,7 +176,7 @@ func (d *Device) read(in report.Incoming) {
 		// Unless the owners have its acks of a message and all its files, nobody knows that the phone before this one had it.
 		// Its sender then gives it again, and cannot put it ahead of mail that it has forgotten, or that has been recovered.
 		outOfTurn := m.From.Restored || (earlier.recoveredBy == d && in.MayRepeat)
-		if repeat := in.Late && m.Begun() && outOfTurn && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		if repeat := in.Late && m.Begun() && outOfTurn && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && (d.mayPassGivenUp(m) || d.mayTakeLate(m))) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -204,6 +204,10 @@ func (d *Device) read(in report.Incoming) {
 	script.new, m.receivedAt = append(script.new, m), n.Elapsed()
 	d.Inbox, d.Places, m.Received = append(d.Inbox, m), append(d.Places, in.Pos), true
 }
+
+// mayPassGivenUp is for a text that comes though it was given up. Later mail does not name it, so that waits for its body
+// only as long as for any earlier mail. In a camp the body may take another trip.
+func (d *Device) mayPassGivenUp(m *Message) bool { return m.givenUp && d.Camp != nil }
 
 // wasAckedWhole reports whether two owners were given the first phone's ack of a message that has no file left open.
 func (m *Message) wasAckedWhole() bool {
