@@ -44,3 +44,6 @@ A relay now lets the debt reach two windows, 4 s, before it refuses chunks. Seed
 
 **K67, seen again.** `TestASeizedFolderGivesAwayNothingDeletedOrExpired` failed under the race detector, at the first call after its own examination of the folders.
 The timer that turns a hang into a failure had run through that work. It now rests meanwhile, and the race stage runs five packages at a time.
+
+**A port at every address.** `TestThePrintedConfigurationsWork` failed once on a busy machine, since nginx found its port in use. The test reserves a port at 127.0.0.1, but the printed configuration
+asks for it at every address. A listener on that port at 127.0.0.2 gives the same failure. The test now binds both servers to 127.0.0.1, passes beside such a listener, and asserts what it did before.

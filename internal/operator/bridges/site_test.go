@@ -50,16 +50,18 @@ func startSite(t *testing.T, server string, b *Bridge) *tls.Config {
 	check(t, os.WriteFile(site.GateCert(b.Host), authority, 0o600))
 	var config, said bytes.Buffer
 	var args []string
+	// The port is the test's only at 127.0.0.1, so the server must not ask for it at every address.
 	if server == "nginx" {
 		check(t, site.Write(&config, Nginx, b))
 		for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 			fmt.Fprintf(&config, "%s_temp_path temp;\n", kind)
 		}
-		whole := fmt.Appendf(nil, "daemon off; master_process off; pid pid; events {} http { access_log access; %s }", &config)
+		whole := fmt.Appendf(nil, "daemon off; master_process off; pid pid; events {} http { access_log access; %s }",
+			strings.Replace(config.String(), "listen ", "listen 127.0.0.1:", 1))
 		args = []string{"-p", dir, "-e", "stderr", "-c", write("nginx.conf", whole)}
 	} else {
 		check(t, site.Write(&config, Caddy, b))
-		args = []string{"run", "--config", write("Caddyfile", config.Bytes())}
+		args = []string{"run", "--config", write("Caddyfile", bytes.Replace(config.Bytes(), []byte("{\n"), []byte("{\n\tdefault_bind 127.0.0.1\n"), 1))}
 	}
 	cmd := exec.CommandContext(t.Context(), server, args...)
 	cmd.Env, cmd.Stderr = []string{"HOME=" + dir, "CADDY_ADMIN=" + freePort(t)}, &said
