@@ -154,13 +154,14 @@ class Strict(Traced):
             for pos, (t, m) in [item for item in sorted(box.items()) if is_order(item[1][1])]:
                 o, new = orders[m["tag"]], pos not in self.inherited[life]
                 came[m["tag"]] += [(life, pos, t, m)] * new
-                if m["from"] == self.name(life):  # mail to oneself carries nothing by which to know a repeat
+                is_repeat = any(other["tag"] == m["tag"] and (folder, at) != (life, pos) and when <= t for folder in self.held for at, (when, other) in self.held[folder].items() if is_order(other))
+                if is_repeat and m["from"] == self.name(life):  # mail to oneself carries nothing by which to know a repeat
                     continue
                 if here.setdefault(m["tag"], pos) != pos and new:
                     (self.noted["an order twice in one inbox, marked"] if m.get("may_repeat") else self.broken["MAIL-8 an order twice in one inbox"]).append((life, m["tag"], here[m["tag"]], pos, t))
                 elif not m.get("late"):
                     before = latest.get(m["from"])
-                    if new and before and sends[m["tag"]] and sends[m["tag"]][0]["t"] < before["made"] and not m.get("order_unknown") and not m.get("may_repeat"):
+                    if new and before and sends[m["tag"]] and sends[m["tag"]][0]["t"] < before["made"] and not m.get("order_unknown") and not (is_repeat and m.get("may_repeat")):
                         self.broken["MAIL-1/MSG-8 an order came behind a later one, unmarked"].append((life, pos, t, m["tag"], m.get("may_repeat"), "after", before["tag"]))
                     latest[m["from"]] = o
         for tag, made in [item for item in sends.items() if item[1]]:
