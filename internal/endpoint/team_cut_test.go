@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -199,4 +200,51 @@ func TestAFarewellAfterACutNamesNobodyWhoCameLater(t *testing.T) {
 	if slices.ContainsFunc(w.list(w.c).Changes, func(c *team.Change) bool { return c.Removes(w.outsider.Identity.Name) }) {
 		t.Error("she has been told of someone who joined after her")
 	}
+}
+
+// returnAcrossACut removes c, cuts the history, and adds her again. It returns the removal, which only a phone of release 3.0.0 would still hold.
+func (w *crew) returnAcrossACut() *team.Change {
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	removal := w.list(w.manager).Farewell(w.c.Identity.Name)[0]
+	w.expectOut(w.c, w.a, w.b)
+	w.lengthen(70, w.manager, w.a, w.b)
+	w.save(w.manager, team.Update{Add: membersOf(w.outsider)})
+	w.awaitList(w.manager, w.a, w.b)
+	w.lengthen(10, w.manager, w.a, w.b)
+	w.save(w.manager, team.Update{Add: membersOf(w.c)})
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	if w.list(w.b).Holds(removal.Hash()) {
+		w.Failf("the cut has kept the removal")
+	}
+	return removal
+}
+
+func TestAFarewellFromBeforeACutIsUndoneOnceForPhonesThatCutNothing(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	removal := w.returnAcrossACut()
+	w.a.Kill()
+	before := len(w.list(w.b).Changes)
+	for range 2 {
+		w.inject(w.c, w.manager, team.Batch{Changes: []*team.Change{removal}}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: removal.Team}))
+		w.Run(minute)
+	}
+	list := w.list(w.b)
+	undoes := func(c *team.Change) bool { return c.Gives() && slices.Contains(c.Parents, removal.Hash()) }
+	if len(list.Changes) != before+1 || !slices.ContainsFunc(list.Heads(), undoes) || !w.lists(w.b, w.c) {
+		t.Errorf("a member has %d changes more, and lists %v", len(list.Changes)-before, w.team(w.b).Members)
+	}
+}
+
+func TestAChangeMayNameAParentThatACutHasDropped(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	removal := w.returnAcrossACut()
+	w.a.Kill()
+	list := w.list(w.b)
+	dismissal := w.signAfter(append(list.Heads(), removal), w.a, team.Remove, w.manager)
+	w.On(w.b, func() {
+		packed := team.Batch{Changes: []*team.Change{dismissal}, Partial: true}.Bytes()
+		w.b.Endpoint.Teams().TakeNews(w.a.Identity.Name, false, team.Ref{ID: list.ID, Version: 1}, packed, 0)
+	})
+	w.Await("the dismissal", minute, func() bool { return !w.includes(w.b, w.manager) })
+	w.Must(w.tryPost(w.b))
 }

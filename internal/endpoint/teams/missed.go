@@ -81,6 +81,18 @@ func (s *Set) repeatMissed(h *held) {
 	}
 }
 
+// readmit is for a member whose phone goes by a farewell that the cut has dropped. If the addition cannot be sent, her next farewell earns another try.
+func (s *Set) readmit(h *held, n *news) {
+	if n.ref.Version != 0 || !team.IsCutVersion(h.ref.Version) || !s.manages(h) || h.unsure || h.forgetful || h.missed.removes(n.from) {
+		return
+	}
+	if u, needed := h.list.Readmitting(n.from, n.changes()); needed {
+		if err := s.publish(h.list, h.list, u, 0); err != nil {
+			s.env.Log.Warn("could not repeat a change to a team", "error", err)
+		}
+	}
+}
+
 // missesInDoubt describes the others. Their id is not the list's version, which is that of its newcomers.
 func (s *Set) missesInDoubt(h *held) (doubt report.Doubt, found bool) {
 	var edits []team.Edit

@@ -279,6 +279,7 @@ func (s *Set) hearNothingNew(h *held, n *news) {
 	}
 	if !s.sourceOf(n).Ended {
 		s.hearWitness(h, n.ref, n.from, n.key)
+		s.readmit(h, n)
 	}
 	if n.isWhole && s.hearWholeList(h, n) {
 		s.store(h)

@@ -37,6 +37,7 @@ type List struct {
 	namedBy   map[string]string // who gave each member her display name
 	gives     []bool            // whether what each change gives counts
 	dealtWith *account          // nil until it is needed
+	cutAway   *account          // the same; see wasCut
 
 	steps      int // how often two changes have been compared
 	mergeSteps int // those of the merge itself
@@ -78,7 +79,8 @@ func placed(id ID, base *Change, changes []*Change, times int) *List {
 	}
 	if base != nil && l.Holds(base.Hash()) { // what its parents follow is not missed
 		for at, c := range l.Changes {
-			hasAll := len(l.parents[at]) == len(c.Parents) && !slices.ContainsFunc(l.parents[at], func(parent int) bool { return !l.whole[parent] })
+			isMissed := func(parent Hash) bool { return !l.Holds(parent) && !(l.isSinceCut(c.Hash()) && l.wasCut(parent)) }
+			hasAll := !slices.ContainsFunc(c.Parents, isMissed) && !slices.ContainsFunc(l.parents[at], func(parent int) bool { return !l.whole[parent] })
 			l.whole[at] = hasAll || l.isNamedByBase(at)
 		}
 	}
@@ -357,7 +359,8 @@ func (l *List) Precedes(c *Change) bool {
 
 func (l *List) leadsUpTo(parent Hash, c *Change) bool {
 	at, held := l.places[parent]
-	return held && (l.whole[at] || c.Gapped)
+	// A phone of release 3.0.0 may still hold what the cut has dropped, and names that too.
+	return (held && (l.whole[at] || c.Gapped)) || (l.wasCut(parent) && slices.ContainsFunc(c.Parents, l.isSinceCut))
 }
 
 // Lacked returns a parent of one of some new changes that is not among them, if the list lacks it or what it follows. Otherwise it returns nil.

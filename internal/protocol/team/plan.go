@@ -29,7 +29,8 @@ type Update struct {
 	Demote  []string // they stay as members
 	Posters Posters
 
-	undo []Edit // made even if they change nothing yet
+	undo  []Edit // made even if they change nothing yet
+	after []Hash // further parents, which a cut has dropped
 }
 
 // Added returns the names in Add.
@@ -102,6 +103,7 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 				parents, c.Parents = append(parents, landmark), append(c.Parents, landmark.Hash())
 			}
 		}
+		c.Parents = append(c.Parents, u.after...)
 		changes, parents, cutoff = append(changes, c), []*Change{c}, 0
 	}
 	switch next := l.With(changes...); {

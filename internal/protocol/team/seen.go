@@ -62,8 +62,8 @@ func (a *account) add(tag Tag) {
 	}
 }
 
-// newAccount has what the cut's restatement had seen, and the removals that have been repeated since.
-func (l *List) newAccount() *account {
+// baseAccount has what the cut's restatement had seen.
+func (l *List) baseAccount() *account {
 	a := &account{has: make(map[Tag]bool), answers: make(map[answer][]Tag)}
 	if l.base != nil {
 		for _, e := range l.base.Edits {
@@ -73,6 +73,43 @@ func (l *List) newAccount() *account {
 		}
 		a.forgetful = len(a.tags) == 0 || len(a.tags) >= mostSeen
 	}
+	return a
+}
+
+// wasCut reports whether the list lacks a change only because the cut has dropped it.
+func (l *List) wasCut(hash Hash) bool {
+	if l.base == nil || l.Holds(hash) {
+		return false
+	}
+	if l.cutAway == nil {
+		l.cutAway = l.baseAccount()
+	}
+	return l.cutAway.has[hash.tag()]
+}
+
+// isSinceCut reports whether the list holds a change that is its cut's restatement, or follows that.
+func (l *List) isSinceCut(hash Hash) bool {
+	at, held := l.places[hash]
+	return held && l.base != nil && l.ancestors[at].Bit(l.places[l.base.Hash()]) == 1
+}
+
+// Readmitting is for a member who shows a farewell from before the cut. Release 3.0.0 cuts nothing, so it keeps her out until an addition
+// names that farewell as a parent. This returns such an addition, unless the list has one.
+func (l *List) Readmitting(name string, farewell []*Change) (u Update, needed bool) {
+	for _, c := range farewell {
+		namesIt := func(at int) bool { return l.gives[at] && slices.Contains(l.Changes[at].Parents, c.Hash()) }
+		if c.Removes(name) && l.wasCut(c.Hash()) && len(u.after) < MostRemovals && !slices.Contains(u.after, c.Hash()) {
+			u.after, needed = append(u.after, c.Hash()), needed || !slices.ContainsFunc(l.did[action{Add, name}], namesIt)
+		}
+	}
+	m, listed := l.Find(name)
+	u.Add, u.undo = []Member{m}, []Edit{{Add, m}}
+	return u, needed && listed
+}
+
+// newAccount also has the removals that have been repeated since the cut.
+func (l *List) newAccount() *account {
+	a := l.baseAccount()
 	for _, at := range l.did[action{Demote, repeatedChanges}] {
 		for _, e := range l.Changes[at].Edits {
 			if e.Name == repeatedChanges && len(e.DisplayName) > tagSize {
