@@ -374,3 +374,32 @@ func TestAPhoneWhosePostsWaitEndsNoRestoredOnesDoubt(t *testing.T) {
 	w.Run(minute)
 	w.expectNoPostTo(w.a)
 }
+
+func TestAPostIsMarkedWhileItsSendersRemovalWaitsToBeJudged(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.Run(sim.Soon)
+	removal := w.signAfter(w.list(w.b).Heads(), w.manager, team.Remove, w.c)
+	w.On(w.b, func() {
+		w.b.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, w.list(w.b).With(removal).Ref, team.Batch{Changes: []*team.Change{removal}, Partial: true}.Bytes(), 0)
+	})
+	w.post(w.c, "After")
+	if in := w.awaitPost("After", w.b); !in.Unlisted || !w.lists(w.b, w.c) {
+		t.Errorf("the mark is %v, and the members are %v", in.Unlisted, w.team(w.b).Members)
+	}
+}
+
+func TestAPostThatOvertakesItsSendersRemovalIsMarked(t *testing.T) {
+	w := startCrew(t)
+	w.post(w.c, "Before")
+	w.awaitPost("Before", w.b)
+	w.Run(sim.Soon)
+	away := w.Confine(w.manager)
+	w.Must(w.update(w.manager, team.Update{Remove: just(w.c)}))
+	w.post(w.c, "After")
+	w.awaitPost("After", w.b)
+	away.Heal()
+	w.expectOut(w.c, w.b)
+	if before, after := w.awaitPost("Before", w.b), w.awaitPost("After", w.b); before.Unlisted || !after.Unlisted {
+		t.Errorf("the marks are %v and %v", before.Unlisted, after.Unlisted)
+	}
+}

@@ -11,4 +11,6 @@ the news that waits, and the post is suspected only once the removal is taken. A
 
 **Script.** `cases/bug-team-follower-gets-a-removed-members-post-unmarked`.
 
-Open.
+**Fix.** A post is also marked while a manager's removal of its sender waits to be judged.
+
+**Test.** `TestAPostIsMarkedWhileItsSendersRemovalWaitsToBeJudged`.

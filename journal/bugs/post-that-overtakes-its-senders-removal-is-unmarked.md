@@ -11,4 +11,8 @@ So it did on a phone that had been suspended, in a team of two.
 
 **Script.** `cases/bug-team-post-that-overtakes-its-senders-removal-is-unmarked`.
 
-Open.
+**Fix.** The number of managers no longer matters. And a removed person's post is marked if this device received it after the date of her removal, which also covers a pause and a slow link.
+
+**Cost.** A manager whose clock is slow marks some earlier posts too. One whose clock is fast leaves a paused phone with only the other rule.
+
+**Test.** `TestAPostThatOvertakesItsSendersRemovalIsMarked`.

@@ -146,7 +146,7 @@ func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byt
 		n := &news{from: from, senderEnded: senderEnded, ref: ref, packed: slices.Clone(packed), question: question, cameAt: s.env.Now()}
 		n.patient, n.inTime = s.links.Connected(), s.links.Connected() && slices.Contains(h.dismissed, from)
 		n.came = s.env.Keeper.Now().Truncate(time.Second)
-		if n.behind = s.hooks.Inbox().Last; n.patient && !s.reading.caughtUp && h.isShared() { // mail that has waited comes in no order
+		if n.behind = s.hooks.Inbox().Last; n.patient && !s.reading.caughtUp { // mail that has waited comes in no order
 			n.behind = s.reading.firstPos
 		}
 		if phone := s.cards.Usable(from); phone != nil {

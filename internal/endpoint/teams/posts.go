@@ -48,7 +48,18 @@ func (s *Set) Annotate(in *report.Incoming) {
 	if id, isPost := team.ParseID(in.Team); isPost {
 		h := s.get(id)
 		isSuspect := slices.ContainsFunc(h.suspects, func(p span) bool { return p.after < in.Pos && in.Pos <= p.last })
+		if made, found := h.list.RemovedAt(in.From); found && uint64(max(in.Received.UnixMilli(), 0)) > made { // it has overtaken the removal
+			isSuspect = true
+		}
 		// A post may come ahead of the list that adds its sender.
-		in.TeamState, in.Unlisted = h.state, (in.Unlisted || isSuspect) && !h.letsPost(in.From)
+		in.TeamState, in.Unlisted = h.state, ((in.Unlisted || isSuspect) && !h.letsPost(in.From)) || s.isBehindRemoval(h, in)
 	}
+}
+
+// isBehindRemoval reports whether a manager's removal of a post's sender has come before it, and has yet to be judged.
+func (s *Set) isBehindRemoval(h *held, in *report.Incoming) bool {
+	removes := func(c *team.Change) bool { return c.Removes(in.From) && !h.list.Holds(c.Hash()) }
+	return slices.ContainsFunc(s.kept, func(n *news) bool {
+		return n.ref.ID == h.ref.ID && n.standing == unjudged && n.behind < in.Pos && h.list.Manages(n.from) && slices.ContainsFunc(n.ownRemovals(), removes)
+	})
 }

@@ -27,6 +27,15 @@ func (l *List) LacksFarewell(name string) (missed []Miss) {
 	return missed
 }
 
+// RemovedAt returns the date that someone's last removal gives itself, in Unix milliseconds.
+func (l *List) RemovedAt(name string) (made uint64, found bool) {
+	removals := l.did[action{Remove, name}]
+	if removals == nil {
+		return 0, false
+	}
+	return l.Changes[removals[len(removals)-1]].Made, true
+}
+
 // reasons returns the changes that keep someone out, and that give nothing.
 func (l *List) reasons(name string) (changes []*Change) {
 	removals := l.did[action{Remove, name}]
