@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tideline.example/driftwood/internal/app/invite"
@@ -99,7 +100,14 @@ func JoinByInvitationWith(ctx context.Context, dir, invitation, fingerprint stri
 	if err != nil {
 		return err
 	}
-	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial}), first.ways(), parsed, identity)
+	ways := first.ways()
+	switch held, confined, err := o.folder(dir).Confinement(identity); {
+	case err != nil:
+		return err
+	case confined: // the device has joined before, and one direct call could give its user away
+		ways = slices.Concat(first.Bridges, held)
+	}
+	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial}), ways, parsed, identity)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,5 @@
 # Joining again calls relays from a phone that has `--only`
 
-Open.
-
 **Who found it.** An independent test of bridges.
 
 **The promise.** A device that was dealt with `--only` sends no packet towards a relay, and a copy of its deal "survives any damage to its store" (`bridges.md`).
@@ -12,3 +10,7 @@ The stated limit on invitations is for a phone that does not know of its `--only
 **Cause.** `JoinByInvitationWith` in `device/join.go` takes its routes from `--bridge` alone, and does not read the folder's `deal`.
 
 **Script.** `cases/bug-ops-joining-again-calls-relays-from-a-phone-with-only`.
+
+**Fix.** If the folder's `deal` forbids direct calls, an invitation goes only through its bridges and those of `--bridge`.
+
+**Test.** `TestAnInvitationGoesOnlyByTheBridgesThatAFolderIsHeldTo`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tideline.example/driftwood/internal/endpoint/grants"
+	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -55,6 +56,16 @@ func (f Folder) CheckNetwork(fingerprint string) error {
 		return fmt.Errorf("%s has joined another network, with the fingerprint %s: join in an empty folder", f.Dir, pinned.Fingerprint())
 	}
 	return nil
+}
+
+// Confinement reports whether the folder's deal lets the device use only some bridges. It needs no store.
+func (f Folder) Confinement(identity *card.Identity) (bridges []string, confined bool, err error) {
+	h, err := f.unlocked(nil)
+	if err != nil {
+		return nil, false, err
+	}
+	defer h.lock.Close()
+	return ways.Confinement(spareDeal{h.dealVault(identity)})
 }
 
 // Create makes a joined, unprotected device in an empty folder, from keys that were made elsewhere.

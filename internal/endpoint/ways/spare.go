@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -68,4 +69,14 @@ func (s *Set) noteUnsaved(err error) {
 	if err != nil {
 		s.env.Log.Warn("cannot keep a spare copy of the bridges", "error", err)
 	}
+}
+
+// Confinement reads a spare copy for a caller that has no store. It reports whether the device may use only some bridges.
+func Confinement(spare host.Vault) (bridges []string, confined bool, err error) {
+	var held heldDeal
+	value, err := spare.Load()
+	if value != nil {
+		err = wire.Unmarshal(value, &held)
+	}
+	return held.Bridges, held.forbidsDirect(), err
 }
