@@ -35,6 +35,7 @@ type Bridge struct {
 	Gate Gate   `json:"gate"`
 	Use  Use    `json:"use"`
 
+	Moves       int          `json:"moves,omitempty"`        // between gates, by which the later of two ledgers is told
 	FormerGates []Gate       `json:"former_gates,omitempty"` // each serves it until it is shut there too
 	Retirements []Retirement `json:"retirements,omitempty"`  // they stay if it is brought back
 }
@@ -154,7 +155,7 @@ func (l *Ledger) NoteStates(deals map[string]*Dealt) {
 	}
 }
 
-// Merge takes in another desk's ledger. A retirement holds, and so does the wish that came with a name's newest deal.
+// Merge takes in another desk's ledger. A retirement holds, and so do a bridge's last move and the wish that came with a name's newest deal.
 func (l *Ledger) Merge(other *Ledger) {
 	l.mergeGaps(other)
 	for host, theirs := range other.Bridges {
@@ -162,10 +163,17 @@ func (l *Ledger) Merge(other *Ledger) {
 		if ours == nil || ours.Use == New || ours.Use == Reserve || theirs.Use == Retired {
 			l.Bridges[host] = theirs
 		}
-		if ours != nil {
-			l.Bridges[host].noteGates(slices.Concat(ours.Gates(), theirs.Gates()))
-			l.Bridges[host].Retirements = union(ours.Retirements, theirs.Retirements)
+		if ours == nil {
+			continue
 		}
+		merged, gates := l.Bridges[host], slices.Concat(ours.Gates(), theirs.Gates())
+		for _, side := range []*Bridge{ours, theirs} {
+			if side.Moves > merged.Moves {
+				merged.Gate, merged.Moves = side.Gate, side.Moves
+			}
+		}
+		merged.noteGates(gates)
+		merged.Retirements = union(ours.Retirements, theirs.Retirements)
 	}
 	for team, hosts := range other.Teams {
 		if l.Teams[team] == nil {
@@ -184,6 +192,10 @@ func (l *Ledger) Merge(other *Ledger) {
 		earlier := slices.DeleteFunc(theirs.Deals, func(d *Dealt) bool {
 			return slices.ContainsFunc(ours.Deals, func(held *Dealt) bool { return held.Serial == d.Serial && held.sameAs(d) })
 		})
+		// Serials order only the deals that one ledger has seen. Another may be for the name's present phone.
+		if len(earlier) > 0 {
+			ours.Latest().State = Doubted
+		}
 		ours.Deals = slices.Concat(earlier, ours.Deals)
 	}
 }

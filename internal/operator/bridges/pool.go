@@ -47,6 +47,7 @@ func (l *Ledger) Add(host string, g Gate, reserve bool) (*Bridge, error) {
 		b.Use = New
 	}
 	if b.Gate != g {
+		b.Moves++
 		l.newEdition(0)
 	}
 	gates := b.Gates()
