@@ -1,7 +1,5 @@
 # An owner that missed a letter too never asks about its late ack
 
-Open.
-
 **Who found it.** An independent test of [the fix for late acks](late-acks-waited-for-the-full-comparison.md), on the real programs.
 
 **The promise.** B2: saved mail arrives exactly once.
@@ -11,5 +9,11 @@ The cut healed, and 50 s later another owner stopped. The new phone got both tex
 
 **Cause.** The letters and their acks arrive behind the cut, after the key has ended. The owner refuses the letters, and does not count the acks.
 `AnswerChanged` in `relay/replicate/changes.go` asks the cellmates only by offering a queue, and this owner has none. So the acks wait for the full comparison of every ten minutes.
+
+**Fix.** An owner that keeps such an ack goes through that shard of both cellmates' answers within 10 s, without waiting for an offer (`relay/answersync/recount.go`). That needs no letter.
+
+**Cost.** One comparison of that shard with each cellmate, at most every 10 s.
+
+**Test.** `TestAnOwnerThatMissedLettersSoonCountsTheirLateAcks`.
 
 **Script.** `cases/bug-core-late-ack-of-a-letter-that-never-came`.

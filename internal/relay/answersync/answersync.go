@@ -34,6 +34,7 @@ type Syncer struct {
 func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailbox.Store) *Syncer {
 	s := &Syncer{node: n, mesh: links, cards: directory, mail: mail, digests: &digests{node: n, mail: mail}}
 	mail.Observe(s.digests)
+	mail.Observe(&recount{syncer: s})
 	return s
 }
 
