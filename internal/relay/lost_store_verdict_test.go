@@ -69,6 +69,29 @@ func TestALostStoreIsMadeGoodOnTheWordOfACellmateAndOfARelayThatHasHandedOver(t 
 	sim.AwaitSettled(n)
 }
 
+// The lost store misses the second burn's hand-over. Its cellmate hears both, and so knows only that the later burns were mended.
+func TestALostStoreIsMadeGoodThoughItMissedOneOfTwoHandOvers(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1})
+	n.Relays[0].Destroy()
+	n.Burn(n.Relays[0])
+	n.Publish()
+	sim.AwaitSettled(n)
+	n.Run(sim.Soon)
+	lost, second, third := n.Seated()[0], n.Seated()[1], n.Seated()[2]
+	lost.LoseDisk()
+	n.Burn(second)
+	n.Publish()
+	n.Await("the second hand-over", minute, func() bool { return second.Status().Version == 3 && second.Status().Settled })
+	second.Destroy()
+	third.Kill()
+	n.Burn(third)
+	lost.Start()
+	n.Publish(n.Seated()...)
+	n.Never("the loss was called made good before the hand-over", minute, func() bool { return !sim.SaysLost(lost) })
+	third.Start()
+	sim.AwaitSettled(n)
+}
+
 // saveFileOnTwo leaves a photo on the first two owners of a device that is away, and the third switched off.
 func saveFileOnTwo(n *sim.Network, from, to *sim.Device) *sim.Message {
 	to.Kill()

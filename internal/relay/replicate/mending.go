@@ -128,10 +128,12 @@ func lastWordRow(removal wire.Removal, speaker roster.Key) []byte {
 }
 
 // mendedByLastWords reports whether two such relays have said so, or one and a cellmate. That is good only where their
-// hand-overs are believed too, since a false one of those would do the same harm.
+// hand-overs are believed too, since a false one of those would do the same harm. A cellmate may know only that a later
+// removal was mended, which leaves as little with the relays that left before.
 func (r *Replicator) mendedByLastWords(removal wire.Removal) bool {
 	speakers := 0
-	if slices.ContainsFunc(r.mates, func(c *courier) bool { return slices.Contains(r.saidMended[c.peer.Key()], removal) }) {
+	covers := func(said wire.Removal) bool { return said.Cell == removal.Cell && said.Version >= removal.Version }
+	if slices.ContainsFunc(r.mates, func(c *courier) bool { return slices.ContainsFunc(r.saidMended[c.peer.Key()], covers) }) {
 		speakers++
 	}
 	r.node.Store.Scan(mendedRow(removal), nil, func(_, _ []byte) bool {
