@@ -270,6 +270,7 @@ func (t *Table) tryToHold(c *claim) {
 	c.held = true
 	t.everHeld++
 	t.save(c)
+	t.Stamps.MailStored()
 	t.owe(c, t.cellOwed(c))
 	t.giveReceipt(c)
 	t.noticeLater(c)

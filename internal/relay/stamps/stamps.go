@@ -55,6 +55,7 @@ type Config struct {
 
 // A Watch is a relay's stamps, its own and its peers'.
 type Watch struct {
+	mailbox.NoObserver
 	config   Config
 	node     *node.Node
 	book     *stamp.Book
@@ -66,8 +67,9 @@ type Watch struct {
 	met      map[roster.Key]bool // before this start
 	copied   bool
 
-	stored      uint64 // letters and claims, when the last stamp was made
-	latestLoss  int64  // in Unix time
+	stored      uint64        // letters and claims, when the last stamp was made
+	quietFrom   time.Duration // when that stamp ceases to be recent
+	latestLoss  int64         // in Unix time
 	strangers   pace.Ration
 	shownBefore bool
 	renewal     host.Alarm
@@ -97,6 +99,7 @@ func Open(config Config) *Watch {
 		w.lose()
 	}
 	w.renewLater()
+	config.Mail.Observe(w)
 	return w
 }
 
@@ -216,10 +219,21 @@ func (w *Watch) renewLater() {
 func (w *Watch) renewIfChanged() {
 	stored, holding := w.node.Counters.Stored+w.claims.EverHeld(), w.holding()
 	if w.node.Store.Failing() == nil && (stored != w.stored || holding != w.note.Holding) {
-		w.stored, w.note.Holding = stored, holding
+		w.stored, w.note.Holding, w.quietFrom = stored, holding, w.node.Host.Now()+timers.Stamp
 		w.book.Renew()
 	}
 }
+
+// MailStored has the first mail after a quiet time share its commit with a stamp. Otherwise a copy of any age could
+// take the store's place unnoticed until the next stamp.
+func (w *Watch) MailStored() {
+	if w.shownBefore && w.node.Host.Now() >= w.quietFrom {
+		w.renewIfChanged()
+	}
+}
+
+// LetterAdded implements mailbox.Observer.
+func (w *Watch) LetterAdded(*mailbox.Queue, mailbox.Entry) { w.MailStored() }
 
 // holding reports whether this store stands in for another, and has mail that the other may lack.
 func (w *Watch) holding() bool {

@@ -49,7 +49,7 @@ const (
 
 // Stamps and evidence.
 const (
-	// Stamp is the least time between two stamps of a relay that is storing mail.
+	// Stamp is the time between two stamps of a relay that goes on storing mail.
 	Stamp = time.Second
 	// StrangersStamp is the average gap between checks of stamps that strangers show.
 	StrangersStamp = time.Second / 20

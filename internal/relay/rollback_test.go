@@ -1,0 +1,47 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// rollBackAsTheOtherHolderIsBurned saves mail on two relays. One at once goes back to a copy of some age, and the other is burned.
+func rollBackAsTheOtherHolderIsBurned(t *testing.T, age time.Duration) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	rewound, burned, third := to.Home()[0], to.Home()[1], to.Home()[2]
+	to.Kill()
+	third.Kill()
+	n.Run(minute)
+	for range 4 { // this ends just after a periodic stamp, so the next is a second away
+		before := rewound.Note
+		from.Send(to, 100)
+		n.Await("a stamp", sim.Soon, func() bool { return rewound.Note != before })
+	}
+	image := rewound.Disk.Clone()
+	n.Run(age)
+	m := from.Send(to, 100)
+	from.DestroyWhenSaved()
+	n.AwaitSaved(sim.Soon, m)
+	rewound.Restore(image)
+	burned.Kill()
+	n.Burn(burned)
+	rewound.Start()
+	third.Start()
+	n.Publish(n.Seated()...)
+	n.Never("the only holder was called safe to destroy", minute, func() bool { return n.Survey().Relay(burned.Name).SafeToDestroy })
+	burned.Start()
+	to.Start()
+	n.AwaitReceived(minute, m)
+}
+
+func TestAnOldCopyIsFoundOutThoughItLacksOnlyTheLastMomentsMail(t *testing.T) {
+	rollBackAsTheOtherHolderIsBurned(t, minute)
+}
+
+func TestKnownACopyOfTheLastSecondIsFoundOut(t *testing.T) {
+	known.Bug(t, "A relay's disk that goes back by under two seconds can go unnoticed", "the only holder was called safe to destroy")
+	rollBackAsTheOtherHolderIsBurned(t, 0)
+}
