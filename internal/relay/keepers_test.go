@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster"
@@ -329,4 +330,56 @@ func TestAnEmptyStoreDoesNotSpeakForWhatItsCellWasGiven(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A desk gives first cards only to their keepers, and gossip takes its time.
+func TestRivalCardsInALargeBatchReachEveryRelayAtOnce(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 8})
+	n.Run(minute)
+	rivals := slices.Concat(absentStaff(from, 12), absentStaff(to, 12))
+	var leavers []*card.Card
+	for i := range 10 {
+		request := &card.Request{Name: fmt.Sprint("leaver", i), Key: to.Card.Key, Suite: to.Card.Suite}
+		leavers = append(leavers, card.Revoke(sim.NetworkName, n.Enroller, card.Issue(sim.NetworkName, n.Enroller, request, 1), 2))
+	}
+	n.PublishCards(slices.Concat(leavers, rivals)...)
+	n.Run(2 * second)
+	for _, r := range n.Seated() {
+		stored := make(map[string]bool)
+		for _, value := range r.Disk.Table() {
+			stored[string(value)] = true
+		}
+		if at := slices.IndexFunc(rivals, func(c *card.Card) bool { return !stored[string(c.Bytes())] }); at >= 0 {
+			t.Fatalf("%s lacks a card of %s", r, rivals[at].Name)
+		}
+	}
+}
+
+// The roster gives only the date at which a cell came. So the newest cells look for the cards among those that were retired.
+func TestKnownCellsThatComeByTheSecondRosterOfADateGetTheirCards(t *testing.T) {
+	known.Bug(t, "After two rosters of one date, new cells can wait for the desk", "in vain for every relay to have its cards")
+	n, _, _ := sim.Script(t, sim.Config{Cells: 4})
+	n.Run(minute)
+	date, old := n.Time().Truncate(second), n.Seated()
+	change := func(retired, added int) {
+		n.Sign(func(r *roster.Roster) {
+			r.Issued = date
+			for range retired {
+				r.Cells = slices.Delete(r.Cells, sim.Unseat(r, r.Cells[0].Name), 1)
+			}
+			for range added {
+				cell := n.NewCell(fmt.Sprint("new", len(r.Cells)))
+				cell.Added = date
+				r.Cells = append(r.Cells, cell)
+			}
+		})
+		n.Publish()
+	}
+	change(4, 2)
+	sim.AwaitSettled(n)
+	sim.DestroyAll(old)
+	change(0, 4)
+	n.Await("every relay to have its cards", 3*minute, func() bool {
+		return !slices.ContainsFunc(n.Seated(), func(r *sim.Relay) bool { return r.Status().Version != 3 || r.Status().LacksCards })
+	})
 }

@@ -16,4 +16,4 @@ K68, K83 and T13. Found by an audit of the project's checks.
 | `Harsh` 1799481428 | [Dates passed for proof](dates-passed-for-proof-of-order.md) |
 | The five of `Fickle` | [Checks forbade true marks](checks-forbade-true-marks.md) |
 
-**Left.** [Seven newer faults](../open-without-a-test.md) have no test yet. Some files in this folder end with what their fix leaves, and not all of those cases have a test.
+**Left.** [Failures that could not be reproduced](../open-without-a-test.md) have no test. Some files in this folder end with what their fix leaves, and not all of those cases have a test.

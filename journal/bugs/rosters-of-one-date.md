@@ -8,13 +8,11 @@ An offline signer cannot be that quick. But it gives several changes one date wh
 | Seed | What happened | Now |
 | --- | --- | --- |
 | 41001160 | A new cell took relays that had left by an earlier roster of that date for witnesses, and would have delivered without a revocation. | Only the last roster of that date counts. The seed passes at its commit with that change. |
-| 41002046, 41000155 | New cells took the cells before them for their own age, and waited for relays that were destroyed. | Unchanged. They deliver, `status` says that they cannot tell who is enrolled, and it names `republish --last-desk`. |
+| 41002046, 41000155 | New cells took the cells before them for their own age, and waited for relays that were destroyed. | Open. They deliver, `status` says that they cannot tell who is enrolled, and it names `republish --last-desk`. |
 
 **Test.** "A later roster has the same date", in `TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed`.
 
-**Left.** If the roster that added the cell removed nobody, relays that left before it on the same date still count. A full fix needs the version in the roster.
+**Failed attempt.** The signer was made to date all that it carries over a second before the new roster. That moved the dates of earlier removals, which operators are shown.
+Three of the signer's tests failed, and one burn's difference grew to 13 kB. Nor would it mend rosters that are already signed. A relay cannot tell from the roster which cells of one date came first.
 
-## A slow spread, in the same sweep
-
-In seed 41002509, two relays were paused while a rival card spread, and their cellmate hid it. Only the gossip between random pairs could then bring it, and had not after a minute.
-A revocation does not depend on that, since the desk gives it to every relay. Nothing was changed.
+**Left.** `TestKnownCellsThatComeByTheSecondRosterOfADateGetTheirCards` shows the wait, and passes if the dates differ. If the roster that added the cell removed nobody, relays that left before it on the same date still count. A full fix needs the version in the roster.

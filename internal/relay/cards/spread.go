@@ -72,18 +72,20 @@ func (d *Directory) spread(from *mesh.Contact, news []*card.Card) {
 		case !holder.Plain(c):
 			ends.Cards = append(ends.Cards, c.Bytes())
 		case rows != nil && !isNotice(c):
+			var all wire.Cards
 			for _, row := range rows { // alone, a rival would pass for the name's only card
-				ends.Cards = append(ends.Cards, []byte(row.data))
+				all.Cards = append(all.Cards, []byte(row.data))
+			}
+			if d.hasOnlyRivals(c.Name) {
+				d.passOn(&all)
+			} else {
+				ends.Cards = append(ends.Cards, all.Cards...)
 			}
 		case from.Role() == mesh.Operator:
 			firsts = append(firsts, c)
 		}
 	}
-	if len(ends.Cards) > 0 && len(ends.Cards) <= urgentCards {
-		for _, p := range d.mesh.Peers() {
-			p.Send(&ends)
-		}
-	}
+	d.passOn(&ends)
 	if len(firsts) > urgentCards {
 		d.observer.FirstCardsChanged()
 		return
@@ -96,6 +98,20 @@ func (d *Directory) spread(from *mesh.Contact, news []*card.Card) {
 					p.Send(frame)
 				}
 			}
+		}
+	}
+}
+
+// hasOnlyRivals reports whether first cards alone make a name other than plain. A desk gives those only to their keepers,
+// and an end to every relay, so they must be passed on however large their batch is.
+func (d *Directory) hasOnlyRivals(name string) bool {
+	return !slices.ContainsFunc(d.View(name).Records(), func(c *card.Card) bool { return !holder.Plain(c) })
+}
+
+func (d *Directory) passOn(ends *wire.Cards) {
+	if len(ends.Cards) > 0 && len(ends.Cards) <= urgentCards {
+		for _, p := range d.mesh.Peers() {
+			p.Send(ends)
 		}
 	}
 }
