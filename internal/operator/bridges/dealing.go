@@ -26,7 +26,7 @@ type Wish struct {
 	Team    *string
 	Only    *bool
 	Fresh   bool // none of her bridges works for her
-	Joining bool // her phone has had no deal that the ledger may lack, so the serial need not trust the clock
+	Joining bool // the deal goes into a pass, so its serial need not trust the clock; her phone may have joined before all the same
 }
 
 // Deal logs a deal for each of those whose latest is not what they should have: it is for another phone or
@@ -61,8 +61,9 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 		}
 		if last != nil {
 			if w.Joining || next.Serial <= last.Serial {
-				next.Serial = last.Serial + 1
+				next.Serial = max(last.Serial, l.missedSerial(now)) + 1
 			}
+			next.Direct = next.Direct || w.Joining && last.Only && !p.Only
 			// This deal may overtake one that ends --only. The caller has read the relays' note of any --only since.
 			next.Direct = next.Direct || last.Direct && last.State != Delivered && last.Key == next.Key && !p.Only
 			d.count(last, -1)
