@@ -33,11 +33,16 @@ func (c Client) Count(ctx context.Context, b *roster.Bundle, request wire.Census
 	rosters, targets := newTracker(b), seated(b.Roster)
 	said := make([]*wire.Census, len(targets))
 	errs := c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {
-		return c.visitUnder(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
+		return c.visitOwner(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
 			said[i], err = s.census(&request)
 			return err
 		})
 	})
+	for i, err := range errs {
+		if err != nil {
+			said[i] = nil
+		}
+	}
 	counts := &Counts{names: make([][]string, len(b.Roster.Cells)), partial: make([]bool, len(b.Roster.Cells))}
 	for cell := range b.Roster.Cells {
 		answers := slices.DeleteFunc(said[3*cell:3*cell+3], func(f *wire.Census) bool { return f == nil })

@@ -85,7 +85,7 @@ func (c Client) census(ctx context.Context, b *roster.Bundle, about func(cell in
 		if !all[cell] && len(names[cell]) == 0 {
 			return nil
 		}
-		return c.visitUnder(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
+		return c.visitOwner(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
 			if all[cell] {
 				lists[i], err = s.sightings()
 			} else {

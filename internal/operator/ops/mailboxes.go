@@ -44,7 +44,7 @@ func (c Client) Mailboxes(ctx context.Context, b *roster.Bundle, names []string)
 	targets, byCell := homeRelays(b.Roster, names)
 	lists := make([][]wire.Mailbox, len(targets))
 	errs := c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {
-		return c.visitUnder(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
+		return c.visitOwner(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
 			lists[i], err = s.mailboxes(byCell[targets[i].cell])
 			return err
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/platform/live"
@@ -74,6 +75,29 @@ func (c Client) visitUnder(ctx context.Context, rosters *tracker, b *roster.Bund
 		return work(s)
 	})
 	return cmp.Or(behind, err)
+}
+
+// visitOwner is visitUnder for a question about the names that b gives the relay. A relay speaks only of those that it owns
+// now, so its answers do not count if a newer roster may have taken some away.
+func (c Client) visitOwner(ctx context.Context, rosters *tracker, b *roster.Bundle, relay roster.Relay, work func(*session) error) error {
+	return c.visitUnder(ctx, rosters, b, relay, func(s *session) error {
+		if err := work(s); err != nil {
+			return err
+		}
+		after, err := s.status()
+		if err != nil || after.Version <= b.Roster.Version {
+			return err
+		}
+		if err := s.receiveUntil(func() bool { return rosters.newest().Roster.Version >= after.Version }); err != nil {
+			return fmt.Errorf("it says that it holds roster %d, and has not shown it: %w", after.Version, err)
+		}
+		newest := rosters.newest().Roster
+		sameName := func(x, y roster.Cell) bool { return x.Name == y.Name }
+		if _, _, seated := newest.Find(relay.Key); !seated || !slices.EqualFunc(newest.Cells, b.Roster.Cells, sameName) {
+			return fmt.Errorf("it holds roster %d, which moves mailboxes, and this command began under %d, so run it again", after.Version, b.Roster.Version)
+		}
+		return nil
+	})
 }
 
 // awaitRoster gives a relay that is behind the time to get a published roster from its peers.
