@@ -8,7 +8,7 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// rollBackAsTheOtherHolderIsBurned saves mail on two relays. One at once goes back to a copy of some age, and the other is burned.
+// rollBackAsTheOtherHolderIsBurned saves mail on two relays. One at once goes back to a copy of its whole folder, of some age, and the other is burned.
 func rollBackAsTheOtherHolderIsBurned(t *testing.T, age time.Duration) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	rewound, burned, third := to.Home()[0], to.Home()[1], to.Home()[2]
@@ -20,12 +20,13 @@ func rollBackAsTheOtherHolderIsBurned(t *testing.T, age time.Duration) {
 		from.Send(to, 100)
 		n.Await("a stamp", sim.Soon, func() bool { return rewound.Note != before })
 	}
-	image := rewound.Disk.Clone()
+	image, note := rewound.Disk.Clone(), rewound.Note
 	n.Run(age)
 	m := from.Send(to, 100)
 	from.DestroyWhenSaved()
 	n.AwaitSaved(sim.Soon, m)
 	rewound.Restore(image)
+	rewound.Note = note
 	burned.Kill()
 	n.Burn(burned)
 	rewound.Start()
@@ -42,6 +43,6 @@ func TestAnOldCopyIsFoundOutThoughItLacksOnlyTheLastMomentsMail(t *testing.T) {
 }
 
 func TestKnownACopyOfTheLastSecondIsFoundOut(t *testing.T) {
-	known.Bug(t, "A relay's disk that goes back by under two seconds can go unnoticed", "the only holder was called safe to destroy")
+	known.Bug(t, "A relay's disk that goes back by under two seconds can go unnoticed", "called safe to (destroy|burn)")
 	rollBackAsTheOtherHolderIsBurned(t, 0)
 }

@@ -1,6 +1,6 @@
 # A store that went back before its next stamp was not found out
 
-Fixed for older copies. Open for one from the last two seconds.
+Fixed for older copies. Open for one from about the last two seconds.
 
 **Who found it.** The storm `Moving`, at seed 43002026 of commit 06d7d760.
 
@@ -9,15 +9,15 @@ No relay reported a lost store. In a script with those faults, the burned relay 
 
 **Cause.** A stamp followed new mail only at the next tick of a second. A copy that had the last stamp passed for the store itself until then, and on a quiet relay that copy could be hours old.
 
-**Fix.** The first letter or claim after a quiet second shares its commit with a stamp.
+**Fix.** The first letter or claim after a quiet second shares its commit with a stamp, which goes to the peers at once. A first version held it for their next packet, and missed a whole folder that went back with its `store.stamp`.
 
-**Cost.** One signature on the way to that receipt, and one more stamp at the start of each burst.
+**Cost.** One signature on the way to that receipt, and one more stamp, with a packet to each peer, at the start of each burst.
 
 **Test.** `TestAnOldCopyIsFoundOutThoughItLacksOnlyTheLastMomentsMail`.
 
 ## Still open
 
-While mail flows, a copy can still be taken between two stamps, and put back before the second. So can any copy with the last stamp, if the power fails in the moment between a commit and its stamp's leaving.
+While mail flows, a copy can still be taken between two stamps, and put back before the second. An older copy passes too if the power fails between a commit and its stamp's leaving, or if it has `store.stamp` and no peer that heard the stamp is left.
 `TestKnownACopyOfTheLastSecondIsFoundOut` shows the first. Mail is lost only if its other holder is burned and destroyed before any repair, and its sender is gone too.
 
 To tell such a copy from a store that merely crashed, something outside it must change before every receipt. These were weighed on paper.

@@ -12,3 +12,9 @@ And jitter can make a link of 30 kbit/s seem to have 6. A text's last copy then 
 **Cost.** An overloaded owner may have twice as much waiting from each entry relay. Below about 14 kbit/s a text has two ways up, not three.
 
 **Failed attempt.** A burst of 6 s for the copies' share, in place of 2. Copies then held up a busy link, which two tests caught.
+
+## A tail is back
+
+The test now fails on about 7 seeds in 400, with texts that take 2.1 to 7 s. Nothing is lost. It came to light when an unrelated change of the relays' stamps moved seed 1 into that tail. Without that change, 4 seeds in 150 fail.
+In the one seed that was traced, a third text's copy waited in `MayRepeat`: two texts, their copies and three checks were unanswered, which is more than `BlindBytes`. That limit protects promise 3, and was left alone.
+Having the test wait for the first text's receipts left 6 failures in 400, so there is another cause too. The test is unchanged.

@@ -72,6 +72,7 @@ type Watch struct {
 	latestLoss  int64         // in Unix time
 	strangers   pace.Ration
 	shownBefore bool
+	urgent      bool // the stamp that is being written goes to the peers at once
 	renewal     host.Alarm
 }
 
@@ -189,7 +190,7 @@ func (w *Watch) show(current wire.Stamp) {
 	first := !w.shownBefore
 	w.shownBefore = true
 	for _, p := range w.config.Mesh.Peers() {
-		if first || current.Rival != (wire.StartID{}) {
+		if first || w.urgent || current.Rival != (wire.StartID{}) {
 			w.ShowTo(p)
 		} else if p.Open() {
 			p.SendSoon(&wire.OwnStamp{Stamp: current})
@@ -225,10 +226,12 @@ func (w *Watch) renewIfChanged() {
 }
 
 // MailStored has the first mail after a quiet time share its commit with a stamp. Otherwise a copy of any age could
-// take the store's place unnoticed until the next stamp.
+// take the store's place unnoticed until the next stamp. The peers get it at once, since the note may go back too.
 func (w *Watch) MailStored() {
-	if w.shownBefore && w.node.Host.Now() >= w.quietFrom {
+	if w.shownBefore && w.node.Host.Now() >= w.quietFrom && w.node.Store.Failing() == nil {
+		w.urgent = true
 		w.renewIfChanged()
+		w.node.Store.Sync(func() { w.urgent = false })
 	}
 }
 
