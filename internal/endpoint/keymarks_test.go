@@ -270,3 +270,57 @@ func TestARestoredDevicePutsOffKeyMarksOnceItHasSeenNoArrears(t *testing.T) {
 		t.Errorf("%d marks left with their acks", len(marks))
 	}
 }
+
+func TestAStandbysRepeatIsMarkedInACampWhereNoOwnerIsAsked(t *testing.T) {
+	for _, how := range []string{"restored", "replaced"} {
+		for _, way := range []string{"stick", "nearby"} {
+			t.Run(how+" "+way, func(t *testing.T) {
+				n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+				poster := sim.Bystander(n, hq, her)
+				hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+				send := func(key string) {
+					n.On(hq, func() {
+						hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+					})
+					n.Run(minute)
+				}
+				send("hello")
+				standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+				send("order")
+				if how == "replaced" {
+					her.Destroy()
+					her = her.Replace()
+					her.Unwatched = true
+					n.PublishCards(her.Card)
+				} else {
+					her.Restore(hers)
+				}
+				n.Run(5 * minute)
+				hq.Restore(standby)
+				send("after")
+				if way == "nearby" {
+					n.NewCamp(hq, her).Isolate(her)
+				} else {
+					n.Confine(her)
+				}
+				n.Run(2 * minute)
+				send("order")
+				send("last")
+				for stick, trips := new(sim.Stick), 0; way == "stick" && trips < 4; trips++ {
+					her.Swap(stick)
+					poster.Swap(stick)
+				}
+				n.Run(2 * minute)
+				inbox := her.Endpoint.Inbox(0, math.MaxInt)
+				if last := inbox[len(inbox)-1]; string(last.Body) != "last" {
+					t.Fatalf("her last message is %q", last.Body)
+				}
+				for _, m := range inbox {
+					if text := string(m.Body); m.MayRepeat && text == "after" || !m.MayRepeat && text == "order" {
+						t.Errorf("%q is marked as a possible repeat: %v", text, m.MayRepeat)
+					}
+				}
+			})
+		}
+	}
+}

@@ -3,7 +3,9 @@ package endpoint_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -76,17 +78,48 @@ func TestAPhotoThatAStandbySendsAgainArrivesOnceAndTrue(t *testing.T) {
 	}
 }
 
-func TestAKeyThatItsSenderHasForgottenServesAgain(t *testing.T) {
+// A key serves again after half a year of the relays' time, whatever the clocks of the two sends say.
+func TestAKeyServesAgainOnlyOnceItsSenderHasForgottenIt(t *testing.T) {
+	for _, skews := range [][2]time.Duration{{0, 0}, {-181 * day, 0}, {0, -181 * day}} {
+		for apart, want := range map[time.Duration]int{0: 1, 181 * day: 2} {
+			t.Run(fmt.Sprint(skews, apart), func(t *testing.T) {
+				r := startResender(t)
+				r.from.Skew = skews[0]
+				r.Run(minute)
+				r.sendPhoto(truePhoto)
+				r.awaitDelivery()
+				r.from.Skew = skews[1]
+				r.Skip(apart)
+				r.Renew()
+				r.Publish()
+				r.from.Restore(r.backup)
+				r.Run(2 * minute)
+				r.sendPhoto(truePhoto)
+				r.awaitDelivery()
+				if got := r.to.Endpoint.Inbox(0, 9); len(got) != want || got[want-1].MayRepeat {
+					t.Errorf("it has %d messages, or one is marked", len(got))
+				}
+			})
+		}
+	}
+}
+
+func TestARepeatIsMarkedIfOnlyItsSendersClocksCallItNew(t *testing.T) {
 	r := startResender(t)
+	away := r.Confine(r.from)
 	r.from.Skew = -181 * day
+	r.from.Restore(r.backup)
 	r.sendPhoto(truePhoto)
+	r.Run(second)
+	away.Heal()
 	r.awaitDelivery()
 	r.from.Skew = 0
 	r.from.Restore(r.backup)
+	r.Run(2 * minute)
 	r.sendPhoto(truePhoto)
 	r.awaitDelivery()
-	if count := len(r.to.Endpoint.Inbox(0, 9)); count != 2 {
-		t.Errorf("it has %d messages", count)
+	if got := r.to.Endpoint.Inbox(0, 9); len(got) > 1 && !got[1].MayRepeat {
+		t.Error("it came again with no mark")
 	}
 }
 

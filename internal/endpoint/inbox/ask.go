@@ -67,6 +67,7 @@ type question struct {
 	covers  map[*held]int // how many of each letter's ids it completes
 	askedAt time.Duration
 	retry   retry
+	implied bool // the owner has only brought the letters, which says nothing of their key marks
 }
 
 // isAfterBreak reports whether the letter itself shows that one of the two stores is not the one that had the mail before it.
@@ -330,6 +331,9 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 			return k.Answer.Ref.ID == h.ref.ID && k.Answer.ToKey != in.keyID
 		}))
 		in.noteKeyMarks(h, f)
+		if h.keyMark.resent && !asked.implied && ids == len(h.ids) && !f.Unsure {
+			isSecond(&h.keyMark.searchedBy, owner)
+		}
 		for _, id := range h.ids {
 			if acks := counted[id]; acks != nil {
 				h.formers[ownerAndID{owner, id}] = acks

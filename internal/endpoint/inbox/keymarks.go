@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // A store that went back has lost the gists of the mail that it lacks, and a new phone never had them. So each message that was sent
@@ -22,6 +23,7 @@ type keyMark struct {
 	lostSums []wire.ID // of this device's own marks with that id, as owners have shown them
 
 	lostArrears []wire.Answer // see arrears.go
+	searchedBy  []roster.Key  // the owners that have looked for all those marks, and have all the name's answers
 }
 
 // readKeyMark follows the opening of a letter.
@@ -66,7 +68,8 @@ func (in *Inbox) lostStoreShowed(h *held) bool {
 		in.reportLost(from, false)
 		return true
 	}
-	mayBeUsed := (h.keyMark.resent && in.wasInArrears(h)) || in.formerAcks(h, h.keyMark.id) != nil
+	unsearched := in.mayBeResentToAnother(h) && len(h.keyMark.searchedBy) < 2 // as in a camp, where mail does not wait for that
+	mayBeUsed := unsearched || (h.keyMark.resent && in.wasInArrears(h)) || in.formerAcks(h, h.keyMark.id) != nil
 	if mayBeUsed && in.formerAcks(h, h.ref.ID) == nil { // or it has come again only for its files
 		h.message.MayRepeat = true
 	}

@@ -48,7 +48,7 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	pos = in.nextPosition(m)
 	in.index.Add(rows.InboxTable, pos, m)
 	in.files.hold(pos, m)
-	in.noteGist(gistKey(m), pos, firstSend{sentMs: m.SentMs})
+	in.noteGist(gistKey(m), pos, in.sendOf(m))
 	in.noteOld(m)
 	in.planExpiry(pos, m)
 	in.env.Store.Put(rows.PositionKey(rows.InboxTable, pos), wire.Marshal(make([]byte, 0, len(m.Body)+128), m))

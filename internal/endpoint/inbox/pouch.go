@@ -76,7 +76,7 @@ func (in *Inbox) takeWordOf(v Visit) {
 			if !in.lost.needed() || in.lost.descent > 0 { // the survey has brought every last ack of a lost store
 				ask.Lost = wire.Leap{First: 1, Last: wire.MaxSerial}
 			}
-			in.noteReply(q, v.Way.From, &question{frame: ask, covers: map[*held]int{h: len(h.ids)}}, reply)
+			in.noteReply(q, v.Way.From, &question{frame: ask, covers: map[*held]int{h: len(h.ids)}, implied: true}, reply)
 		}
 		in.reviewSoon(q)
 	}

@@ -1,10 +1,12 @@
 package inbox
 
 import (
+	"cmp"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -25,9 +27,33 @@ const (
 type firstSend struct {
 	sentMs   int64
 	standIns uint64
+	by       wire.Date // it was written no later
+	timed    bool      // and no earlier, since relays timed it
 }
 
-func (v *firstSend) Code(c *wire.Coder) { c.Count(&v.sentMs); c.Uint(&v.standIns) }
+func (v *firstSend) Code(c *wire.Coder) {
+	c.Count(&v.sentMs)
+	c.Uint(&v.standIns)
+	if c.More() {
+		v.by.Code(c)
+		c.Flags(&v.timed)
+	}
+}
+
+func (in *Inbox) sendOf(m *rows.Message) firstSend {
+	return firstSend{sentMs: m.SentMs, by: cmp.Or(m.WrittenAt, in.now()), timed: m.WrittenAt != 0}
+}
+
+// mayBeResentAs reports whether a message is soon enough after this one to be its resend. The senders' clocks count only where the relays' time
+// proves nothing, and the answer is then sure only if the two agree.
+func (v *firstSend) mayBeResentAs(next firstSend) (soon, sure bool) {
+	byClocks := next.sentMs-v.sentMs <= resendsWithin.Milliseconds()
+	if v.by == 0 {
+		return byClocks, true
+	}
+	soon = next.by <= v.by.Add(resendsWithin)
+	return soon, soon == byClocks || (soon && v.timed) || (!soon && next.timed)
+}
 
 // gistKey is nil for a message that cannot have a resend.
 func gistKey(m *rows.Message) []byte {
@@ -48,13 +74,18 @@ func (in *Inbox) absorbResend(h *held) bool {
 	var trace rows.Trace
 	var note firstSend
 	m, key := &h.message, gistKey(&h.message)
+	if written, timing := letter.Writing(h.letter); timing == letter.Timed && h.letter.Form != wire.Converted && !in.isDatedAhead(h.letter) {
+		m.WrittenAt = written
+	}
 	if key == nil {
 		return false
 	}
 	if !record.Get(in.env.Store, key, &trace) {
 		return in.lostStoreShowed(h)
 	}
-	if record.Read(trace.Note, &note); m.SentMs-note.sentMs > resendsWithin.Milliseconds() {
+	record.Read(trace.Note, &note)
+	if soon, sure := note.mayBeResentAs(in.sendOf(m)); !soon || !sure {
+		m.MayRepeat = m.MayRepeat || !sure
 		return false
 	}
 	var first rows.Message

@@ -104,8 +104,9 @@ type Message struct {
 
 	// In the inbox:
 	ReceivedMs   int64
-	Unlisted     bool // it is a post, and its sender was not on the team's list
-	Private      bool // it is a post to a team that takes none from its sender, so it is shown as her own message
+	WrittenAt    wire.Date // by the relays' time, or zero; not stored
+	Unlisted     bool      // it is a post, and its sender was not on the team's list
+	Private      bool      // it is a post to a team that takes none from its sender, so it is shown as her own message
 	Fate         label.Fate
 	Unparsed     bool // Body is a whole label that did not parse
 	Late         bool
