@@ -125,12 +125,13 @@ func (m *Message) isHeldWholeFor(to *Device) bool {
 	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == to && len(l.synced) >= 2 && !l.wasGivenUpUnsaved() })
 }
 
-// leavesFileToCopy reports whether a message went to a copy of the device, which stopped before its answer for a file was on any relay's disk.
+// leavesFileToCopy reports whether a message went to a copy of the device, which stopped before its answer for a file was on any relay's disk,
+// or whose answer was lost with its cell.
 // Nobody can tell that copy from one that sleeps, so the message is rightly not delivered. The device must see its own answers through.
 func (d *Device) leavesFileToCopy(m *Message) bool {
 	unanswered := func(c *claim) bool {
 		ack := d.Net.ackOf(c.id, c.letter.Sent.ToKey)
-		return c.letter.To == d && (ack == nil || (len(ack.reached) == 0 && !slices.Contains(ack.sentBy, d.Disk)))
+		return c.letter.To == d && (ack == nil || ((len(ack.reached) == 0 || d.Net.inLostCell[m]) && !slices.Contains(ack.sentBy, d.Disk)))
 	}
 	return d.copies > 0 && d.Status().Copied && !slices.Contains(d.Inbox, m) && slices.ContainsFunc(d.Net.claimsOf(m), unanswered)
 }
