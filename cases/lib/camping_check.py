@@ -4,15 +4,16 @@ from repeating_check import *
 
 class Camped(Strict):
     def __init__(self, record):
-        for e in [e for e in record if e["k"] == "uplink"]:  # to the other checks an outage is a fault of that machine
+        for e in [e for e in record if e["k"] == "uplink"]:  # a roster's minute begins when an outage ends
             record.append({"k": "fault", "t": e["t"], "what": "over" if e["works"] else "cut", "who": e["life"]})
         record.sort(key=lambda e: e["t"])
         super().__init__(record)
-        self.paths(), self.commands(), self.revoked_nearby(), self.inquiries()
+        self.paths(), self.commands(), self.revoked_nearby(), self.inquiries(), self.backups(), self.links(), self.posts()
         for rule, cause, holds in (
                 ("MAIL-6 a state was taken back", "it was delivered nearby, to a phone whose key has ended", self.taken_back),
                 ("BAK-5/MSG-9 acknowledged mail came again", "the first folder took it without an uplink", self.came_again),
                 ("no cause found: cancelled after the backup, and sent by the restored folder", "one of the two folders was cut off", self.cancel_unheard),
+                ("no cause found: cancelled after the backup, and sent by the restored folder", "a running copy had it too", self.at_a_copy),
                 ("order_unknown, though that end never changed", "its recipient was restored or new", lambda case: len(self.by_name[case[0][1]]) > 1),
                 ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: "abandoned" in case[-1]),
                 ("REV-3 a revoked phone got new mail", "it came from nearby", lambda case: self.nearby((case[1], self.name(case[0])), case[0])),
@@ -21,13 +22,16 @@ class Camped(Strict):
                 self.causes[rule, cause] = traced
                 self.drop(rule, holds)
 
+    def upset(self, who, first, last):
+        return super().upset(who, first, last) or any(who(life) and self.dark(life, last, last) for life in self.lives)
+
     def nearby(self, key, life=None):
         return any(m.get("nearby") for at, _, _, m in self.got.get(key, []) if life in (None, at))
 
     def taken_back(self, case):
         life, pos, _, was = case[:4]
         to = self.seen[life, pos][0][2]["to"]
-        return was == "delivered" and self.lives[life]["camper"] and self.by_name[to][0]["camper"] and self.changed(to, "replacement", after=case[5])
+        return was == "delivered" and self.lives[life].get("camper") and self.by_name[to][0].get("camper") and self.changed(to, "replacement", after=case[5])
 
     def came_again(self, case):
         key, first, pos, _, later, at = case[:6]
@@ -39,6 +43,10 @@ class Camped(Strict):
         when, by = case[1]["cancelled"]
         return self.upset(by.__eq__, when, when + ACK_TIME) or self.buried.get(by, NEVER) - when < ACK_TIME or \
             any(self.upset(e["life"].__eq__, e["t"], e["t"] + 20) for e in self.changed(self.name(by), "restored", after=when))
+
+    def at_a_copy(self, case):
+        when, by = case[1]["cancelled"]
+        return any(by in (e["life"], e["parent"]) and self.first_try[case[0][0]] < e["t"] < when for e in self.changed(self.name(by), "copy"))
 
     def revoked_nearby(self):
         """What a phone took from nearby after its revocation goes to its name's next phone, if its sender still has it."""
@@ -66,13 +74,15 @@ class Camped(Strict):
             for life, pos, t, m in arrivals:
                 self.counts["came from nearby"] += bool(m.get("nearby"))
                 self.counts["came without an uplink, from afar"] += bool(not m.get("nearby") and self.dark(life, t - 3, t))
-                if m.get("nearby") and not (self.lives[life]["camper"] and self.by_name[m["from"]][0]["camper"]):
+                if m.get("nearby") and not (self.lives[life].get("camper") and self.by_name[m["from"]][0].get("camper")):
                     self.broken["CAMP-6 mail from outside the camp is called nearby"].append((key, life, pos))
 
     def commands(self):
         for e in self.of["command"]:
             self.counts[f"{e['verb']} exits {e['code']}"] += 1
-            if e["code"] > 0:
+            if e["verb"] == "doctor" and not e["code"] and (cause := self.unhealthy(e["life"], e["t0"], e["t"])):
+                self.broken["DEV-5 the doctor says healthy"].append((cause, e))
+            elif e["verb"] != "doctor" and e["code"] > 0:
                 self.noted[f"{e['verb']} failed"].append((e["life"], e["t"], e["said"][-250:]))
 
     def may_hold(self, name, version, t):
@@ -105,3 +115,48 @@ class Camped(Strict):
                         self.broken["OPS-15 a name is left out, or said to hold a roster that it lacks"].append((name, e["t"], e["question"], line, e["said"]))
                     elif line["mailbox_exposed"] is False and any(e["question"][1] in cells[home(name, list(cells))] for cells in seated):
                         self.broken["OPS-15 an exposed mailbox is cleared"].append((name, e["t"], e["question"], line))
+
+    def unhealthy(self, life, first, last):
+        lent = self.counts["saved without an uplink of its own"]
+        if self.dark(life, first, last) and not lent:
+            return "it has no uplink"
+        if any(e["life"] == life and not e["code"] and e["t"] < first - 2 for e in self.of["revoked"]):
+            return "it is revoked"
+
+    def backups(self):
+        """A backup holds all that its folder had when it began, in no earlier state, and nothing that had been deleted."""
+        for e in [e for e in self.of["born"] if "source" in e and not self.damaged(e["name"])]:
+            source, (t0, t1) = e["source"], e["backup"]
+            deleted = {(d["box"], d["pos"]): d for d in self.of["delete"] if d["life"] == source and d["t0"] < t1}
+            had = {("inbox", pos): m for pos, (t, m) in self.held[source].items() if t < t0 and "expires" not in m}
+            had |= {("outbox", pos): [v[2] for v in views if v[1] < t0][-1] for (life, pos), views in self.seen.items() if life == source and views[0][1] < t0}
+            has = {(box, m["pos"]): m for box in ("inbox", "outbox") for m in e[box]}
+            for at, m in had.items():
+                self.counts["messages in backups checked"] += 1
+                if at not in has and at not in deleted and (at[0] == "inbox" or (key := self.slot.get((source, at[1]))) and key[0] in self.requests and "expires_in" not in self.requests[key[0]]["query"]):
+                    self.broken["BAK-1 a backup lacks a message"].append((e["life"], at, m))
+                elif at in has and at in deleted and deleted[at]["code"] == 200 and deleted[at]["t"] < t0:
+                    self.broken["ERA-1 a backup has a deleted message"].append((e["life"], at, m))
+                elif at in has and m.get("state") in ("cancelled", "delivered") and has[at]["state"] != m["state"] and not self.changed(m["to"], "replacement"):
+                    self.broken["BAK-1 a backup has an earlier state"].append((e["life"], at, m, has[at]))
+
+    def links(self):
+        seated = {r["version"]: {relay for seats in r["cells"].values() for relay in seats} for r in self.of["roster"]}
+        for e in self.of["status"]:
+            if e["version"] in seated and set(e.get("connected") or []) - seated[e["version"]]:
+                self.broken["ROS-4 a device has a link to a relay that its roster has removed"].append(e)
+
+    def posts(self):
+        """A post counts as delivered only to those who have it."""
+        members = defaultdict(set)
+        for (life, pos), views in self.seen.items():
+            if (key := self.slot.get((life, pos))) and (post := views[0][2].get("post")):
+                members[life, post].add(key)
+        for e in [e for e in self.of["post"] if e["it"]]:
+            it, keys = e["it"], members[e["life"], e["it"]["id"]]
+            if it["recipients"] != sum(it.get(state, 0) for state in (*RANK, "cancelled", "abandoned")):
+                self.broken["TEAM-6 a post's counts do not add up"].append(e)
+            if len(keys) == it["recipients"]:
+                self.counts["posts checked"] += 1
+                if it["delivered"] > sum(any(self.came(*a[:2]) < e["t"] + 20 for a in self.got.get(key, [])) or "delivered" in self.shown[key] for key in keys):
+                    self.broken["TEAM-6 a post is called delivered to too many"].append((e, keys))

@@ -100,6 +100,16 @@ class Camping(Repeating):
                                                     cwd=WORK, stdin=subprocess.DEVNULL, capture_output=True, text=True)
                 self.note("inquiry", t0=t0, question=question, code=done.returncode, said=done.stderr[-400:], lines=[json.loads(line) for line in done.stdout.splitlines()])
 
+    def consult(self):
+        """Users ask the doctor, and look who has their posts."""
+        while self.loading:
+            self.nap(0.5, 3)
+            if (life := self.pick_life()).folder in running:
+                self.spawn(self.command, life, "doctor", "--json")
+                for post in {m["post"] for m in ask(life.folder, "GET", "outbox", limit=10)[1][-40:] if "post" in m}:
+                    t0, (code, lines) = self.t(), ask(life.folder, "GET", f"posts/{post}", limit=10)
+                    self.note("post", life=life.folder, t0=t0, code=code, it=lines[0] if code == 200 else None)
+
     def stick(self):
         """A stick goes from a few campers to town, and back to them."""
         file = WORK / f"stick{next(self.numbers)}.pouches"
@@ -142,7 +152,11 @@ class Camping(Repeating):
 
     def go(self):
         for kind, work in (("camp", self.outages), ("sticks", self.stick), ("sticks", self.stick), ("passphrases", self.new_keys),
-                           ("bridges", self.blocks), ("bridges", self.shake_bridges), ("burn", self.inquire)):
+                           ("bridges", self.blocks), ("bridges", self.shake_bridges), ("burn", self.inquire), ("devices", self.consult)):
             if kind in self.faults:
                 self.spawn(work)
         return super().go()
+
+
+class UpgradingCamp(Camping, Upgrading):
+    pass
