@@ -36,8 +36,8 @@ class Camped(Strict):
     def came_again(self, case):
         key, first, pos, _, later, at = case[:6]
         came = self.came(first, pos)
-        marked = self.held[later][at][1].get("may_repeat") or self.line(later)[-1] == self.line(first)[-1]
-        return marked and (self.upset(first.__eq__, came, came + ACK_TIME) or self.buried[first] - came < ACK_TIME)
+        unknowable = self.line(later)[-1] == self.line(first)[-1] or self.recovered_by(later, self.came(later, at))  # only a sender that sends it again can mark it
+        return (unknowable or self.held[later][at][1].get("may_repeat")) and (self.upset(first.__eq__, came, came + ACK_TIME) or self.buried[first] - came < ACK_TIME)
 
     def cancel_unheard(self, case):
         when, by = case[1]["cancelled"]
