@@ -134,3 +134,23 @@ func TestACopysAckOfARepeatHidesNoGapFromOneThatHasTakenMail(t *testing.T) {
 		}
 	}
 }
+
+func TestAPhoneWithShortWakesReportsWhatItsCopyTook(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	twin := to.Copy(sim.BackUpAndRestart(to))
+	n.Run(minute)
+	to.Kill()
+	m := from.Send(to, 100)
+	n.Await("the copy to take it", 2*minute, func() bool { return m.Delivered })
+	twin.Destroy()
+	for range 6 {
+		to.Start()
+		n.Run(20 * second)
+		to.Kill()
+		n.Run(minute)
+	}
+	to.Start()
+	if len(to.Endpoint.Gaps()) == 0 {
+		t.Error("no gap is reported")
+	}
+}

@@ -1,7 +1,5 @@
 # A phone with short wakes never reports what its copy took
 
-Open.
-
 **Who found it.** An independent test of the core, by reading for waits that do not add up over wakes.
 
 **The promise.** BAK-8: about a minute after a copy stops, the other device reports as gaps what it took.
@@ -12,3 +10,9 @@ Open.
 The gap would still show when that sender writes again.
 
 **Script.** `cases/bug-core-short-wakes-never-report-a-copys-gap`.
+
+**Fix.** The 45 s are timed by a stored stopwatch, which only a sign of the copy sets back (`awaitTwinsEnd`).
+
+**Cost.** One small write a second while a copy runs, and for 45 s after.
+
+**Test.** `TestAPhoneWithShortWakesReportsWhatItsCopyTook`.

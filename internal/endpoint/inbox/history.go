@@ -34,6 +34,7 @@ type History struct {
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
 	vigilUntil time.Duration
 	twinGone   host.Alarm
+	twinUnseen *stopwatch // see awaitTwinsEnd
 }
 
 // past is the part of a History that is stored.
@@ -114,7 +115,7 @@ func (p *formerPast) Code(c *wire.Coder) {
 
 func loadHistory(in *Inbox) *History {
 	h, store := &History{in: in, ungreeted: loadStopwatch(in.env, []byte{rows.OwnerTable})}, in.env.Store
-	in.serials.twinned = h.Twinned
+	in.serials.twinned, h.twinUnseen = h.Twinned, loadStopwatch(in.env, []byte{rows.OwnerTable, 't'})
 	if record.Get(store, []byte{rows.PastTable}, &h.past) {
 		return h
 	}
@@ -158,7 +159,7 @@ func (h *History) start() {
 		h.vigilUntil = in.env.Now() + timers.Vigil
 	}
 	if h.Twinned() {
-		h.seeTwin()
+		h.in.env.After(&h.twinGone, 0, h.awaitTwinsEnd)
 	}
 	h.followTime()
 }

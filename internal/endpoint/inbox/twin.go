@@ -27,7 +27,18 @@ func (h *History) seeTwin() {
 		h.in.serials.forgetUnused(h.in.now().Add(-timers.HistoryNotice))
 		h.save()
 	}
-	h.in.env.After(&h.twinGone, timers.TwinGone, h.outliveTwin)
+	h.twinUnseen.reset()
+	h.awaitTwinsEnd()
+}
+
+// awaitTwinsEnd adds up the time since the last sign over a phone's wakes, which may all be short.
+func (h *History) awaitTwinsEnd() {
+	if h.twinUnseen.tick() < timers.TwinGone {
+		h.in.env.After(&h.twinGone, timers.HoldLook, h.awaitTwinsEnd)
+		return
+	}
+	h.twinUnseen.reset()
+	h.outliveTwin()
 }
 
 // outliveTwin surveys each side of the split, since a snapshot uses this store's own serials. But an owner lists only the highest ack
