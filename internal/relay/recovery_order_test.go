@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -166,5 +167,65 @@ func TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail(t *testing.T)
 	n.Await("the first to come again", 5*minute, func() bool { return len(next.Inbox) == 2 })
 	if again := next.Endpoint.Inbox(0, 2)[1]; !again.Late || !again.MayRepeat {
 		t.Errorf("it is shown as %+v", again)
+	}
+}
+
+// The burned relays have the first message's ack, and are out of reach. So nobody can tell the new phone that it was delivered.
+func TestARestoredSendersRepeatIsLateBehindRecoveredMail(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 3})
+	to.Kill()
+	first := from.Send(to, 100)
+	n.AwaitSaved(minute, first)
+	senders := sim.BackUpAndRestart(from)
+	to.Start()
+	sim.AwaitDelivered(n, first)
+	n.Run(sim.Soon)
+	to.Kill()
+	backup := to.Backup()
+	for _, r := range to.Home() {
+		r.Pause()
+	}
+	n.ReplaceCell(to.Home()[0].Cell)
+	n.Publish()
+	sim.AwaitRoster(n, 2*minute, from)
+	n.PublishCards(from.Card, to.Card)
+	n.AwaitSaved(5*minute, from.Send(to, 100))
+	from.Kill()
+	next := replaced(n, to)
+	next.Start()
+	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	from.Restore(senders)
+	n.Run(10 * minute)
+	if inbox := next.Endpoint.Inbox(0, 3); len(inbox) != 2 || !inbox[1].Late || !inbox[1].MayRepeat {
+		t.Errorf("the inbox is %+v", inbox)
+	}
+}
+
+func TestASenderWhoseEnrollerIsRetiredLearnsThatItsFileHasCome(t *testing.T) {
+	for _, recovered := range []bool{false, true} {
+		t.Run(fmt.Sprint("recovered ", recovered), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			to.Kill()
+			m := from.SendFile(to, 20_000)
+			n.AwaitSaved(minute, m)
+			from.Kill()
+			n.ChangeEnroller(true)
+			n.Publish()
+			if recovered {
+				backup := to.Backup()
+				next := replaced(n, to)
+				next.Start()
+				if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+					t.Fatal(got, err)
+				}
+			} else {
+				to.Start()
+			}
+			n.Run(minute)
+			from.Start()
+			n.Await("its delivery", 5*minute, func() bool { return m.Delivered })
+		})
 	}
 }

@@ -48,12 +48,16 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 		if c.message != acknowledged && c.isMessageAck(f.Ack) && t.signed(f.Ack) {
 			t.takeAck(c, f.Ack, mailbox.Arrival{})
 		}
+	}
+	if refused == wire.None || refused == wire.EnrollerRetired { // such a sender may upload nothing, but still learns what has arrived
 		if acks := t.acksEnding(c); acks != nil {
 			for _, ack := range acks {
 				t.Reply(from, &wire.Delivered{Answer: ack.Answer})
 			}
 			return c
 		}
+	}
+	if refused == wire.None {
 		refused = t.admit(c, sender)
 		if t.has(c) && !c.promised() && !c.lent && c.carried != from.IsCarried() {
 			c.carried = from.IsCarried()

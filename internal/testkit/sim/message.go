@@ -173,10 +173,12 @@ func (d *Device) read(in report.Incoming) {
 		n.Failf("P2: %s received %s twice", d, m)
 	}
 	for _, earlier := range d.Inbox {
+		// A recovery cannot wait for a sender that may be gone. Whether a message may come again at all is for checkOnceByName.
+		if earlier.recoveredBy == d && m.Begun() && in.Late && in.MayRepeat {
+			continue
+		}
 		// Unless the owners have its acks of a message and all its files, nobody knows that the phone before this one had it.
-		// Its sender then gives it again, and cannot put it ahead of mail that it has forgotten, or that has been recovered.
-		outOfTurn := m.From.Restored || (earlier.recoveredBy == d && in.MayRepeat)
-		if repeat := in.Late && m.Begun() && outOfTurn && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && (d.mayPassGivenUp(m) || d.mayTakeLate(m))) {
+		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && (d.mayPassGivenUp(m) || d.mayTakeLate(m))) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
