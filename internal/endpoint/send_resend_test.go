@@ -123,6 +123,29 @@ func TestARepeatIsMarkedIfOnlyItsSendersClocksCallItNew(t *testing.T) {
 	}
 }
 
+// The first message's letter then says that it has waited for 181 days.
+func TestARepeatIsMarkedThoughTheFirstSendersClockWasSetBeforeItLeft(t *testing.T) {
+	r := startResender(t)
+	away := r.Confine(r.from)
+	r.from.CutPower()
+	r.from.Skew = -181 * day
+	r.from.Start()
+	r.sendPhoto(truePhoto)
+	r.Run(second)
+	r.from.CutPower()
+	r.from.Skew = 0
+	away.Heal()
+	r.from.Start()
+	r.awaitDelivery()
+	r.from.Restore(r.backup)
+	r.Run(2 * minute)
+	r.sendPhoto(truePhoto)
+	r.awaitDelivery()
+	if got := r.to.Endpoint.Inbox(0, 9); len(got) > 1 && !got[1].MayRepeat {
+		t.Error("it came again with no mark")
+	}
+}
+
 func TestAPostThatAStandbyRepeatsReachesEachMemberOnce(t *testing.T) {
 	w := startCrew(t)
 	backup := w.a.Backup()

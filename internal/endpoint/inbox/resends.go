@@ -28,7 +28,8 @@ type firstSend struct {
 	sentMs   int64
 	standIns uint64
 	by       wire.Date // it was written no later
-	timed    bool      // and no earlier, since relays timed it
+	timed    bool      // its letter says that relays timed it then
+	came     wire.Date // when it was taken
 }
 
 func (v *firstSend) Code(c *wire.Coder) {
@@ -38,10 +39,13 @@ func (v *firstSend) Code(c *wire.Coder) {
 		v.by.Code(c)
 		c.Flags(&v.timed)
 	}
+	if c.More() {
+		v.came.Code(c)
+	}
 }
 
 func (in *Inbox) sendOf(m *rows.Message) firstSend {
-	return firstSend{sentMs: m.SentMs, by: cmp.Or(m.WrittenAt, in.now()), timed: m.WrittenAt != 0}
+	return firstSend{sentMs: m.SentMs, by: cmp.Or(m.WrittenAt, in.now()), timed: m.WrittenAt != 0, came: in.now()}
 }
 
 // mayBeResentAs reports whether a message is soon enough after this one to be its resend. The senders' clocks count only where the relays' time
@@ -52,6 +56,9 @@ func (v *firstSend) mayBeResentAs(next firstSend) (soon, sure bool) {
 		return byClocks, true
 	}
 	soon = next.by <= v.by.Add(resendsWithin)
+	if !soon && next.by <= v.came.Add(resendsWithin) {
+		return false, false // a clock that was set while the first waited to leave makes it seem older
+	}
 	return soon, soon == byClocks || (soon && v.timed) || (!soon && next.timed)
 }
 
