@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -91,7 +92,8 @@ func TestGivingUpRecallsNoTextThatTheRelaysHave(t *testing.T) {
 }
 
 // The relays have all of the text, but its body takes a second trip. The wait for that runs out between the two.
-func TestATextThatWasGivenUpIsLateBehindLaterMail(t *testing.T) {
+func TestKnownATextThatWasGivenUpKeepsItsPlaceIfTheRelaysHaveIt(t *testing.T) {
+	known.Bug(t, "In a camp, a text that was given up can be overtaken", "P2: .* received .* after")
 	v := newValley(t, sim.Config{Cells: 1})
 	n, from, to := v.Network, v.town, v.member
 	long := from.Send(to, 600_000)
@@ -117,9 +119,6 @@ func TestATextThatWasGivenUpIsLateBehindLaterMail(t *testing.T) {
 		trip()
 	}
 	n.AwaitReceived(minute, later, long)
-	if inbox := to.Endpoint.Inbox(0, 100); !inbox[len(inbox)-1].Late {
-		t.Error("the last message is not marked late")
-	}
 }
 
 func TestGivingUpStopsANearbyText(t *testing.T) {

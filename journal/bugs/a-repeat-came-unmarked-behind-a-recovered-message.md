@@ -14,12 +14,11 @@ An earlier one is `late` if the recovered message was the backup's last, and oth
 
 **Test.** `TestARepeatIsLateBehindAMessageFromAFormerPhonesBackup`.
 
-## Three faults of the checks, from the same sweep
+## Two faults of the checks, from the same sweep
 
 | Seed | What happened | Change to the check | Test |
 | --- | --- | --- | --- |
 | `Harsh` 51010051 | A lost phone took a message after its backup, and its file was never acknowledged. The new phone recovered the next message. The sender then gave the first again, which was marked `late` and `may_repeat`. | Both marks are true, and a recovery cannot wait for a sender that may be gone. `read` allowed such a repeat only from a restored sender. It now also allows it behind a recovered message, with both marks. | `TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail` |
 | `Fickle` 51010457 | A garbled letter gave a true gap. A liar had first pushed it under another sender's name, and the check had noted it under that name. | The check now counts only the letter itself, by its hash. | `TestAGarbledTextLeavesAGapThoughALiarFirstRenamesItsSender` |
-| `Journeys` 51010610 | A long text was given up, but all of it reached the relays. Its body took a second trip of the stick, and the wait for it ran out meanwhile. Later mail went ahead, and the text came `late`. | The checks let later mail pass such a text, and then forbade the text to come. They now allow it in a camp, if it is marked `late` and later mail has come. To keep the order there would cost the trips that giving up is meant to save. | `TestATextThatWasGivenUpIsLateBehindLaterMail` |
 
-With these changes and the fix, all four seeds pass at that commit.
+With these changes and the fix, all three seeds pass at that commit. `Journeys` 51010610 is [a bug of its own](a-text-given-up-is-overtaken-in-a-camp.md).

@@ -102,7 +102,7 @@ func (m *Message) timedBefore(other *Message) bool {
 func (d *Device) checkLate(m *Message, in report.Incoming) {
 	n, from := d.Net, m.From
 	overtook := func(other *Message) bool { return other.follows(m) }
-	excused := (d.Restored || d.mayPassGivenUp(m) || d.waitedForSealing(m)) && slices.ContainsFunc(d.Inbox, overtook)
+	excused := (d.Restored || d.waitedForSealing(m)) && slices.ContainsFunc(d.Inbox, overtook)
 	if in.Late && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !excused && n.namesakes(d) == 1 {
 		n.Failf("%s shows %s as late", d, m)
 	}

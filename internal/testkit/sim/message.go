@@ -178,7 +178,7 @@ func (d *Device) read(in report.Incoming) {
 			continue
 		}
 		// Unless the owners have its acks of a message and all its files, nobody knows that the phone before this one had it.
-		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && (d.mayPassGivenUp(m) || d.mayTakeLate(m))) {
+		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -206,10 +206,6 @@ func (d *Device) read(in report.Incoming) {
 	script.new, m.receivedAt = append(script.new, m), n.Elapsed()
 	d.Inbox, d.Places, m.Received = append(d.Inbox, m), append(d.Places, in.Pos), true
 }
-
-// mayPassGivenUp is for a text that comes though it was given up. Later mail does not name it, so that waits for its body
-// only as long as for any earlier mail. In a camp the body may take another trip.
-func (d *Device) mayPassGivenUp(m *Message) bool { return m.givenUp && d.Camp != nil }
 
 // wasAckedWhole reports whether two owners were given the first phone's ack of a message that has no file left open.
 func (m *Message) wasAckedWhole() bool {
