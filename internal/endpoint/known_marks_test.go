@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -54,4 +55,25 @@ func TestKnownATextThatWasGivenUpStaysSoAtARestoredPhone(t *testing.T) {
 	n.Run(5 * minute)
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	expectNothingQueued(t, to)
+}
+
+func TestKnownARestoredDevicesRepeatToItsOwnNameIsHiddenOrMarked(t *testing.T) {
+	known.Bug(t, "A restored device's repeat to its own name comes again", "came again with no mark")
+	n, d, _ := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand, d.Unwatched = true, true
+	backup := sim.BackUpAndRestart(d)
+	send := func() {
+		n.On(d, func() {
+			d.Endpoint.SendWith(d.Identity.Name, []byte("Order fuel"), report.Terms{Key: "fuel"}, func(_ report.Outgoing, err error) { n.Must(err) })
+		})
+		n.Run(2 * minute)
+	}
+	send()
+	d.Restore(backup)
+	send()
+	for _, m := range d.Endpoint.Inbox(0, 9) {
+		if !m.MayRepeat {
+			t.Errorf("%q came again with no mark", m.Body)
+		}
+	}
 }
