@@ -1,0 +1,14 @@
+# A phone that was replaced long ago marks new mail after a reboot in a camp
+
+Open.
+
+**Who found it.** An independent test of [the fix for a standby's repeat in a camp](standbys-repeat-comes-unmarked-in-a-camp.md), on the real programs. That fix (203b3d7d) caused it, and the commit before passes.
+
+**The promise.** B2 and MAIL-8: `may_repeat` marks mail that another store may have shown. That fix's cost was to last for 30 days.
+
+**How it showed.** Two phones had been replaced 40 days before. One rebooted in a camp, and marked each new text that the other sent with an id.
+
+**Cause.** `lostStoreShowed` in `endpoint/inbox/keymarks.go` marks such mail while `History.wary` holds. After a reboot that holds until relays have agreed on the time, however long ago the break was.
+A sender that has once been replaced or restored calls itself forgetful for good.
+
+**Script.** `cases/bug-core-old-replacement-marks-new-mail-in-a-camp`.
