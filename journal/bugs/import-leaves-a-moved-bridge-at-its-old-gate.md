@@ -9,7 +9,7 @@ So it is missed if the new gate is seized, and the dead gate counts among those 
 
 **Cause.** `Ledger.Merge` in `internal/operator/bridges/ledger.go` chooses between two records of a bridge by their use alone. The other's gate becomes a former one, even if it is the later.
 
-**Fix.** A ledger counts each bridge's moves, and an import takes the gate of the record with more. The list of former gates could not tell, since a bridge may move back.
+**Fix.** A ledger counts each bridge's moves, and an import takes the gate of the record with more. The list of former gates could not tell, since a bridge may move back. That record must also know the other's gate: at first an old backup could outvote a rebuilt ledger (`TestAnOldBackupMovesNoBridgeOfARebuiltLedger`).
 
 **Cost.** One more field in the ledger. Moves under 3.0.0 were not counted. If two desks have each moved a bridge as often, the choice is still by use, and `bridges add` corrects it.
 

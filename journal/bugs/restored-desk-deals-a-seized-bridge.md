@@ -17,6 +17,7 @@ What a gate has shut counts too, which covers retirements under 3.0.0.
 **Not chosen.** An encrypted copy of the ledger at the gates would lose nothing, but it has megabytes, changes with each pass, and would show a thief of an old backup all later bridges.
 
 **Cost.** Two requests to each gate for a deal, and 10 s if one is silent. Nothing is dealt while over half of the gates are down or run 3.0.0, so gates are upgraded before the desk.
-A retirement can still be missed if every gate that noted it is silent, and the desk then warns of those gates.
+A retirement can still be missed if every gate that noted it is silent, and the desk then warns of those gates. With an even number of gates, two halves need not meet.
+That is open, and `TestKnownARestoredDeskHearsOfARetirementThoughTheOtherHalfOfTheGatesAnswers` shows it. A majority was considered, and not built: one of two gates being down would then stop every deal.
 
 **Test.** `cmd/driftwood-ops/testdata/bridges-restored.txtar`. `behind_test.go` has the serials, and a lying gate.

@@ -15,4 +15,4 @@ An offline signer cannot be that quick. But it gives several changes one date wh
 **Failed attempt.** The signer was made to date all that it carries over a second before the new roster. That moved the dates of earlier removals, which operators are shown.
 Three of the signer's tests failed, and one burn's difference grew to 13 kB. Nor would it mend rosters that are already signed. A relay cannot tell from the roster which cells of one date came first.
 
-**Left.** `TestKnownCellsThatComeByTheSecondRosterOfADateGetTheirCards` shows the wait, and passes if the dates differ. If the roster that added the cell removed nobody, relays that left before it on the same date still count. A full fix needs the version in the roster.
+**Left.** `TestKnownCellsThatComeByTheSecondRosterOfADateGetTheirCards` shows the wait, and passes if the dates differ. About one seed of `Keepers` in a thousand meets it, such as 51010123 at 34373b38. If the roster that added the cell removed nobody, relays that left before it on the same date still count. A full fix needs the version in the roster.

@@ -78,6 +78,13 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 	return changed, nil
 }
 
+// beginEditions comes before a change other than a deal, after which a ledger of release 3.0.0 could not be told from a newer one.
+func (l *Ledger) beginEditions() {
+	if len(l.Editions) == 0 && len(l.People) > 0 {
+		l.newEdition(l.adoptOldDeals())
+	}
+}
+
 // adoptOldDeals is for a ledger of release 3.0.0. That made no editions, so the first must have its highest serial. Nor did it
 // sign a Direct, so a deal that was to end --only and has not arrived is made again.
 func (l *Ledger) adoptOldDeals() (highest uint64) {

@@ -5,7 +5,7 @@ import "testing"
 func TestAPassesDealOutranksEveryDealThatTheLedgerHasMissed(t *testing.T) {
 	l, amina := pool(t, 3, 12, 0), phone("amina")
 	dealTo(t, l, Wish{Recipient: amina})
-	restored := twinOf(t, l)
+	restored := backupOf(t, l)
 	dealTo(t, l, Wish{Recipient: amina, Fresh: true})
 	var heard witness
 	heard.Editions = l.Editions

@@ -157,6 +157,8 @@ func (l *Ledger) NoteStates(deals map[string]*Dealt) {
 
 // Merge takes in another desk's ledger. A retirement holds, and so do a bridge's last move and the wish that came with a name's newest deal.
 func (l *Ledger) Merge(other *Ledger) {
+	l.beginEditions()
+	other.beginEditions()
 	l.mergeGaps(other)
 	for host, theirs := range other.Bridges {
 		ours := l.Bridges[host]
@@ -168,7 +170,8 @@ func (l *Ledger) Merge(other *Ledger) {
 		}
 		merged, gates := l.Bridges[host], slices.Concat(ours.Gates(), theirs.Gates())
 		for _, side := range []*Bridge{ours, theirs} {
-			if side.Moves > merged.Moves {
+			// A rebuilt ledger has counted no moves, so the later side must also know the other's gate.
+			if side.Moves > merged.Moves && slices.Contains(side.Gates(), merged.Gate) {
 				merged.Gate, merged.Moves = side.Gate, side.Moves
 			}
 		}

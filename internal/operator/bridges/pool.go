@@ -48,6 +48,7 @@ func (l *Ledger) Add(host string, g Gate, reserve bool) (*Bridge, error) {
 	}
 	if b.Gate != g {
 		b.Moves++
+		l.beginEditions()
 		l.newEdition(0)
 	}
 	gates := b.Gates()
