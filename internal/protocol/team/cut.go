@@ -169,6 +169,10 @@ func (l *List) landmarks(c *Change, planned []*Change) (parents []*Change) {
 	if all := l.restatements(); len(all) > 0 && !slices.ContainsFunc(planned, (*Change).restates) {
 		parents = append(parents, l.Changes[all[0]])
 	}
+	// A farewell comes alone, perhaps to a list that lacks the latest restatement. Its cut would drop one that did not name it.
+	if l.base != nil && c.Takes() {
+		parents = append(parents, l.base)
+	}
 	if !l.Dismisses(c) && !slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb > Demote && e.Verb != Add }) {
 		return parents
 	}
