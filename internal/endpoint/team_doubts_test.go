@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -270,4 +271,57 @@ func (f *remover) succeeded() bool {
 		f.misled[d.Identity.Name] = f.misled[d.Identity.Name] || len(taken) > 0
 	}
 	return false
+}
+
+func TestADoubtShowsWhomItWouldAddOnceItsParentHasCome(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	unsent := w.signAfter(w.list(w.a).Heads(), w.a, team.Add, w.c)
+	forged := w.signAfter([]*team.Change{unsent}, w.a, team.Appoint, w.outsider)
+	w.a.Destroy()
+	w.PublishCards(w.a.Revoke())
+	w.Run(sim.Soon)
+	w.send(w.c, w.b, forged)
+	if doubt := w.awaitDoubt(w.b); !slices.Equal(doubt.Appoint, just(w.outsider)) || !slices.Equal(doubt.Added(), just(w.outsider)) {
+		t.Errorf("it shows %+v", doubt)
+	}
+}
+
+func TestKnownTwoManagersWhoDeclineTwoRemovalsKeepTheMember(t *testing.T) {
+	known.Bug(t, "Two managers who decline at the same time can remove a member", "she is out")
+	w := startCrewOfTwoManagers(t)
+	w.save(w.manager, team.Update{Add: membersOf(w.outsider), Appoint: just(w.b)})
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	heads := w.list(w.b).Heads()
+	forged := []*team.Change{w.signAfter(heads, w.b, team.Remove, w.c), w.signAfter(heads, w.b, team.Remove, w.c, w.c)}
+	w.b.Destroy()
+	w.PublishCards(w.b.Revoke())
+	w.Run(sim.Soon)
+	managers := []*sim.Device{w.manager, w.a}
+	for i, d := range managers {
+		w.send(w.outsider, d, forged[i])
+		w.awaitDoubt(d)
+	}
+	away := w.Confine(w.a)
+	for _, d := range managers {
+		w.settleDoubt(d, w.awaitDoubt(d), false)
+	}
+	away.Heal()
+	if w.Run(spread); !w.lists(w.manager, w.c) {
+		w.Failf("she is out")
+	}
+}
+
+func TestAManagersDeclineUndoesARemovalThatAMemberHasConfirmed(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.save(w.manager, team.Update{Add: membersOf(w.outsider)})
+	w.awaitList(w.manager, w.a, w.b)
+	forged := w.signAfter(w.list(w.a).Heads(), w.a, team.Remove, w.c)
+	w.a.Destroy()
+	w.PublishCards(w.a.Revoke())
+	w.Run(sim.Soon)
+	w.send(w.outsider, w.b, forged)
+	w.settleDoubt(w.b, w.awaitDoubt(w.b), true)
+	w.send(w.outsider, w.manager, forged)
+	w.settleDoubt(w.manager, w.awaitDoubt(w.manager), false)
+	w.Await("her to be back", spread, func() bool { return w.lists(w.b, w.c) })
 }

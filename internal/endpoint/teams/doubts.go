@@ -99,12 +99,37 @@ func (s *Set) doubt(h *held, n *news, merged *team.List, contested bool) {
 			s.drop(other)
 		}
 	}
-	n.packed, n.effect, n.id = team.Batch{Changes: fresh}.Bytes(), effect, merged.Version
+	n.packed, n.effect, n.id = team.Batch{Changes: fresh}.Bytes(), withLatent(effect, merged, fresh), merged.Version
 	// Posts wait if they might reach someone who is out, and no manager is left who could say.
 	n.pressing = list.Has(n.from) && list.Exceeds(merged) && (contested || s.isOrphaned(list, merged))
 	n.contested, n.answers = contested, n.answers || (h.unsure && n.isWhole && s.isWanted(list.ID, n.from) && n.ref.Version == merged.Version)
 	s.setAside(h, n, doubted)
 	s.notify(list.ID)
+}
+
+// withLatent adds to an effect what some changes would give once their parents came. Whoever takes them now is not asked again then.
+func withLatent(effect []team.Edit, merged *team.List, fresh []*team.Change) []team.Edit {
+	shown := make(map[team.Edit]bool)
+	for _, e := range effect {
+		shown[e] = true
+	}
+	for _, c := range slices.DeleteFunc(slices.Clone(fresh), merged.Precedes) {
+		for _, e := range c.Edits {
+			var latent []team.Edit
+			if (e.Verb == team.Add || e.Verb == team.Appoint) && !merged.Has(e.Name) {
+				latent = append(latent, team.Edit{Verb: team.Add, Member: team.Member{Name: e.Name}})
+			}
+			if e.Verb == team.Appoint && !merged.Manages(e.Name) {
+				latent = append(latent, team.Edit{Verb: team.Appoint, Member: team.Member{Name: e.Name}})
+			}
+			for _, e := range latent {
+				if !shown[e] && len(effect) < team.MaxManagers*team.MaxMembers { // as many as a row can have
+					effect, shown[e] = append(effect, e), true
+				}
+			}
+		}
+	}
+	return effect
 }
 
 func covers(all, some []*team.Change) bool {
