@@ -20,3 +20,5 @@ Their answers proved little, since they also [answer before they read their mail
 **A failed attempt.** The first fix let any whole list end the doubt. One from a crossed `team set`, which had waited at the relays, then passed for an answer (`cases/bug-team-crossed-set-vouches-for-an-old-list`).
 
 **Tests.** `TestOneChangeEndsNoRestoredPhonesDoubt`, `TestAListThatWaitedEndsNoRestoredPhonesDoubt`, `TestAnAnswerToALostStoresQuestionEndsNoDoubt` and `TestARestoredPhoneAsksWhoeverSendsItAList`.
+
+**A lead.** The chat page has no button that accepts a team again after `old_list`, so its user needs `team accept`. That was read, and not played.

@@ -14,3 +14,5 @@ The stated limit on invitations is for a phone that does not know of its `--only
 **Fix.** If the folder's `deal` forbids direct calls, an invitation goes only through its bridges and those of `--bridge`.
 
 **Test.** `TestAnInvitationGoesOnlyByTheBridgesThatAFolderIsHeldTo`.
+
+**Left.** If both copies of `deal` are deleted by hand while `mail.db` still has `--only`, an invitation without `--bridge` calls relays directly. The next start writes those files again.

@@ -7,9 +7,10 @@
 **How it showed.** Dara was removed before a cut. Amina, on 3.0.0, was appointed after it, and added her again. Every phone of 4.0.0 listed her. Chen, on 3.0.0 with the whole history, did not.
 His post exited with 0, and she did not get it. In a longer run, amina's own phone then dropped her too.
 
-**Cause.** Read from the code, and not traced: amina has only the cut list, so her change is `Gapped` and does not name the old removal. For a phone that still holds that removal, the two cross.
+**Cause.** Amina has only the cut list, so her change is `Gapped` and does not name the old removal. For a phone that still holds that removal, the two cross.
 `readmit` in `endpoint/teams/missed.go` acts only on a farewell, and dara, on 4.0.0, shows none.
 
 **Script.** `cases/bug-team-old-phones-miss-an-old-managers-addition-after-a-cut`.
 
-Open.
+**Open.** `TestKnownOldPhonesListWhomAnOldManagerAddsAgainAfterACut` shows it, and passes if her change is not `Gapped`.
+A manager on 4.0.0 could add that person once more. But after a cut it cannot tell whom an old phone still keeps out, so it would have to repeat every such addition. That has not been tried.
