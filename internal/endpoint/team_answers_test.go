@@ -403,3 +403,17 @@ func TestAPostThatOvertakesItsSendersRemovalIsMarked(t *testing.T) {
 		t.Errorf("the marks are %v and %v", before.Unlisted, after.Unlisted)
 	}
 }
+
+func TestAnUndoneRemovalMarksNoPost(t *testing.T) {
+	w := startCrew(t)
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	w.save(w.manager, team.Update{Add: membersOf(w.c)})
+	w.awaitList(w.manager, w.b, w.c)
+	w.post(w.c, "Back")
+	w.awaitPost("Back", w.b)
+	w.Run(sim.Soon)
+	w.save(w.manager, team.Update{Posters: team.OnlyManagers})
+	if w.awaitList(w.manager, w.b); w.awaitPost("Back", w.b).Unlisted {
+		t.Error("her post is marked")
+	}
+}

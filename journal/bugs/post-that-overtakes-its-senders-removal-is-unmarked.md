@@ -16,3 +16,5 @@ So it did on a phone that had been suspended, in a team of two.
 **Cost.** A manager whose clock is slow marks some earlier posts too. One whose clock is fast leaves a paused phone with only the other rule.
 
 **Test.** `TestAPostThatOvertakesItsSendersRemovalIsMarked`.
+
+**A fault of the fix.** An independent test found that the date also marked the posts of someone who had been added again, once the team was for announcements. It now counts only while she is out (`TestAnUndoneRemovalMarksNoPost`).

@@ -48,7 +48,7 @@ func (s *Set) Annotate(in *report.Incoming) {
 	if id, isPost := team.ParseID(in.Team); isPost {
 		h := s.get(id)
 		isSuspect := slices.ContainsFunc(h.suspects, func(p span) bool { return p.after < in.Pos && in.Pos <= p.last })
-		if made, found := h.list.RemovedAt(in.From); found && uint64(max(in.Received.UnixMilli(), 0)) > made { // it has overtaken the removal
+		if made, found := h.list.RemovedAt(in.From); found && !h.list.Has(in.From) && uint64(max(in.Received.UnixMilli(), 0)) > made { // it has overtaken the removal
 			isSuspect = true
 		}
 		// A post may come ahead of the list that adds its sender.
