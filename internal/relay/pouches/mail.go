@@ -133,12 +133,16 @@ func costOf(size int64) int { return int(size + size/128 + 128) }
 func (v *visit) fetchBlobs(blobs []wire.Blob, room int) (booked int) {
 	pouch.DrawBlobs(v.Node.Chance, blobs, func(b wire.Blob) wire.Blob { return b })
 	for _, b := range blobs {
-		if booked+costOf(b.Size) > room || len(v.fetches) >= wire.MaxFetches-mostParts || slices.ContainsFunc(v.fetches, func(f *wire.Fetch) bool { return *f.Blob == b }) {
+		if booked+costOf(b.Size) > room || len(v.fetches) >= wire.MaxFetches-mostParts || v.brings(b) {
 			continue
 		}
 		booked += v.fetch(b, 0, b.Chunks())
 	}
 	return booked
+}
+
+func (v *visit) brings(b wire.Blob) bool {
+	return slices.ContainsFunc(v.fetches, func(f *wire.Fetch) bool { return *f.Blob == b })
 }
 
 // fetchParts fills some room with the next parts of the long texts that the device has asked for.
@@ -149,7 +153,7 @@ func (v *visit) fetchParts(room int) {
 		if until < f.Blob.Chunks() {
 			until -= until % blob.PageChunks // the device stores only whole pages
 		}
-		if until > f.From {
+		if until > f.From && !v.brings(*f.Blob) { // a device also asks for short texts that were given up
 			room -= v.fetch(*f.Blob, f.From, until)
 		}
 	}
