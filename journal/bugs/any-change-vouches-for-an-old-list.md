@@ -21,4 +21,5 @@ Their answers proved little, since they also [answer before they read their mail
 
 **Tests.** `TestOneChangeEndsNoRestoredPhonesDoubt`, `TestAListThatWaitedEndsNoRestoredPhonesDoubt`, `TestAnAnswerToALostStoresQuestionEndsNoDoubt` and `TestARestoredPhoneAsksWhoeverSendsItAList`.
 
-**A lead.** The chat page has no button that accepts a team again after `old_list`, so its user needs `team accept`. That was read, and not played.
+**A fault of the fix.** An independent test of the chat page found that its user then had no way to accept the team again. A post that was refused for this reason now has the button "Use this list"
+(`TestARestoredPhoneThatNobodyAnswersCanGoByItsOwnList`). A refused roll call has none, so she must post first.

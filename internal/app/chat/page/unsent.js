@@ -1,10 +1,10 @@
 // The bubble of a message that is not in the outbox.
 
-import { download, unsentPath } from "./api.js";
+import { call, download, post, teamPath, unsentPath } from "./api.js";
 import { locationCard, textBody } from "./content.js";
 import { box, button, element, icon, text } from "./dom.js";
 import { asLocation, fill, moment } from "./format.js";
-import { attempt } from "./sheet.js";
+import { attempt, confirmSheet } from "./sheet.js";
 import { fromDevice, words } from "./words.js";
 
 /** @import {Context} from "./actions.js" */
@@ -29,6 +29,12 @@ function refusalOf(waiting) {
   if (kept?.key_changed) return words.wouldGoToNewKey;
   return kept?.reason ? fromDevice(kept.reason) : words.unfinished;
 }
+
+/**
+ * Says whether a post was refused because the device was restored. An unsent message keeps only the words of its refusal.
+ * @param {Waiting} waiting
+ */
+const awaitsList = ({ kept }) => !!kept?.reason?.includes("the team's list may be old, since this device was restored");
 
 /**
  * Gathers all of a message in this tab, so that it can be edited.
@@ -60,6 +66,12 @@ export function unsentPart(waiting, { sender, takeBack }) {
     await takeBack(await written(waiting), lostFiles(waiting));
     await sender.discard(waiting);
   };
+  const useList = async () => {
+    const [team] = await call(teamPath(waiting.to));
+    if (team.doubts) throw new Error(words.settleFirst); // to accept would confirm some of those unseen
+    await post(`${teamPath(waiting.to)}/accept`);
+    sender.retry(waiting);
+  };
   const once = (/** @type {() => Promise<unknown>} */ work) => async () => {
     made.inert = true;
     await attempt(work);
@@ -74,6 +86,7 @@ export function unsentPart(waiting, { sender, takeBack }) {
     refusal && box("stuck", box("reason refused", fill(words.notSent, { reason: refusal })),
       box("buttons",
         !lostFiles(waiting) && button(kept?.key_changed ? words.sendAnyway : words.tryAgain, once(async () => sender.retry(waiting))),
+        awaitsList(waiting) && button(words.useThisList, () => confirmSheet(words.useThisList, words.useThisListNote, useList)),
         button(words.edit, once(edit)), button(words.delete, once(() => sender.discard(waiting))))),
     refusal && when && box("meta", fill(words.writtenAt, { when })),
     stalled && box("stuck", box("reason refused", fill(words.unconfirmed, { reason: stalled })),
