@@ -1,0 +1,12 @@
+# On a bridge, `doctor` calls a dead link healthy
+
+Open.
+
+**Who found it.** An independent check of the record, in which users ran `doctor` while their uplink came and went (`cases/load-in-a-camp`, seed 510021).
+
+**How it showed.** A device on a bridge had lost its network, and `doctor` exited with 0 and `healthy`. That lasted for up to 21 s. A device with direct connections is told the truth at once. It breaks DEV-5. No mail is affected.
+
+**Cause.** On a bridge `doctor` makes no calls of its own. It goes by the status of the running device, which lists a silent link as connected until its keep-alive fails (`internal/app/doctor/examine.go`).
+A fix would have the device ask its home relays something, and wait for their answers.
+
+**Test.** `cases/bug-record-doctor-on-a-bridge-calls-a-dead-link-healthy`, which needs nginx.
