@@ -61,14 +61,17 @@ class Camped(Strict):
         changes = [e for e in self.of["uplink"] if e["life"] == life and e["t"] < last]
         return changes and not changes[-1]["works"] and changes[-1]["t"] < first
 
+    def lent(self, first, last):
+        """Whether a lender had an uplink at some time in that span."""
+        return any(e.get("role") == "lender" and e["t"] < last and first < self.buried.get(e["life"], NEVER) and not self.dark(e["life"], first, last) for e in self.of["born"])
+
     def paths(self):
         for key, states in list(self.shown.items()):
             when, life = states.get("saved", (0, None))
             if key in self.place and life == self.requests[key[0]]["life"] and self.dark(life, self.first_try[key[0]], when):
                 events = [it for _, t, it, _ in self.seen[life, self.place[key]] if t == when]
-                lent = any(e["works"] and e["life"] != life and e["t"] < when for e in self.of["uplink"])
                 self.counts["saved without an uplink of its own"] += any(it.get("relays") for it in events)
-                if not lent and any(it.get("relays") for it in events):
+                if not self.lent(self.first_try[key[0]], when) and any(it.get("relays") for it in events):
                     self.broken["CAMP-2 saved without an uplink"].append((key, life, when))
         for key, arrivals in self.got.items():
             for life, pos, t, m in arrivals:
@@ -117,8 +120,7 @@ class Camped(Strict):
                         self.broken["OPS-15 an exposed mailbox is cleared"].append((name, e["t"], e["question"], line))
 
     def unhealthy(self, life, first, last):
-        lent = self.counts["saved without an uplink of its own"]
-        if self.dark(life, first, last) and not lent:
+        if self.dark(life, first, last) and not self.lent(first, last):
             return "it has no uplink"
         if any(e["life"] == life and not e["code"] and e["t"] < first - 2 for e in self.of["revoked"]):
             return "it is revoked"

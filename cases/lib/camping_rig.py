@@ -35,8 +35,16 @@ class Camping(Repeating):
         if self.bridged(name) and kind != "restored":
             with self.desk_lock:
                 self.sites = self.sites or reports3_rig.Sites(self.net)
-                call("driftwood", "bridge", "add", self.sites.link(name), "--dir", folder)
-        return super().born(name, folder, kind, camper=self.camps(name), **more)
+                call("driftwood", "bridge", "add", self.link(name), "--dir", folder)
+        return super().born(name, folder, kind, camper=self.camps(name), role=self.role(name), **more)
+
+    def link(self, name):
+        """A deal fails while the name's cell is down, or if a roster is published meanwhile."""
+        for _ in range(30):
+            with contextlib.suppress(SystemExit):
+                return self.sites.link(name)
+            time.sleep(2)
+        return self.sites.link(name)
 
     def start(self, life):
         if self.camps(life.name) and self.plugged.get(life.folder, (None,))[0] is not holder[life.folder]:
