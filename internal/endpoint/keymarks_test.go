@@ -324,3 +324,34 @@ func TestAStandbysRepeatIsMarkedInACampWhereNoOwnerIsAsked(t *testing.T) {
 		}
 	}
 }
+
+func TestARebootInACampDoesNotBringAnEndedWarinessBack(t *testing.T) {
+	for days, marked := range map[int]bool{20: true, 40: false} {
+		n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+		hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+		send := func(key string) {
+			n.On(hq, func() {
+				hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+			})
+			n.Run(minute)
+		}
+		send("hello")
+		standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+		send("order")
+		her.Restore(hers)
+		hq.Restore(standby)
+		n.Run(5 * minute)
+		passDays(n, days)
+		send("after")
+		n.NewCamp(hq, her).Isolate(her)
+		her.CutPower()
+		her.Start()
+		n.Run(2 * minute)
+		send("new")
+		n.Run(2 * minute)
+		inbox := her.Endpoint.Inbox(0, math.MaxInt)
+		if last := inbox[len(inbox)-1]; string(last.Body) != "new" || last.MayRepeat != marked {
+			t.Errorf("%d days after her restore, her last message is %q, marked as a possible repeat: %v", days, last.Body, last.MayRepeat)
+		}
+	}
+}

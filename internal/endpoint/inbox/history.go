@@ -274,11 +274,11 @@ func (h *History) keepsVigil() bool {
 	return h.in.now().Time().Sub(h.brokeAt.Time()).Abs() < timers.Vigil
 }
 
-// wary reports whether another store may lately have taken this name's mail.
+// wary reports whether another store may lately have taken this name's mail. A reboot can only make the relays'
+// last time too early, so a period that is over by that time stays over.
 func (h *History) wary() bool {
 	if h.wariness == dated {
-		now, known := h.in.env.Keeper.Agreed()
-		return !known || wire.DateOf(now) < h.waryBefore.Add(timers.Wary)
+		return wire.DateOf(h.in.env.Keeper.Told()) < h.waryBefore.Add(timers.Wary)
 	}
 	return h.wariness == undated
 }
