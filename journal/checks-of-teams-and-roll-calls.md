@@ -14,10 +14,24 @@ A seed here is one run, as in `-run 'TestRandomChangesToATeam/^0$' -seed N`. The
 | d209c8f9 | 2,000 from 810001 | [810530](bugs/a-manager-who-came-back-forgot-her-removal.md) |
 | ab861dc0 | 3,747 from 860001 | [862612](bugs/a-founders-farewell-erased-a-restored-list.md) |
 | 1afcf87d | 5,000 from 880001 | none |
+| 0fb04dcb | 5,000 from 52000001 | none |
+| 26c23e7b | 4,610 from 52000001, stopped for a later change | none |
 
 No excuse was added. The check of doubts now also covers [those about newcomers](changed-scripts.md), by the same rule.
 The test of forged removals now checks `cameBack` too. Both forgers' tests had 400 seeds from 840001, and [one failed](bugs/a-manager-who-stepped-down-took-late-removals.md). In 100 of them no removal was forged.
 With the history cut after a few changes, 120 seeds passed, and about a third of a sample had a cut.
+
+The forgers' tests have not had 5,000 seeds, and one of them does not pass all. The command is the same, with `TestRandomForgeries/^0$`.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 0fb04dcb | 1,790 from 52000001 | Nine by [two declines](bugs/two-declines-remove-a-member.md), which is open. One by [a doubt that hid an addition](bugs/a-doubt-hid-whom-it-would-add.md). |
+| f871cefe | 100 from 52001791 | none |
+
+In about three single runs of ten no removal is forged. That fails the test's guard against an empty run, which is meant for all 20, and is not counted here.
+
+A build that restates after 4 changes and cuts after one more had 300 seeds from 51200001. Nine still fail. Six show a doubt about a cut, which the check of doubts does not know, and were not traced further.
+Two are [a list from another cut](bugs/a-cut-dropped-a-farewell.md), and one is [a late removal of a new manager](bugs/a-late-removal-loses-to-an-appointment.md).
 
 Seeds 532, 535 and 543 pass all 20 runs. In 3.0.0 each failed because a device dropped a replaced phone's change in silence.
 
@@ -72,6 +86,10 @@ It may have uploaded that before it [found that it went back](bugs/a-backup-sent
 | Lists never agreed after an upgrade in which the founder was replaced. | It did not come again. No user answered doubts in that rig, which would explain it. |
 | A repeated `rollcall start` shows again at a restored recipient. | A restored phone that lacks a roll call is meant to be asked again. |
 | Each post takes 20 s while the cell of a newcomer's signer is down. | That is the wait for word of a stolen phone, and it stays. |
+
+### A lead that was closed by a test
+
+After `recover`, an old call for help can stand beside a later `safe`. The row then has the doubt `order_unknown`, and she is asked again, so nobody is wrongly safe (`TestAnAnswerThatIsRecoveredLateMakesNobodySafe`). The manual now says so.
 
 ## The page's rows
 
