@@ -9,4 +9,4 @@ Open.
 **Cause.** On a bridge `doctor` makes no calls of its own. It goes by the status of the running device, which lists a silent link as connected until its keep-alive fails (`internal/app/doctor/examine.go`).
 A fix would have the device ask its home relays something, and wait for their answers.
 
-**Test.** `cases/bug-record-doctor-on-a-bridge-calls-a-dead-link-healthy`, which needs nginx.
+**Test.** `TestKnownADeadLinkOnABridgeIsNotCalledHealthy` in `internal/app/doctor`, with a fake device. On the real programs, `cases/bug-record-doctor-on-a-bridge-calls-a-dead-link-healthy`, which needs nginx.

@@ -1,0 +1,45 @@
+package doctor
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
+)
+
+func TestKnownADeadLinkOnABridgeIsNotCalledHealthy(t *testing.T) {
+	known.Bug(t, "On a bridge, `doctor` can call a dead link healthy", "nothing answers, and the device is called healthy")
+	held := rosterWithAMirror()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(held.Roster.Issued)) // or the finding is a wrong clock
+		// The network has just gone. The device lists its links until their keep-alives fail, or until it is told to make new ones.
+		listedUntil := time.Now().Add(21 * time.Second)
+		e, err := Examine(t.Context(), Patient{
+			Roster: held.Bytes(),
+			Status: func() (localapi.Status, error) {
+				status := localapi.Status{Protocol: int(wire.NewestProtocol), Version: 1, CanSend: true}
+				status.BridgesOnly, status.Bridges = true, 1 // so that nothing is probed
+				if time.Now().Before(listedUntil) {
+					status.Way, status.Bridge = device.ByBridge, 1
+					status.Connected = []string{"r1", "r2", "r3"}
+				}
+				return status, nil
+			},
+			NetworkChanged: func() { listedUntil = time.Now() },
+		}, 15*time.Second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		switch found := e.Findings()[0]; found.Code {
+		case "bridges_blocked":
+		case Healthy:
+			t.Errorf("nothing answers, and the device is called healthy: %s", e.Summary())
+		default:
+			t.Errorf("it found %+v", found)
+		}
+	})
+}
