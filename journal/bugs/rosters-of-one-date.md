@@ -16,3 +16,6 @@ An offline signer cannot be that quick. But it gives several changes one date wh
 Three of the signer's tests failed, and one burn's difference grew to 13 kB. Nor would it mend rosters that are already signed. A relay cannot tell from the roster which cells of one date came first.
 
 **Left.** `TestKnownCellsThatComeByTheSecondRosterOfADateGetTheirCards` shows the wait, and passes if the dates differ. About one seed of `Keepers` in a thousand meets it, such as 51010123 at 34373b38. If the roster that added the cell removed nobody, relays that left before it on the same date still count. A full fix needs the version in the roster.
+
+A later change moved the bug onto seed 40, which is one of the 60 in the suite: it signs rosters at 2.0 and 2.94 s. That seed now runs as `TestKnownKeepersWithTwoRostersOfOneDate`, and is expected to fail.
+We could have had the storm's signer wait a second instead. That would have hidden the bug, and ended the search that found 41001160.
