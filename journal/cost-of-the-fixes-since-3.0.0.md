@@ -30,3 +30,15 @@ That is one calm cell on loopback. Each file in [`bugs/`](bugs) has what its own
 
 [The commands](../docs/command-times.md) ran once at 3275e6cd, at a load of 50 to 200, and not beside 3.0.0. For 40,000 people, `bridges deal` took 177 s where 3.0.0 had taken 45,
 and the list of bridges 149 s where it had taken 18. That is more than the load slowed other commands, so it is probably a cost of the fixes.
+
+## The release's own code
+
+17cefac5 and 2e5276d1 took turns at `bench/run.sh cell driftwood none`, three times each. The host was busier than before, so the ranges are wider. Every run kept the promises.
+
+| | 3.0.0 | 2e5276d1 |
+| --- | ---: | ---: |
+| Median time until saved, ms | 8.8 (8.1 to 8.9) | 9.3 (9.1 to 10.6) |
+| Server CPU a message, µs | 515 (469 to 546) | 496 (482 to 577) |
+| Link bytes a message | 1,594 (1,592 to 1,600) | 1,589 (1,589 to 1,596) |
+
+That agrees with the manual's figures. This cell is never quiet, so it does not show what [the stamp after a quiet second](bugs/a-rollback-before-the-next-stamp.md) costs.
