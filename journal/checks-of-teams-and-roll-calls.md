@@ -16,6 +16,7 @@ A seed here is one run, as in `-run 'TestRandomChangesToATeam/^0$' -seed N`. The
 | 1afcf87d | 5,000 from 880001 | none |
 | 0fb04dcb | 5,000 from 52000001 | none |
 | 26c23e7b | 4,610 from 52000001, stopped for a later change | none |
+| f871cefe | 5,000 from 52000001 | none |
 
 No excuse was added. The check of doubts now also covers [those about newcomers](changed-scripts.md), by the same rule.
 The test of forged removals now checks `cameBack` too. Both forgers' tests had 400 seeds from 840001, and [one failed](bugs/a-manager-who-stepped-down-took-late-removals.md). In 100 of them no removal was forged.
