@@ -4,6 +4,7 @@
 | --- | --- | --- |
 | `load-and-check-3`, seeds 58202, 4101 and 7101 | A saved file was not fetched, and a roll call's table was wrong. | [They did not recur](checks-of-teams-and-roll-calls.md), and their records are gone. |
 | An upgrade under load, seed 59302 | It timed out. | Not traced |
+| `load-and-check-3`, seed 510203 | A member who had been added again still showed `removed`, after her folder was put back. | [Six scripts did not repeat it](check-of-the-record-4.0.0.md#a-member-who-stayed-removed). |
 
 ## Leads that nobody has followed
 
