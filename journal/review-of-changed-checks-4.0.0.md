@@ -48,6 +48,15 @@ Each planted fault failed as many seeds of `Random` or `Harsh` under the new che
 | The other expected failures that now pass, the tests of restored members, roll calls and key marks, and the check of garbled letters | The same or stricter. |
 | The rigs of the inbox, the outbox, the formats and the bridges' web servers | As strict. They follow new hooks, or bind to one address. |
 
+## Two later verdicts
+
+A second independent review read these two.
+
+| Check | Verdict |
+| --- | --- |
+| Seed 40 of `Keepers`, which 2e5276d1 expects to fail | Allowed as the mark of [an open bug](bugs/rosters-of-one-date.md) whose fix was tried and failed. It is no fix. The seed, the storm and the three minutes are the same, and the suite fails if the seed passes. A run signs rosters at 2.0 and 2.94 s, and then waits in vain. Two things are weaker: the seed's later rounds are not played, and any other cause of that time-out would match the expected text. |
+| `walk-in-a-camp`, which allows an `unsure` gap from a restored phone's own name | Right. It was in the case from its first commit, and matters only for the fault `change`. When such a phone writes to itself, both ends have broken off, so `suspectGap` may say that there may be a gap, as `devices.md` allows. A sure gap, a gap from another name, and a missing, repeated or reordered message still fail. It is a little wider than it need be, since it does not require that the phone wrote to itself. |
+
 ## Promises that were narrowed
 
 The manual gained these limits after checks had found them. None is a known issue.

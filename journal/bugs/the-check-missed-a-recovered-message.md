@@ -1,0 +1,28 @@
+# The simulation forbids a marked repeat behind a recovered message that was also sent again
+
+**Who found it.** `Random` 53001684 at 486c5939. It is outside the suite's seeds, and still fails.
+
+**How it shows.** A new phone shows m2, marked `may_repeat` and `order_unknown`, and then m1, marked `may_repeat` and `late`. Its former phone had taken both, in order.
+The check says "P2: d1-21 received m1(d2>d1) after m2(d2>d1)". No mail is lost, and each mark is true.
+
+| Time | What happens |
+| --- | --- |
+| 17.0 s | The old phone takes m1 in a camp, and gives its ack to the sender. |
+| 18.8 s | It takes m2, but never gets the last of its three files. |
+| 19.2 s | A roster retires the phones' enroller. |
+| 21.1 s | The sender brings m1's ack to the owners. It comes too late to count, since it could be a thief's (`relay/mailbox/counting.go`). |
+| 27.4 s | The phone is revoked and replaced. The sender is restored, and then seals both messages for the new phone. |
+| 47.7 s | `recover` takes m2 from the old phone's backup, since the owners still have its file (`addAwaited`). The letters are at the new phone, but wait for new owners that are still being given the mailbox. |
+| 48.9 s | Two owners show m1's ack, and neither counts it. So m1 is shown, with both marks. |
+
+**Cause.** The check is wrong. [It allows](a-marked-repeat-came-behind-recovered-mail.md) a repeat with both marks behind recovered mail. But `read` in `testkit/sim/message.go` takes a message
+for recovered only if no letter of it was sealed for the new phone, and here one was. Its allowance for a restored sender does not apply either, since `wasAckedWhole` takes an ack that does not count for one that does.
+The seed passes if m2 is taken for recovered.
+
+**No recent change caused it.** The seed passes at e9c15817 and at 3b067dbd, but draws other messages there. Since e9c15817, neither the counting of acks nor the moment at which `recover` takes such a message has changed.
+With the product's part of 02afb489 taken out, the order is the same, and m1 lacks its `late` mark.
+
+**Fix.** None yet: the check is unchanged, and so is the product. The check should learn from the recovery which messages it took, and not guess that from the letters.
+The threat model's cases in which old mail comes again do not name an ack that reaches the owners after its phone's enroller was retired.
+
+**Test.** `go test ./internal/testkit/sim -run 'TestRandom$' -seed 53001684 -seeds 1 -story -v`. There is no expected failure, since the product is not at fault.
