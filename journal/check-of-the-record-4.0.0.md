@@ -7,8 +7,8 @@ One wrong list is [not traced](#a-member-who-stayed-removed). No saved text was 
 
 ## The last runs
 
-These ran at 5d585089. The release has one later change to the product, 8e495e07, and no load ran on that. A fifth seed of the second set was planned, and the machine was too busy for it.
-They used an earlier copy of `cases/load-and-check-3`, whose checker excuses less.
+The four that are marked ran at 2e5276d1, which has the release's product code. The others ran at 5d585089, which lacks one change of three lines, 8e495e07.
+Unless the table names another load, they used an earlier copy of `cases/load-and-check-3`, whose checker excuses less.
 
 | Seed | `FAULTS` | Messages | Its `BROKEN` lines, and their causes |
 | --- | --- | ---: | --- |
@@ -17,15 +17,19 @@ They used an earlier copy of `cases/load-and-check-3`, whose checker excuses les
 | 510103 | `all` | 3,243 | Two files stayed in an emptied folder. A revoked sender had uploaded part of a long text for it, which was never saved. The smaller file is not traced. |
 | 510104 | `all` | 2,212 | One such file stayed, and a lost sender had an unsaved long text for that phone. |
 | 510105 | `all` | 2,654 | An `unsure` gap. Its sender was wiped on a thin link, a second after it wrote a long text. |
+| 510106, at 2e5276d1 | `all` | 3,085 | As 510101, in one row. |
 | 510201 | `ordinary,phones,copies` | 1,890 | As 510101. |
 | 510202 | the same | 2,840 | None. |
 | 510203 | the same | 2,873 | Two running copies answered `help` and `safe`, so the row had `help` with a doubt. **A member stayed `removed`.** |
 | 510204 | the same | 2,696 | A file that was fetched after the backup shows as `lost`. The checker took that for a fault of two copies. |
+| 510205, at 2e5276d1 | the same | 2,576 | None. |
+| 510206, at 2e5276d1 | the same, in `cases/load-and-trace` | 3,180 | None. |
 | 510301 | `cases/upgrade-under-load` | 1,540 | None. |
 | 510302 | the same, `KILLS=1 BURN=1` | 1,654 | None. |
+| 510303, at 2e5276d1 | the same, `KILLS=1` | 1,649 | None. |
 
-In those runs 21 saved texts reached no phone, and so did a few timed ones. Each was sealed for a phone that was then replaced, and its sender was lost or restored too. That load never runs `recover`.
-In the runs below that do, the backups opened every such text. One saved file reached no phone (510102): the store that took its text was lost.
+In those runs 27 saved texts reached no phone, and so did a few timed ones. Each was sealed for a phone that was then replaced, and its sender was lost or restored too. `load-and-check-3` never runs `recover`.
+In the runs that do, the backups opened every such text. One saved file reached no phone (510102): the store that took its text was lost.
 The stricter checker also found one unread count that was too high by one, at a device that had lost one message to damage (510103). That is not traced.
 
 ### A member who stayed removed
