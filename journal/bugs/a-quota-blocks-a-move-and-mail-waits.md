@@ -20,3 +20,7 @@ The full quota that the living sender reports is an effect: its first letter wai
 A shorter wait would give up order during a move that is only slow. A relay could instead leave letters to ended keys out of what it says that it owes, but a new phone's report of stranded mail relies on that word too.
 
 **Tests.** `TestKnownSavedMailPassesAMoveThatAQuotaHoldsUp` shows it. In `TestSavedMailPassesStrandedMailThatHasMoved`, with the default quota, the same text comes within a second.
+
+**A seed that looks the same.** In `Harsh` 53010398, on the code of 4.0.0, senders report full quotas, and three removed relays each still have four items queued for the new owners.
+With a longer bound it passes. Seven saved messages come four to six minutes after the faults have healed, and the last unsaved one after 16 minutes. Nothing is lost.
+Which letters the owners refuse was not traced. The seed passes at e9c15817, where it tells another story.
