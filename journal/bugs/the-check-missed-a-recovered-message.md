@@ -26,3 +26,21 @@ With the product's part of 02afb489 taken out, the order is the same, and m1 lac
 The threat model's cases in which old mail comes again do not name an ack that reaches the owners after its phone's enroller was retired.
 
 **Test.** `go test ./internal/testkit/sim -run 'TestRandom$' -seed 53001684 -seeds 1 -story -v`. There is no expected failure, since the product is not at fault.
+
+## Two more seeds
+
+`Harsh` 53010670 and `Random` 53011550 fail at 3407b75f for the same fault of the check. In each, the old phone took a message, and one of its files stayed open.
+The sender therefore sealed it again for the new phone, and with it a later message that the old phone had not acknowledged. `recover` opened the later one's old letter first (`Leftover.Take`).
+
+| Seed | Recovered | Comes again behind it |
+| --- | --- | --- |
+| `Harsh` 53010670 | m73 at 33.8 s, with no mark | m60 at 38.6 s, marked `late` and `may_repeat` |
+| `Random` 53011550 | m74 at 32.5 s, marked `may_repeat` | m69 at 32.6 s, marked `late` and `may_repeat` |
+
+The repeat's marks are true, and it is the case that `TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail` allows. But the later message also has a letter for the new phone, so `read` does not take it for recovered.
+Both seeds pass to their end if `read` takes every message of a phone that has recovered for a recovered one. That was only a trial, and is too loose for a fix.
+
+Both pass at e9c15817, but draw other messages there. Since then, neither `endpoint/recovery` nor `Leftover.Take` has changed.
+Nobody has traced why m60, which was saved for the new phone at 33.3 s, took five seconds to come. One of its owners was down, and the new phone was restored at 38.3 s.
+
+Replay them with `go test ./internal/testkit/sim -run 'TestHarsh$' -seed 53010670 -seeds 1 -story -v`, and likewise with `TestRandom$` and 53011550.
