@@ -89,3 +89,10 @@ The checker traces those. It still calls most other cases in the table `BROKEN`,
 ## What no load judged
 
 Lying relays, mirrors, the chat page, the phone bindings, invitations, `merge`, quotas, proxies, and anything that takes days.
+
+## The fleet and the cases
+
+The burn storm, the mixed-version window and the freeze each ran at 9615dec7 with seeds 7101 to 7103, on one busy machine and ahead of its other work. Each had 60 relays and 6,000 devices, whose stores were in memory. All nine kept the four promises.
+
+At e9c15817, 588 of 589 scripted cases passed. The other failed at a load average of 466, and passed when it was run again at about 100. At 8e495e07, the new cases and those of teams, roll calls and rollbacks ran again.
+Of those 54, two show open bugs, and one timed out in its set-up under load and passed in a second run.
