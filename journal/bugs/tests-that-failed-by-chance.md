@@ -47,3 +47,6 @@ The timer that turns a hang into a failure had run through that work. It now res
 
 **A port at every address.** `TestThePrintedConfigurationsWork` failed once on a busy machine, since nginx found its port in use. The test reserves a port at 127.0.0.1, but the printed configuration
 asks for it at every address. A listener on that port at 127.0.0.2 gives the same failure. The test now binds both servers to 127.0.0.1, passes beside such a listener, and asserts what it did before.
+
+**A row that became a draft.** `TestFilesPastTheLimitsAreRefusedBeforeTheSend` failed once under the race detector. It found a conversation's row by its last message, which shows only until the attached files are stored as a draft.
+So it passed only while the message came first. It now finds the row by its name, and asserts the same about the focus.

@@ -161,9 +161,12 @@ func TestFilesPastTheLimitsAreRefusedBeforeTheSend(t *testing.T) {
 	p.run(`find("#send").click()`)
 	p.until(`said.includes("Remove some") && find("#extras").children.length === %s`, device.MaxAttachments+1)
 
+	// Once the files are stored as a draft, the row shows that in place of the last message.
 	say(t, bilal, "amina", "Hello")
-	p.until(`!find("#conversations a", "Hello").focus()`)
-	p.click("#conversations a", "Hello")
+	p.shows("section", "Hello")
+	p.shows("#conversations a", "Draft")
+	p.until(`!find("#conversations a", "bilal").focus()`)
+	p.click("#conversations a", "bilal")
 	p.until(`document.activeElement.id === "text"`)
 }
 
