@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"tideline.example/driftwood/internal/app/lend"
 	"tideline.example/driftwood/internal/endpoint"
@@ -92,6 +93,7 @@ func (d *Device) startLendingLocked(bytesADay int64) error {
 	}
 	gate := lend.Start(listener, lend.Config{
 		Cap: bytesADay, Saved: saved, Dial: d.dialForBorrower, Lookup: d.lookUpForBorrower,
+		Now: func() time.Time { return d.host.Clock().Wall },
 		Roster: func() *roster.Bundle {
 			b, _ := read(d, d.core.Bundle) // a device that has stopped lists nothing
 			return b

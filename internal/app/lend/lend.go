@@ -24,7 +24,8 @@ const (
 
 // Config connects a Lender to its device. None of its functions is called from Grant or Revoke.
 type Config struct {
-	Cap    int64 // bytes a day
+	Cap    int64            // bytes a day
+	Now    func() time.Time // the device's wall clock, by which a day ends
 	Roster func() *roster.Bundle
 	// Dial uses the device's own way to the relays, and reports whether that is a bridge.
 	Dial   func(ctx context.Context, address string) (conn net.Conn, bridged bool, err error)
@@ -49,7 +50,7 @@ func Start(listener net.Listener, config Config) *Lender {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Lender{
 		secret: gate.NewSecret(), port: listener.Addr().(*net.TCPAddr).Port,
-		account: openAccount(config.Cap, config.Saved, config.Save, time.Now), stop: stop, stopped: make(chan struct{}),
+		account: openAccount(config.Cap, config.Saved, config.Save, config.Now), stop: stop, stopped: make(chan struct{}),
 	}
 	l.gate = gate.New(gate.Config{
 		Secret: l.secret, Roster: config.Roster, Lookup: config.Lookup, MaxLinks: maxLinks, Toll: l.account,
