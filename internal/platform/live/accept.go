@@ -72,6 +72,9 @@ func (h *Host) ServeAnonymously(listener net.Listener) {
 func (h *Host) serve(listener net.Listener, key roster.Key, certificate func() *tls.Certificate) {
 	h.door.prepare()
 	config := serverTLS(certificate)
+	if h.config.WebCertificate != nil {
+		answerBrowsers(config, h.config.WebCertificate)
+	}
 	context.AfterFunc(h.ctx, func() { listener.Close() })
 	h.running.Go(func() {
 		for h.door.accepts.Wait(h.ctx) == nil {
