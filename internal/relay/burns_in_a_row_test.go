@@ -7,11 +7,12 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// safeForAStranger asks as an operator would who has no notes of her own.
-func safeForAStranger(n *sim.Network, relays ...*sim.Relay) bool {
+// safeForAStranger asks as an operator would who has no notes of her own. None of the dead relays may be
+// waited for, nor called safe to destroy.
+func safeForAStranger(n *sim.Network, dead ...*sim.Relay) bool {
 	s := ops.Judge(n.Bundle, n.Statuses(), n.Time())
-	for _, r := range relays {
-		if !s.Relay(r.Name).SafeToDestroy {
+	for _, r := range dead {
+		if state := s.Relay(r.Name); state.Awaited || !state.Replaced || state.SafeToDestroy {
 			return false
 		}
 	}
@@ -27,7 +28,7 @@ func burnOntoADeadSpare(n *sim.Network, old *sim.Relay) *sim.Relay {
 	return spare
 }
 
-func TestADeadRelayIsSafeToDestroyOnceTheCellSettlesAfterALaterBurn(t *testing.T) {
+func TestADeadRelayIsNotWaitedForOnceTheCellSettlesAfterALaterBurn(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	_, home, _ := saveForAbsent(n, from, to)
 	home[0].Kill()
@@ -35,7 +36,9 @@ func TestADeadRelayIsSafeToDestroyOnceTheCellSettlesAfterALaterBurn(t *testing.T
 	n.Burn(home[1])
 	n.Publish()
 	spare.Start()
-	n.Await("both to be safe to destroy", sim.Soon, func() bool { return safeForAStranger(n, home[0], home[1]) })
+	n.Await("the dead one to be excused, and the other safe to destroy", sim.Soon, func() bool {
+		return safeForAStranger(n, home[0]) && ops.Judge(n.Bundle, n.Statuses(), n.Time()).Relay(home[1].Name).SafeToDestroy
+	})
 }
 
 func TestBurnsOfOneSeatAreOneFault(t *testing.T) {
@@ -74,7 +77,8 @@ func TestALaterHandOverMakesNoLostStoreGoodWhileAnEarlierRelayIsGone(t *testing.
 	n.Run(minute)
 	n.Burn(home[1])
 	n.Publish()
-	n.Never("the dead relay called safe to destroy", 2*minute, func() bool {
-		return ops.Judge(n.Bundle, n.Statuses(), n.Time()).Relay(home[0].Name).SafeToDestroy
+	n.Never("the dead relay was excused", 2*minute, func() bool {
+		dead := ops.Judge(n.Bundle, n.Statuses(), n.Time()).Relay(home[0].Name)
+		return dead.SafeToDestroy || dead.Replaced
 	})
 }

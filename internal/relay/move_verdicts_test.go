@@ -35,12 +35,12 @@ func TestARelayThatIsBurnedDuringAMoveIsNeededUntilTheMailHasMoved(t *testing.T)
 	old[0].Kill()
 	n.Burn(old[0])
 	n.Publish()
-	safe := func() bool { return n.Survey().Relay(old[0].Name).SafeToDestroy }
-	n.Never("one of the photo's two holders was called safe to destroy", minute, safe)
+	excused := func() bool { return n.Survey().Relay(old[0].Name).Replaced }
+	n.Never("one of the photo's two holders was excused", minute, excused)
 	for _, r := range n.Relays {
 		r.Unthrottle()
 	}
-	n.Await("it to be safe once the photo has moved", minute, safe)
+	n.Await("it to be excused once the photo has moved", minute, excused)
 }
 
 func TestAStoreThatIsLostDuringAMoveIsNotMadeGoodUntilTheMailHasMoved(t *testing.T) {

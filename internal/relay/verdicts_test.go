@@ -29,7 +29,7 @@ func TestAHandOverUnderAThiefsRosterCountsForNoLaterRemoval(t *testing.T) {
 	n.Run(minute)
 	seen := ops.Judge(stolen, n.Statuses(), n.Time())
 	n.Operator.Memory.Reconcile(seen)
-	if !seen.Relay(old[0].Name).HandedOver {
+	if !seen.Relay(old[0].Name).SafeToDestroy {
 		t.Fatal("the cell did not hand over")
 	}
 

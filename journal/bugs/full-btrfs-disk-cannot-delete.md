@@ -1,6 +1,6 @@
 # A device on a full copy-on-write disk could not delete (K35)
 
-Fixed for btrfs, unless a snapshot shares the store's blocks. **Open** for such a snapshot, and for ZFS.
+Fixed for btrfs, unless a snapshot shares the store's blocks. For such a snapshot, and for ZFS, it is a stated limit.
 
 **Who found it.** The project's own [journal](small-disks-jam.md), and then `cases/bug-known-full-btrfs-disk-cannot-delete`.
 
@@ -18,7 +18,7 @@ Fixed for btrfs, unless a snapshot shares the store's blocks. **Open** for such 
 
 **Failed attempts.** Marking the folder, and still renaming the reserve. And a list of ages that was cut to 1.5 KiB, which btrfs then kept among its own records.
 
-**Why the rest stays open.** Where every write needs a new block and another program takes each one, a program can only free whole blocks. A short text shares its block with other mail, so nothing can erase that text
+**Why the rest cannot be fixed.** Where every write needs a new block and another program takes each one, a program can only free whole blocks. A short text shares its block with other mail, so nothing can erase that text
 and keep the rest. A block for each message would not do either: the index has its words, and must be rewritten. The device says that it has not deleted, and does so once it can.
 
-**Tests.** `pinned_test.go` in `sqlitekv`, and `TestKnownADeviceDeletesOnAFullDiskThatNeverWritesInPlace` for the rest.
+**Tests.** `pinned_test.go` in `sqlitekv`, and `TestADeletionOnAFullDiskThatNeverWritesInPlaceFailsAndIsDoneOnceThereIsRoom` for what holds there.

@@ -7,7 +7,8 @@ Covers O1 and O2. The tests are in `internal/relay/burns_in_a_row_test.go`.
 **Cause.** It was safe only if its cell had settled before the next removal. If a cellmate was burned first, that could never become true, although the
 cellmate had handed over and the cell had settled since.
 
-**Fix.** Any later settling counts, as long as no other relay of the same run of burns is still awaited.
+**Fix.** Any later settling counts, as long as no other relay of the same run of burns is still awaited. Today that only ends the wait for it:
+a dead relay is [never safe to destroy](a-rollback-before-the-next-stamp.md).
 
 **What that uncovered.** A relay called its lost store refilled once the relays of the *last* removal had handed over. With an earlier relay dead, mail that was on just those two
 was only on the dead one's disk, and the new rule would have had that destroyed. All removals since the cell was last whole must now have handed over.

@@ -34,9 +34,9 @@ func TestVerdictsHoldAcrossRosters(t *testing.T) {
 		heldUp, destroy string
 	}{
 		{"both are dead", "c01-a c01-b", nil, "c01-a c01-b", ""},
-		{"the cell settled in between", "c01-a c01-b", says{"new-0": mended, "c01-c": mended}, "", "c01-a c01-b"},
+		{"the cell settled in between", "c01-a c01-b", says{"new-0": mended, "c01-c": mended}, "", ""},
 		{"one relay's word for that", "c01-a c01-b", says{"new-0": mended, "c02-a": mended}, "c01-a c01-b", ""},
-		{"one has handed over", "c01-b", nil, "", "c01-a c01-b"},
+		{"one has handed over", "c01-b", nil, "", "c01-a"},
 		{"it handed over from an empty disk", "c01-b", says{"c01-a": lost}, "c01-a c01-b", ""},
 		{"one of its two copies did", "c01-b", says{"c01-a": copied}, "c01-a c01-b", ""},
 		{"the relay that stayed lost its store", "c01-b", says{"c01-c": lost}, "c01-c c01-b", "c01-a"},

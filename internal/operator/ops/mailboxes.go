@@ -113,7 +113,7 @@ func (s *Survey) HoldsAllMailOf(name string) bool {
 		return false
 	}
 	burnedUnheard := slices.ContainsFunc(s.RemovedRelays(), func(gone RelayState) bool {
-		return gone.Cell == name && !gone.HandedOver && !gone.Replaced && !gone.WrittenOff
+		return gone.Cell == name && !gone.SafeToDestroy && !gone.Replaced && !gone.WrittenOff
 	})
 	for i, third := range seats {
 		one, other := seats[(i+1)%len(seats)], seats[(i+2)%len(seats)]

@@ -60,8 +60,7 @@ func (m *Memory) reconcileLoss(relay *RelayState) {
 func (m *Memory) reconcileRemoval(relay *RelayState, gone roster.Removed) {
 	key, removal := relay.Key.String(), fmt.Sprint(relay.Key, ".", gone.Version)
 	byFirstRelease := m.holds(key+".handed-over", relay.Name, false)
-	relay.HandedOver = m.holds(removal+".handed-over", relay.Name, relay.HandedOver) || byFirstRelease
-	relay.SafeToDestroy = m.holds(removal+".not-needed", relay.Name, relay.SafeToDestroy && !relay.HandedOver)
+	relay.SafeToDestroy = m.holds(removal+".handed-over", relay.Name, relay.SafeToDestroy) || byFirstRelease
 	relay.Mended = m.holds(removal+".mended", relay.Name, relay.Mended)
 	relay.WrittenOff = m.holds(key+writtenOffFact, relay.Name, relay.WrittenOff)
 }

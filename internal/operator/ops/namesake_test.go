@@ -17,7 +17,7 @@ func TestANamesakeThatNeverHandedOverHoldsUpNoOther(t *testing.T) {
 	})
 	witness := sawRemoval(b.Roster.Removed[1])
 	removed := surveyOf(b, words{"c01-a": unsettled, "c02-a": witness, "c02-b": witness}).RemovedRelays()
-	if removed[0].HandedOver || !removed[1].SafeToDestroy {
+	if removed[0].SafeToDestroy || !removed[1].SafeToDestroy {
 		t.Errorf("the first is %s, and the second is %s", removed[0].Fate(), removed[1].Fate())
 	}
 }

@@ -43,10 +43,9 @@ type RelayState struct {
 
 	Removed       bool // the roster lists it as removed
 	Awaited       bool // and its cell may depend on what it holds
-	HandedOver    bool // it has said that it is settled
 	Mended        bool // its cell settled after it left, and before any other relay did
 	Replaced      bool // its cell has settled since it left, if only after later removals
-	SafeToDestroy bool
+	SafeToDestroy bool // it has said that it has handed over all its mail
 	WrittenOff    bool // the operator has stopped waiting for it
 
 	LossWrittenOff bool // the operator has stopped waiting for the store that it lost

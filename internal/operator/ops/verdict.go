@@ -87,6 +87,9 @@ func (s *Survey) WriteOff(names []string) error {
 
 // judge fills in what is safe to destroy and to burn. What it finds of a removed relay's past
 // stays true, so it builds on what is filled in already.
+//
+// Only a relay's own hand-over makes it safe to destroy. Cellmates that look whole prove nothing
+// about it, since one of them may have gone back to an older copy of its disk without a sign.
 func (s *Survey) judge() {
 	r, removed := s.Bundle.Roster, s.RemovedRelays()
 	recordsSeated := s.recordsSeated()
@@ -96,18 +99,14 @@ func (s *Survey) judge() {
 		// Other relays remember that it settled, but it may have found out since then that its store was lost. So
 		// their word counts only if it does not answer, or its store is sound.
 		witnessed := (relay.Err != nil || relay.hasSoundStore()) && s.handOverWitnessed(gone)
-		relay.HandedOver = relay.HandedOver || recordsSeated && (saysSo || witnessed)
-		if s.handsOverAgain(*relay, gone) {
-			relay.HandedOver, relay.SafeToDestroy = false, false
-		}
+		handedOver := relay.SafeToDestroy || recordsSeated && (saysSo || witnessed)
+		relay.SafeToDestroy = handedOver && !s.handsOverAgain(*relay, gone)
 		relay.Mended = relay.Mended || s.settledAfter(gone) || s.mendingWitnessed(gone)
 	}
 	for i, gone := range r.Removed {
 		relay := &removed[i]
 		relay.Replaced = s.mendedBetween(gone.Cell, gone.Version, math.MaxUint64)
 		relay.Awaited = gone.Awaited || s.sharesItsFault(i)
-		notNeeded := !relay.Awaited && relay.Replaced && !relay.hasSoundStore()
-		relay.SafeToDestroy = relay.SafeToDestroy || relay.HandedOver || notNeeded
 	}
 	s.judgeCells()
 }
@@ -180,7 +179,7 @@ func (s *Survey) sharesItsFault(i int) bool {
 	listed, removed := s.Bundle.Roster.Removed, s.RemovedRelays()
 	gone := listed[i]
 	for j, other := range listed {
-		if j != i && other.Cell == gone.Cell && !removed[j].HandedOver && !s.mendedBetween(gone.Cell, gone.Version, other.Version) {
+		if j != i && other.Cell == gone.Cell && !removed[j].SafeToDestroy && !s.mendedBetween(gone.Cell, gone.Version, other.Version) {
 			return true
 		}
 	}
@@ -277,21 +276,24 @@ func (r RelayState) Gone() bool {
 	return r.Awaited && r.Err != nil && !r.SafeToDestroy && !r.WrittenOff
 }
 
+// excused reports a removed relay that was its cell's only fault, and without which the cell has settled.
+func (r RelayState) excused() bool { return r.Removed && !r.Awaited && r.Replaced }
+
+const keepItsDisk = "It has not handed over, so keep its disk, if you have it, while the roster lists it"
+
 // Fate says in words what may be done with a removed relay.
 func (r RelayState) Fate() string {
 	switch {
-	case r.HandedOver:
-		return "safe to destroy"
-	case r.SafeToDestroy && !r.Up:
-		return "does not answer, and is not waited for: the rest of its cell has filled its replacement, so it is safe to destroy"
 	case r.SafeToDestroy:
-		return "safe to destroy: whatever it held, the rest of its cell has handed on"
+		return "safe to destroy"
 	case r.WrittenOff:
 		return "written off, so mail that only it held may be lost"
-	case !r.Awaited && r.Replaced:
-		return "not settled, but not needed: the rest of its cell has filled its replacement"
+	case r.excused() && !r.Up:
+		return "does not answer, and is not waited for: its cell has settled without it. " + keepItsDisk
+	case r.excused():
+		return "is not waited for: its cell has settled without it. " + keepItsDisk
 	case !r.Awaited:
-		return "NOT safe to destroy yet: the rest of its cell has still to fill its replacement"
+		return "NOT safe to destroy yet: it has not handed over, and the rest of its cell has still to fill its replacement"
 	case r.unsettled() == "":
 		return "NOT safe to destroy yet: it has handed over, but no whole cell answers that it knows who is revoked"
 	}

@@ -126,6 +126,9 @@ func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 			_, finished := f.(*wire.Finished)
 			mate.caughtUp = mate.caughtUp || finished
 		}
+		if finished, ok := f.(*wire.Finished); ok {
+			sender.noteSettled(finished.Version)
+		}
 		if piece, ok := f.(*wire.PouchPiece); ok {
 			n.watchReplies(from, to, piece)
 		}

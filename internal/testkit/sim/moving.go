@@ -55,7 +55,7 @@ func (m *mover) writeOffIfForgotten() {
 	m.After(time.Minute, func() {
 		known := m.Survey().RemovedRelays()
 		for i, told := range ops.Judge(m.Bundle, m.Statuses(), m.Time()).RemovedRelays() {
-			if known[i].HandedOver && !told.HandedOver {
+			if known[i].SafeToDestroy && !told.SafeToDestroy {
 				m.WriteOffLosses()
 			}
 		}

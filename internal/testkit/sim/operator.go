@@ -273,6 +273,7 @@ func (n *Network) Survey() *ops.Survey {
 		}
 	}
 	n.Operator.Memory.Reconcile(s)
+	n.checkHandOvers(s)
 	return s
 }
 

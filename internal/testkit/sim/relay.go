@@ -40,7 +40,8 @@ type Relay struct {
 	filesFailed bool // for a while, which lost nothing
 	caughtUp    bool // a cellmate has told it since it started that it has offered everything
 	heldRows
-	putUnder map[string]uint64 // the roster that it held when it last wrote each row
+	putUnder     map[string]uint64 // the roster that it held when it last wrote each row
+	settledUnder uint64            // the newest roster under which it has said that it is settled
 }
 
 func (n *Network) NewRelay(cell string) *Relay {
@@ -79,6 +80,9 @@ func (r *Relay) Status() (s wire.Status) {
 	if r.Up() {
 		s = r.Machine.Status()
 		s.Ready, s.Settled = s.Ready || !r.Honest(), s.Settled || !r.Honest()
+	}
+	if s.Settled {
+		r.noteSettled(s.Version)
 	}
 	return s
 }
