@@ -4,7 +4,7 @@ import "tideline.example/driftwood/internal/operator/ops"
 
 // noteSettled records that a relay has said, to an operator or a peer, that it has handed on all it held under a version.
 func (r *Relay) noteSettled(version uint64) {
-	known := r.Net.ByKey[r.Entry.Key] // a copy of the relay speaks with the same key
+	known := r.Net.ByKey[r.Key] // a copy of the relay speaks with the same key
 	known.settledUnder = max(known.settledUnder, version)
 }
 
