@@ -15,8 +15,10 @@ import (
 //
 // It also refuses a flag whose value is empty, unless the flag has the tag "blank". That is a
 // script's unset variable, and would turn off what --root or --id is there for.
+// And it refuses a second value for a flag that takes one, since the parser would drop the first in silence.
 func gather(command *kong.Node, args []string) ([]string, error) {
 	var ahead, words []string
+	given := make(givenFlags)
 	for i := 0; i < len(args); i++ {
 		switch arg := args[i]; {
 		case arg == "--":
@@ -25,7 +27,13 @@ func gather(command *kong.Node, args []string) ([]string, error) {
 			ahead = append(ahead, arg)
 			name, value, joined := strings.Cut(arg, "=")
 			flag := flagNamed(command, name)
-			if flag == nil || flag.IsBool() {
+			if flag == nil {
+				continue
+			}
+			if flag.IsBool() {
+				if err := given.add(flag, arg); err != nil {
+					return nil, err
+				}
 				continue
 			}
 			if !joined {
@@ -43,6 +51,9 @@ func gather(command *kong.Node, args []string) ([]string, error) {
 			if strings.TrimSpace(value) == "" && !flag.Tag.Has("blank") {
 				return nil, fmt.Errorf("the value of %s is empty", name)
 			}
+			if err := given.add(flag, name+" "+value); err != nil {
+				return nil, err
+			}
 		case len(command.Children) == 0:
 			words = append(words, arg)
 		default:
@@ -59,6 +70,17 @@ func gather(command *kong.Node, args []string) ([]string, error) {
 	return slices.Concat(ahead, []string{"--"}, words), nil
 }
 
+// givenFlags has each flag of a command line, as it was typed.
+type givenFlags map[*kong.Flag]string
+
+func (given givenFlags) add(flag *kong.Flag, typed string) error {
+	if earlier, ok := given[flag]; ok && earlier != typed && !flag.IsCumulative() {
+		return fmt.Errorf("--%s can be given only once, so nothing was done: choose %q or %q, or run the command once for each", flag.Name, earlier, typed)
+	}
+	given[flag] = typed
+	return nil
+}
+
 // negative matches a value that the parser would take for a flag, such as a place south of the equator.
 var negative = regexp.MustCompile(`^-[\d.]`)
 
@@ -70,7 +92,7 @@ func isFlag(arg string) bool {
 
 func flagNamed(command *kong.Node, name string) *kong.Flag {
 	for _, flag := range slices.Concat(command.AllFlags(false)...) {
-		if name == "--"+flag.Name {
+		if name == "--"+flag.Name || name == "--no-"+flag.Name && flag.Tag.Negatable != "" {
 			return flag
 		}
 	}

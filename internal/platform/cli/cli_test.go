@@ -52,6 +52,30 @@ func TestArgumentsMayStandBetweenFlags(t *testing.T) {
 	}
 }
 
+type postCommand struct {
+	Team   string
+	Attach []string `type:"path"`
+	Loud   *bool    `negatable:""`
+	Yes    bool
+}
+
+func (postCommand) Run() error { return nil }
+
+func TestAFlagThatIsGivenTwiceAddsUpOrIsRefused(t *testing.T) {
+	for line, want := range map[string]int{
+		"--team a --team b": WrongCall, "--team=a --yes --team b": WrongCall, "--loud --no-loud": WrongCall, "--yes --yes=false": WrongCall,
+		"--team a --team=a": Done, "--yes --yes": Done, "--no-loud": Done,
+	} {
+		if status := Run("post", "", new(postCommand), strings.Fields(line)); status != want {
+			t.Errorf("%s gave status %d", line, status)
+		}
+	}
+	var c postCommand
+	if status := Run("post", "", &c, []string{"--attach", "a", "--attach", "b"}); status != Done || len(c.Attach) != 2 {
+		t.Errorf("two attachments gave status %d and %q", status, c.Attach)
+	}
+}
+
 func TestJSONCannotControlATerminal(t *testing.T) {
 	var out strings.Builder
 	if err := JSON(&out, "é<\x1b\x7f\u009b\u202e\n"); err != nil || out.String() != `"é<\u001b\u007f\u009b\u202e\n"`+"\n" {
