@@ -88,7 +88,7 @@ func timeLeavers(b *testing.B, s size) {
 	command(b, 1, "driftwood-ops withdraw "+last+unlocked)
 	command(b, 1, "driftwood-ops revoke "+last+unlocked)
 	command(b, 1, "driftwood-ops revocations"+unlocked)
-	command(b, leavers-1, "driftwood-ops leavers --revoke --yes stayers.csv"+unlocked)
+	command(b, leavers-1, fmt.Sprintf("driftwood-ops leavers --revoke --yes --count %d stayers.csv", leavers-1)+unlocked)
 }
 
 func timeDevice(b *testing.B, n *dt.Network, s size) {

@@ -131,7 +131,7 @@ func BenchmarkSectorCommands(b *testing.B) {
 	command(b, 1, "driftwood-ops enrol late.request --out passes"+unlocked)
 	command(b, 1, "driftwood-ops withdraw late"+unlocked)
 	command(b, 1, "driftwood-ops revoke late"+unlocked)
-	command(b, 100, "driftwood-ops leavers --revoke --yes stayers.csv"+unlocked)
+	command(b, 100, "driftwood-ops leavers --revoke --yes --count 100 stayers.csv"+unlocked)
 	command(b, 101, "driftwood-ops revocations"+unlocked)
 	command(b, len(n.Relays), "driftwood-ops status"+flags)
 	command(b, 1, "driftwood-ops devices --count"+unlocked)

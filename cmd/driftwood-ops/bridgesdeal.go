@@ -167,14 +167,14 @@ func (*bridgesDealCommand) Help() string {
 func (c *bridgesDealCommand) Run(ctx context.Context) error {
 	var names []string
 	var teams map[string]string
+	list := new(staff.List)
 	var err error
 	if c.Everyone && c.List == "" {
 		return cli.Usagef("--everyone needs the whole staff list")
 	}
 	if c.List != "" {
-		teams, err = cli.ReadAs(c.List, staff.MaxSize, func(data []byte) (map[string]string, error) {
-			list, err := staff.Read(data, c.Column)
-			if err != nil {
+		teams, err = cli.ReadAs(c.List, staff.MaxSize, func(data []byte) (_ map[string]string, err error) {
+			if list, err = staff.Read(data, c.Column); err != nil {
 				return nil, err
 			}
 			for _, p := range list.People {
@@ -188,6 +188,9 @@ func (c *bridgesDealCommand) Run(ctx context.Context) error {
 	}
 	d, err := c.openDealer(ctx)
 	if err != nil {
+		return err
+	}
+	if err := checkStaffIDs(c.Dir, d.bundle, list, withID); err != nil {
 		return err
 	}
 	if teams == nil && len(names) > 1 {

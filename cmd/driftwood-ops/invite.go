@@ -19,6 +19,7 @@ import (
 type inviteCommand struct {
 	deskFlags
 	jsonFlag
+	renumberedFlag
 	Out      string        `default:"invitations" placeholder:"DIR" help:"Write invitations.csv, and each NAME.txt and NAME.png, here."`
 	Column   string        `placeholder:"HEADING" help:"The column with the names (default: the one headed device, username or name, or first name and last name)."`
 	ValidFor time.Duration `default:"14d" help:"How long the invitations last."`
@@ -53,6 +54,7 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
+	remarkLeavers(list)
 	var names []string
 	for _, person := range list.People {
 		names = append(names, person.Name)
@@ -82,6 +84,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := e.client.CheckClock(ctx, e.bundle); err != nil {
 		return fmt.Errorf("nobody was invited: %w", err)
 	}
+	if err := c.checkIDs(e.bundle, list); err != nil {
+		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
+	}
 	if err := durable.MkdirAll(c.Out); err != nil {
 		return err
 	}
@@ -96,6 +101,13 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	})
 	if err != nil {
 		return fmt.Errorf("nobody was invited: %w", err)
+	}
+	invited := make(map[string]bool)
+	for i, inv := range invitations {
+		invited[names[i]] = inv != nil
+	}
+	if err := e.noteStaffIDs(list, invited); err != nil {
+		return err
 	}
 	if err := durable.WriteFile(sheet, list.Sheet(invitations), 0o600); err != nil {
 		return err
@@ -119,6 +131,22 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		err = cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Expires: inv.Expires})
 	}
 	return err
+}
+
+// checkIDs counts a revoked name too, whose next phone gets its waiting mail, and one with an invitation that a leaver may hold.
+func (c *inviteCommand) checkIDs(b *roster.Bundle, list *staff.List) error {
+	if c.Renumbered || len(list.IDs()) == 0 {
+		return nil
+	}
+	records, err := desk.Invitations(desk.Dir(c.Dir), b)
+	if err != nil {
+		return err
+	}
+	invited := make(map[string]bool)
+	for _, r := range records {
+		invited[r.Name] = true
+	}
+	return checkStaffIDs(c.Dir, b, list, func(name string, hasID bool) bool { return hasID || invited[name] })
 }
 
 // noteDisplayNames leaves out one that cannot be used, since that is no reason to keep its bearer off the network.

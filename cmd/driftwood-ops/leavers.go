@@ -16,21 +16,26 @@ import (
 type leaversCommand struct {
 	deskFlags
 	jsonFlag
+	renumberedFlag
 	Column string   `placeholder:"HEADING" help:"The column with the names, as for invite."`
 	Keep   []string `placeholder:"NAME" help:"Leave this name alone although the list lacks it, as for a dispatcher's laptop. May be repeated."`
 	Revoke bool     `help:"Revoke them, after listing them."`
 	Wipe   bool     `help:"With --revoke, also tell their devices to erase themselves."`
 	Yes    bool     `help:"With --revoke, do not ask."`
+	Count  int      `placeholder:"N" help:"With --revoke, how many names you expect to revoke. A script needs it for more than 20."`
 	List   string   `arg:"" help:"The whole staff list, as CSV."`
 }
+
+// mostUncounted is how many people a yes can revoke. An export that was cut short looks like a list from which most have left.
+const mostUncounted = 20
 
 func (*leaversCommand) Help() string {
 	return cli.Example("driftwood-ops leavers --dir desk --roster v48.roster staff.csv", "driftwood-ops leavers --dir desk --roster v48.roster --revoke --keep dispatch staff.csv")
 }
 
 func (c *leaversCommand) Run(ctx context.Context) error {
-	if c.Wipe && !c.Revoke {
-		return cli.Usagef("--wipe needs --revoke")
+	if (c.Wipe || c.Count != 0) && !c.Revoke {
+		return cli.Usagef("--wipe and --count need --revoke")
 	}
 	data, err := cli.ReadFile(c.List, staff.MaxSize)
 	if err != nil {
@@ -57,6 +62,12 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := checkStaffIDs(c.Dir, e.bundle, list, func(name string, _ bool) bool { return present[name] && !c.Renumbered }); err != nil {
+		return fmt.Errorf("%s cannot be used:\n%w", c.List, err)
+	}
+	if err := e.noteStaffIDs(list, present); err != nil {
+		return err
+	}
 	for i := 0; err == nil && i < len(names); i++ {
 		if c.Revoke {
 			cli.Remarkf("%s", names[i])
@@ -70,6 +81,7 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 			all++
 		}
 	}
+	remarkLeavers(list)
 	cli.Remarkf("The list lacks %d of the %s that are enrolled or invited.", len(names), count(all, "name"))
 	if err != nil || !c.Revoke {
 		return err
@@ -77,12 +89,25 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 	if len(names) == 0 {
 		return unconfirmed(register)
 	}
-	if !c.Yes {
-		if err := cli.Confirm(fmt.Sprintf("Revoke %s? A revoked device can never be used again without new keys.", count(len(names), "name"))); err != nil {
-			return err
-		}
+	if err := c.confirm(len(names)); err != nil {
+		return err
 	}
 	return errors.Join(e.revoke(ctx, c.jsonFlag, names, c.Wipe), unconfirmed(register))
+}
+
+func (c *leaversCommand) confirm(leavers int) error {
+	question := fmt.Sprintf("Revoke %s? A revoked device can never be used again without new keys.", count(leavers, "name"))
+	switch {
+	case c.Count != 0 && c.Count != leavers:
+		return fmt.Errorf("nobody was revoked, because the list would revoke %s and --count says %d", count(leavers, "name"), c.Count)
+	case c.Count == 0 && leavers > mostUncounted && cli.Attended():
+		return cli.ConfirmCount("Is the list whole? "+question, leavers)
+	case c.Count == 0 && leavers > mostUncounted:
+		return fmt.Errorf("nobody was revoked, because the list would revoke %d names, as one that was cut short might. If they have all left, add --count %[1]d", leavers)
+	case c.Yes:
+		return nil
+	}
+	return cli.Confirm(question)
 }
 
 // unconfirmed fails for earlier leavers, whom another desk may have revoked at two relays only.

@@ -29,9 +29,9 @@ type nameLine struct {
 }
 
 func (c *namesCommand) Run(ctx context.Context) error {
-	displayNames, err := cli.ReadAs(c.List, staff.MaxSize, func(data []byte) (map[string]string, error) {
-		list, err := staff.Read(data, c.Column)
-		if err != nil {
+	var list *staff.List
+	displayNames, err := cli.ReadAs(c.List, staff.MaxSize, func(data []byte) (_ map[string]string, err error) {
+		if list, err = staff.Read(data, c.Column); err != nil {
 			return nil, err
 		}
 		if !list.HasDisplayNames() {
@@ -44,6 +44,9 @@ func (c *namesCommand) Run(ctx context.Context) error {
 	}
 	e, err := c.openToSign(ctx)
 	if err != nil {
+		return err
+	}
+	if err := checkStaffIDs(c.Dir, e.bundle, list, withID); err != nil {
 		return err
 	}
 	outcomes, err := e.SetDisplayNames(ctx, e.bundle, displayNames)

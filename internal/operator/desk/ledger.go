@@ -25,6 +25,7 @@ const (
 	endPrefix        = "end/"        // name: its entry has a record that ends something
 	invitationPrefix = "invitation/" // name: its latest invitation
 	idPrefix         = "id/"         // an invitation's id: its salt, then the name
+	staffPrefix      = "staff/"      // name: its bearer's id in the staff list
 	rosterPrefix     = "roster/"     // version: a roster that first listed an enroller
 )
 
@@ -142,7 +143,7 @@ func (l *ledger) expect(names int) {
 	if names < manyNames || l.preloaded != nil {
 		return
 	}
-	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix, endPrefix}
+	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix, endPrefix, staffPrefix}
 	for _, prefix := range l.prefixes {
 		err := l.store.Scan([]byte(prefix), nil, func(key, value []byte) bool {
 			within := bytes.HasPrefix(key, []byte(prefix))

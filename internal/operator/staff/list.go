@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"tideline.example/driftwood/internal/platform/text"
@@ -45,7 +46,8 @@ type source []int
 type List struct {
 	Header    []string
 	Separator rune
-	People    []Person
+	People    []Person // present staff
+	Left      []Person // those whose status or end date says that they have left; a name may be empty, or repeated
 
 	sources []source // a row takes its name from the first that it has filled in
 	people  bool     // so advice may speak of a column headed "device"
@@ -69,6 +71,7 @@ func (l *List) Source() string {
 // A Person is one row.
 type Person struct {
 	Name   string // of the device
+	ID     string // her employer's, if the list has one
 	Fields []string
 
 	line int
@@ -76,13 +79,15 @@ type Person struct {
 
 // Read parses a list. The names come from the column with the given heading or, if that is empty,
 // with the best of the usual ones that each row has filled in. A list with any bad row is refused
-// whole, and the first thousand such rows are named.
-func Read(data []byte, column string) (*List, error) { return read(data, column, true) }
+// whole, and the first thousand such rows are named. Rows that are marked as leavers' are kept apart, in Left.
+func Read(data []byte, column string) (*List, error) { return read(data, column, true, time.Now()) }
 
 // ReadTable is Read for a table of other things than people, whose column cannot be chosen.
-func ReadTable(data []byte, column string) (*List, error) { return read(data, column, false) }
+func ReadTable(data []byte, column string) (*List, error) {
+	return read(data, column, false, time.Time{})
+}
 
-func read(data []byte, column string, people bool) (*List, error) {
+func read(data []byte, column string, people bool, now time.Time) (*List, error) {
 	data = text.Decode(data)
 	if bytes.HasPrefix(data, []byte("PK\x03\x04")) || bytes.IndexByte(data, 0) >= 0 {
 		return nil, errors.New(`this is not a CSV file: save the sheet as "CSV UTF-8"`)
@@ -107,7 +112,7 @@ func read(data []byte, column string, people bool) (*List, error) {
 		return nil, fmt.Errorf(`no column is headed "%s": put that above the names, or give their heading with --column`, strings.Join(headings(column), `" or "`))
 	}
 	list.people = people
-	return list, list.readRows(rows)
+	return list, list.readRows(rows, now)
 }
 
 func checkLines(data []byte) error {
@@ -189,7 +194,7 @@ func trimmed(row []string) []string {
 	return row
 }
 
-func (l *List) readRows(rows *csv.Reader) error {
+func (l *List) readRows(rows *csv.Reader, now time.Time) error {
 	ambiguous := func(s source) bool {
 		return slices.ContainsFunc(s, func(column int) bool { return findColumn(l.Header[column+1:], l.Header[column]) >= 0 })
 	}
@@ -199,6 +204,7 @@ func (l *List) readRows(rows *csv.Reader) error {
 	l.sources = slices.DeleteFunc(l.sources, ambiguous)
 	var problems []error
 	lines, headers := make(map[string]int), l.newHeaderSpotter()
+	employment := l.employmentColumns(now)
 	for {
 		row, err := rows.Read()
 		if err == io.EOF {
@@ -213,9 +219,14 @@ func (l *List) readRows(rows *csv.Reader) error {
 		if dittos == nil && (len(row) == 0 || repeated) {
 			continue
 		}
-		name, err := l.name(row)
-		err = cmp.Or(dittos, header, l.checkSeparators(row, short), err)
-		if earlier := lines[name]; err == nil && earlier > 0 {
+		name, unnamed := l.name(row)
+		person := Person{Name: name, Fields: append(row, make([]string, max(0, len(l.Header)-len(row)))...), line: line}
+		left, unclear := employment.read(&person)
+		if left && len(row) <= len(l.Header) {
+			unnamed = nil // a leaver whose name cannot be spelled never had a device by it
+		}
+		err = cmp.Or(dittos, header, l.checkSeparators(row, short), unnamed, unclear)
+		if earlier := lines[name]; err == nil && earlier > 0 && !left {
 			err = fmt.Errorf("the name %q is also that of line %d", name, earlier)
 			if l.people {
 				err = fmt.Errorf(`%w: tell them apart in a column headed "device"`, err)
@@ -228,17 +239,24 @@ func (l *List) readRows(rows *csv.Reader) error {
 			}
 			continue
 		}
-		if (len(l.People)+1)*len(l.Header) > maxFields {
+		if (len(l.People)+len(l.Left)+1)*len(l.Header) > maxFields {
 			return fmt.Errorf("with its %d columns the list has over %d million fields: delete the columns that are not needed", len(l.Header), maxFields/1_000_000)
 		}
+		if left {
+			l.Left = append(l.Left, person)
+			continue
+		}
 		lines[name] = line
-		l.People = append(l.People, Person{name, append(row, make([]string, len(l.Header)-len(row))...), line})
+		l.People = append(l.People, person)
+	}
+	if len(problems) == 0 && len(l.People) == 0 && len(l.Left) > 0 {
+		return errors.New("the list marks everybody in it as having left")
 	}
 	if len(problems) == 0 && len(l.People) == 0 {
 		return errors.New("the list has a header and nobody below it")
 	}
 	if len(problems) > 1 {
-		problems = append(problems, fmt.Errorf("%d of its %d rows cannot be used", len(problems), len(problems)+len(l.People)))
+		problems = append(problems, fmt.Errorf("%d of its %d rows cannot be used", len(problems), len(problems)+len(l.People)+len(l.Left)))
 	}
 	return errors.Join(problems...)
 }

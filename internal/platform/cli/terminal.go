@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -47,6 +48,17 @@ func Confirm(question string) error {
 	}
 	answer = strings.ToLower(answer)
 	if answer != "y" && answer != "yes" {
+		return errors.New("nothing was done")
+	}
+	return nil
+}
+
+// ConfirmCount is Confirm for work so large that a habit of saying yes must not be enough. The answer is the number.
+func ConfirmCount(question string, count int) error {
+	fmt.Fprintf(os.Stderr, "%s Type %d to go on: ", question, count)
+	var answer string
+	fmt.Scanln(&answer) // no answer is a refusal
+	if answer != strconv.Itoa(count) {
 		return errors.New("nothing was done")
 	}
 	return nil
