@@ -153,8 +153,6 @@ func rehearse(t *testing.T, in installation) {
 		t.Error("the upgrade restarted no relay")
 	}
 	works("an upgrade", 1000000005)
-	r.play("Upgrade from 2.1.0 or earlier") // upgrade_linux_test.go does it with the old programs
-	works("a change-over", 1000000005)
 
 	r.play("Backup")
 	r.switchOff["bilal"]()
@@ -232,11 +230,7 @@ func TestTheUsersUnitsNameRealCommands(t *testing.T) {
 		return string(file)
 	}
 	s.refuse(1, "start.roster", strings.NewReplacer("%E", s.dir, "%t", s.dir).Replace(execStart.FindStringSubmatch(read("driftwood-redeem.service"))[1]))
-
-	// The device's unit runs a script, which the package installs under another name.
-	if !strings.Contains(read("driftwood.service"), "\nExecStart=/usr/lib/driftwood/run\n") || !strings.Contains(read("nfpm.yaml"), "/usr/lib/driftwood/run") {
-		t.Fatal("the device's unit does not run the package's script")
-	}
+	s.refuse(1, "driftwood join", "DRIFTWOOD_DIR="+s.dir+"/device "+execStart.FindStringSubmatch(read("driftwood.service"))[1])
 	s.must(os.WriteFile(filepath.Join(s.dir, "run.sh"), []byte(strings.ReplaceAll(read("run.sh"), "/usr/bin/", "")), 0o644))
 	s.refuse(1, "driftwood join", "DRIFTWOOD_DIR="+s.dir+"/device sh run.sh")
 }

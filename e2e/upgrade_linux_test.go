@@ -354,42 +354,22 @@ func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
 	})
 }
 
-// The old program goes on until the relays change, and then the new one takes its place with nobody there.
-func TestReleaseChangesAServiceOverByItself(t *testing.T) {
-	eachEarlierRelease(t, []string{"served", "hasty", "friend"}, func(u *upgrade) {
-		script, err := os.ReadFile("../packaging/debian/run.sh")
-		u.must(err)
-		u.write("run.sh", strings.NewReplacer("/usr/lib/driftwood/old", u.old, "/usr/bin", u.today).Replace(string(script)))
-		service := u.start("env DRIFTWOOD_DIR=served sh run.sh")
-		u.eventually("the old program runs", func() bool { return u.exists("served/local/api.sock") })
-		u.switchOn("friend")
-		u.send("friend", "served", 0, "--wait delivered")
-		u.send("served", "friend", 0, "--wait delivered")
-		u.switchOff("friend")
-		u.send("served", "friend", 0, "--wait saved")
-
+func TestReleaseSaysThatItsRelaysAreTooOld(t *testing.T) {
+	eachEarlierRelease(t, []string{"hasty", "friend"}, func(u *upgrade) {
 		u.upgrade(u.today, "hasty")
-		u.send("hasty", "served", 0, "--wait queued")
+		u.send("hasty", "friend", 0, "--wait queued")
 		u.eventually("a device that was upgraded too soon says why it waits", func() bool {
 			return strings.Contains(u.run("%s/driftwood status --dir hasty", u.today), "relays run an older Driftwood")
 		})
+		u.switchOn("friend")
+		u.refuse(1, "an earlier one runs this device", u.today+"/driftwood inbox --dir friend")
 
 		u.changeRelaysOver()
 		u.upgrade(u.today, "friend", "hasty")
-		u.send("friend", "served", 0, "--wait delivered --timeout 3m")
-		u.phones["served"].programs = u.today
-		u.awaitDelivered("served", "hasty")
-		u.awaitMail("served", "friend")
+		u.awaitDelivered("hasty")
+		u.awaitMail("friend")
 		if status := u.run("driftwood status --dir hasty"); strings.Contains(status, "older Driftwood") {
 			u.Errorf("with new relays, the status is\n%s", status)
 		}
-		service.stop()
-		u.refuse(1, "", u.old+"/driftwood inbox --dir served")
-
-		// An upgraded folder starts at once, even with no relay in reach.
-		for _, relay := range u.running() {
-			u.relays[relay].stop()
-		}
-		u.run("DRIFTWOOD_DIR=served driftwood upgrade --when-ready -- false")
 	})
 }

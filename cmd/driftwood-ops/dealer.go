@@ -56,7 +56,7 @@ func (f *dealerFlags) openDealer(ctx context.Context) (d *dealer, err error) {
 	if online, _ := share.IsOnline(ctx, d.device); !online {
 		return nil, fmt.Errorf("no device is running in %s: start it with driftwood run --dir %[1]s, and leave it running until the deals are delivered", f.Through)
 	}
-	return d, nil
+	return d, share.CheckRelease(ctx, d.device)
 }
 
 // A round is the deals of one command.

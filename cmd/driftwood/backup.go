@@ -4,21 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/internal/platform/durable"
 )
 
 type backupCommand struct {
@@ -52,29 +47,18 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		}
 	}
 	ctx = cli.UntilStopped(ctx) // so that the draft is removed
-	var run string              // of an earlier release that has the device open
-	kept, err := devicedir.SaveVouchedBackup(c.Out, next, func(draft *os.File) (whole time.Time, err error) {
-		err = c.use(ctx, share.Disk, func(client *localapi.Client) error {
+	kept, err := devicedir.SaveBackup(c.Out, next, func(draft *os.File) error {
+		err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
 			if err := draft.Truncate(0); err != nil {
 				return err
 			}
-			err := client.Backup(ctx, localapi.SecretsOf(present, next), io.NewOffsetWriter(draft, 0))
-			if status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil); err == nil && status.Format == 0 {
-				run = versionOf(share.Socket)
-				if c.isOfThisRun() {
-					whole = wholeSince(status, draft)
-				}
-			}
-			return err
+			return client.Backup(ctx, localapi.SecretsOf(present, next), io.NewOffsetWriter(draft, 0))
 		})
 		if err != nil {
-			return whole, err
+			return err
 		}
-		return whole, c.checkEarlier(draft.Name(), present, next)
+		return c.checkEarlier(draft.Name(), present, next)
 	})
-	if err == nil && run != "" {
-		os.WriteFile(c.notePath(), []byte(run+versionOf(c.Out)), 0o600) // without it the next backup keeps this one
-	}
 	if kept != "" {
 		cli.Remarkf("The earlier backup may hold mail that this device has lost since, so it is kept as %s. Delete that once you need nothing from it.", kept)
 	}
@@ -82,39 +66,6 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		cli.Remarkf("This backup has no passphrase, so whoever has it can be this device. --new-passphrase-file gives it one.")
 	}
 	return err
-}
-
-// notePath says which run of the device made the file at c.Out. A file's time alone would also fit one that was copied there.
-func (c *backupCommand) notePath() string {
-	return filepath.Join(filepath.Dir(share.Socket), fmt.Sprint("backup-", crc32.ChecksumIEEE([]byte(c.Out))%256))
-}
-
-func (c *backupCommand) isOfThisRun() bool {
-	note, err := os.ReadFile(c.notePath())
-	return err == nil && string(note) == versionOf(share.Socket)+versionOf(c.Out)
-}
-
-// versionOf is another text once a file has been written or made afresh.
-func versionOf(path string) string {
-	info, err := os.Stat(path)
-	if err != nil {
-		return ""
-	}
-	return fmt.Sprintln(info.ModTime().UnixNano(), info.Size())
-}
-
-// wholeSince is from when one program has had the device's store open and found no damage, or zero if that is not known.
-// Its socket is as old as its run, and it reports damage for a week. It looks for damage only if it has room for a repair.
-func wholeSince(status localapi.Status, draft *os.File) time.Time {
-	const slack = 2 << 20
-	if copied, err := draft.Stat(); err != nil || (durable.System{}).Free(".") < copied.Size()+slack {
-		return time.Time{}
-	}
-	socket, missing := os.Stat(share.Socket)
-	if missing != nil || !status.Damage.IsZero() {
-		return time.Time{}
-	}
-	return slices.MaxFunc([]time.Time{socket.ModTime(), time.Now().AddDate(0, 0, -6)}, time.Time.Compare)
 }
 
 // checkEarlier refuses to replace what may be the only backup of another device.

@@ -62,9 +62,7 @@ func (c *doctorCommand) examine(ctx context.Context, client *localapi.Client) (d
 		return doctor.Evidence{}, err
 	}
 	proxy, err := localapi.One[localapi.Proxy](ctx, client, http.MethodGet, "/v1/proxy", nil)
-	refusal, _ := errors.AsType[*localapi.Error](err)
-	hasNoProxies := refusal != nil && refusal.Code == "unknown_call" // release 1.0.0 has the folder open
-	if err != nil && !hasNoProxies {
+	if err != nil {
 		return doctor.Evidence{}, err
 	}
 	return doctor.Examine(ctx, doctor.Patient{

@@ -46,7 +46,7 @@ type commands struct {
 	Backup     backupCommand     `cmd:"" help:"Write this device to one file, even while it runs."`
 	Restore    restoreCommand    `cmd:"" help:"Make a device from its backup."`
 	Recover    recoverCommand    `cmd:"" help:"Fetch the mail that waited for a lost phone, with its backup."`
-	Upgrade    upgradeCommand    `cmd:"" help:"Upgrade a folder of an earlier release, at once or when its relays are."`
+	Upgrade    upgradeCommand    `cmd:"" help:"Upgrade a folder of an earlier release."`
 	Wipe       wipeCommand       `cmd:"" help:"Destroy this device's keys and mail, at once and for good."`
 }
 

@@ -52,17 +52,13 @@ func (c *outboxCommand) Run(ctx context.Context) error {
 }
 
 func (c *outboxCommand) list(ctx context.Context, client *localapi.Client, filter string, out io.Writer) error {
-	err := localapi.Each(ctx, client, http.MethodGet, fmt.Sprint("/v1/outbox?after=", c.After, filter), nil, func(o localapi.Outgoing) error {
+	return localapi.Each(ctx, client, http.MethodGet, fmt.Sprint("/v1/outbox?after=", c.After, filter), nil, func(o localapi.Outgoing) error {
 		c.After = o.Pos
 		if c.Undelivered && o.State != "queued" && o.State != "saved" {
 			return nil
 		}
 		return c.printOutgoing(out, o)
 	})
-	if filter != "" && c.Undelivered && c.To+c.Post == "" && localapi.CodeOf(err) == "bad_request" { // release 1.0.0 has no filters
-		return c.list(ctx, client, "", out)
-	}
-	return err
 }
 
 func (c *outboxCommand) writeBody(ctx context.Context) error {

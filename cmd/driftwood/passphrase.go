@@ -51,9 +51,6 @@ func (c *passphraseCommand) Run(ctx context.Context) error {
 	err = devicedir.Folder{Dir: dir, Secret: present, OnUpgrade: remarkOnUpgrade}.Protect(next)
 	if errors.Is(err, device.ErrInUse) {
 		err = c.use(ctx, share.Disk, func(client *localapi.Client) error {
-			if status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil); status.Format == 0 {
-				return cmp.Or(err, errors.New("an earlier release runs this device, and would keep the key that the old passphrase opens: change it once the device is upgraded"))
-			}
 			return client.Stream(ctx, http.MethodPost, "/v1/passphrase", localapi.SecretsOf(present, next), nil)
 		})
 	}

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/operator/staff"
@@ -296,25 +295,16 @@ func (rollCallDelete) Help() string { return cli.Example("driftwood rollcall del
 func (c *rollCallDelete) Run(ctx context.Context) error {
 	path, found := c.namedRollCall.path(), false
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
-		call, err := localapi.One[localapi.RollCall](ctx, client, http.MethodGet, path, nil)
-		if err != nil {
+		if _, err := localapi.One[localapi.RollCall](ctx, client, http.MethodGet, path, nil); err != nil {
 			return err
 		}
-		// A running 3.0.0 would erase it, and knows no despite_help.
-		if !c.DespiteHelp && call.Mine && call.State != "open" && call.Counts.Help > 0 {
-			return fmt.Errorf("%w: %d of the %d", device.ErrNeedsHelp, call.Counts.Help, call.Asked)
-		}
 		found = true
-		err = client.Stream(ctx, http.MethodDelete, path, nil, nil)
-		if c.DespiteHelp && localapi.CodeOf(err) == localapi.CodeNeedsHelp {
-			err = client.Stream(ctx, http.MethodDelete, path+"?despite_help=true", nil, nil)
-		}
-		return err
+		return client.Stream(ctx, http.MethodDelete, fmt.Sprint(path, "?despite_help=", c.DespiteHelp), nil, nil)
 	})
 	switch code := localapi.CodeOf(err); {
 	case code == localapi.CodeNoRollCall && found: // the folder's holder changed just as it was deleted
 		return nil
-	case code == localapi.CodeNeedsHelp, errors.Is(err, device.ErrNeedsHelp):
+	case code == localapi.CodeNeedsHelp:
 		return fmt.Errorf("%w. 'driftwood rollcall show' lists them, and --despite-help erases the table all the same", err)
 	}
 	return err

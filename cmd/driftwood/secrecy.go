@@ -33,10 +33,6 @@ func (c *secrecyCommand) Run(ctx context.Context) error {
 		return cli.Usagef("give one name, or --team")
 	}
 	found, err := callOnce[localapi.Conversation](ctx, &c.folder, http.MethodPost, conversationPath(id)+"/check", nil)
-	if localapi.CodeOf(err) == "unknown_call" { // release 3.0.0 runs the device
-		found, err = callOnce[localapi.Conversation](ctx, &c.folder, http.MethodGet, conversationPath(id), nil)
-		found.Protected.Unchecked = true
-	}
 	if err != nil {
 		return err
 	}

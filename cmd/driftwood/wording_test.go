@@ -1,9 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"net"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -33,22 +30,4 @@ func TestALongTextIsListedByItsStart(t *testing.T) {
 
 func TestARevokedPhoneIsNotToldToRunForItsRollCalls(t *testing.T) {
 	contains(t, whyBehind(localapi.Status{Revoked: true}), "revoked")
-}
-
-func TestUndeliveredMailIsListedByAProgramThatHasNoFilters(t *testing.T) {
-	t.Chdir(t.TempDir())
-	listener := dt.Must(net.Listen("unix", "api.sock"))
-	defer listener.Close()
-	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Has("state") {
-			http.Error(w, `{"error":"unknown parameter","code":"bad_request"}`, http.StatusBadRequest)
-			return
-		}
-		fmt.Fprintf(w, "%s\n%s\n", `{"pos":1,"to":"bilal","state":"delivered"}`, `{"pos":2,"to":"chen","state":"saved"}`)
-	}))
-	var out strings.Builder
-	err := (&outboxCommand{Undelivered: true}).list(t.Context(), localapi.NewClient("api.sock"), "&state=queued,saved", &out)
-	if err != nil || strings.Contains(out.String(), "bilal") || !strings.Contains(out.String(), "chen") {
-		t.Errorf("it prints %q, %v", &out, err)
-	}
 }

@@ -14,7 +14,6 @@ description: |-
 depends:
   - adduser
 scripts:
-  preinstall: packaging/debian/preinst.sh
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh
 contents:

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/devicedir"
@@ -194,31 +193,27 @@ func TestAWipeIsNotFinishedWhileAProgramHasTheFolder(t *testing.T) {
 	}
 }
 
-func TestABackupWithoutALineageReplacesOnlyOneSinceWhichNothingWasLost(t *testing.T) {
+func TestABackupWithoutALineageIsKept(t *testing.T) {
 	t.Parallel()
 	dir, _ := withMail(t)
 	d := dt.Must(open(hasty(dir, first)))
 	defer d.Close()
-	asLastRelease := func(since time.Time) func(*os.File) (time.Time, error) {
-		return func(draft *os.File) (time.Time, error) {
-			var whole bytes.Buffer
-			dt.Must(d.Send(t.Context(), "chen", []byte("news"), ""))
-			dt.Check(d.Folder().Backup(&whole, first, device.Secret{}))
-			to := zip.NewWriter(draft)
-			from := dt.Must(zip.NewReader(bytes.NewReader(whole.Bytes()), int64(whole.Len())))
-			for _, entry := range from.File {
-				if !strings.HasPrefix(entry.Name, "lineage") {
-					dt.Check(to.Copy(entry))
-				}
+	asRelease3 := func(draft *os.File) error {
+		var whole bytes.Buffer
+		dt.Must(d.Send(t.Context(), "chen", []byte("news"), ""))
+		dt.Check(d.Folder().Backup(&whole, first, device.Secret{}))
+		to := zip.NewWriter(draft)
+		from := dt.Must(zip.NewReader(bytes.NewReader(whole.Bytes()), int64(whole.Len())))
+		for _, entry := range from.File {
+			if !strings.HasPrefix(entry.Name, "lineage") {
+				dt.Check(to.Copy(entry))
 			}
-			return since, errors.Join(to.SetComment(from.Comment), to.Close())
 		}
+		return errors.Join(to.SetComment(from.Comment), to.Close())
 	}
-	for since, replaces := range map[time.Time]bool{{}: false, time.Now().Add(time.Hour): false, time.Now().Add(-time.Hour): true} {
-		path := filepath.Join(t.TempDir(), "backup")
-		dt.Must(devicedir.SaveVouchedBackup(path, first, asLastRelease(since)))
-		if kept := dt.Must(devicedir.SaveVouchedBackup(path, first, asLastRelease(since))); (kept == "") != replaces {
-			t.Errorf("a device that is whole since %v has kept %q", since, kept)
-		}
+	path := filepath.Join(t.TempDir(), "backup")
+	dt.Must(devicedir.SaveBackup(path, first, asRelease3))
+	if dt.Must(devicedir.SaveBackup(path, first, asRelease3)) == "" {
+		t.Error("it has been replaced")
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
@@ -52,12 +51,6 @@ func (b *Backup) mailSums() map[string]uint32 {
 // secret is the backup's, if the caller knows it. A link at path is followed. An earlier backup there
 // that may hold mail which this one lacks gets another name, which is returned.
 func SaveBackup(path string, secret Secret, write func(draft *os.File) error) (kept string, err error) {
-	return SaveVouchedBackup(path, secret, func(draft *os.File) (time.Time, error) { return time.Time{}, write(draft) })
-}
-
-// SaveVouchedBackup is SaveBackup for a device that may run an earlier release, whose backups have no lineage. Write
-// also returns a time since which the device is known to have lost nothing, or zero.
-func SaveVouchedBackup(path string, secret Secret, write func(draft *os.File) (wholeSince time.Time, err error)) (kept string, err error) {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
@@ -74,7 +67,7 @@ func SaveVouchedBackup(path string, secret Secret, write func(draft *os.File) (w
 		return "", err
 	}
 	defer os.Remove(draft.Name())
-	wholeSince, err := write(draft)
+	err = write(draft)
 	if err == nil {
 		err = draft.Sync()
 	}
@@ -83,7 +76,7 @@ func SaveVouchedBackup(path string, secret Secret, write func(draft *os.File) (w
 	}
 	err = WithBackup(draft.Name(), func(b *Backup) (err error) {
 		if err = b.readBack(secret); err == nil {
-			kept, err = b.keepEarlier(path, wholeSince)
+			kept, err = b.keepEarlier(path)
 		}
 		return err
 	})
@@ -103,16 +96,14 @@ func (b *Backup) readBack(secret Secret) error {
 }
 
 // keepEarlier renames the file at a path, unless this backup covers it.
-func (b *Backup) keepEarlier(path string, wholeSince time.Time) (kept string, err error) {
+func (b *Backup) keepEarlier(path string) (kept string, err error) {
 	info, err := os.Stat(path)
 	if err != nil || info.Size() == 0 {
 		return "", unlessAbsent(err)
 	}
 	covered := false // one that cannot be read is kept
 	WithBackup(path, func(earlier *Backup) error {
-		_, listed := b.lineage()
-		_, named := earlier.lineage()
-		covered = b.covers(earlier) || !listed && !named && !wholeSince.IsZero() && info.ModTime().After(wholeSince)
+		covered = b.covers(earlier)
 		return nil
 	})
 	if covered {

@@ -94,9 +94,6 @@ func (e Evidence) Summary() string {
 
 // Findings returns at least one finding, the first being the one to act on first.
 func (e Evidence) Findings() (findings []Finding) {
-	if e.Status.Protocol == 0 {
-		return []Finding{e.oldProgram()}
-	}
 	for _, check := range []func() *Finding{e.standing, e.copy, e.clock, e.path, e.expiry, e.camp} {
 		if f := check(); f != nil {
 			findings = append(findings, *f)
@@ -115,21 +112,6 @@ func (e Evidence) Findings() (findings []Finding) {
 			"Stay connected, and tell your operator if this lasts."}}
 	}
 	return []Finding{{Healthy, "Nothing is wrong with this device or its connection.", "If a message waits, 'driftwood outbox --undelivered' says why."}}
-}
-
-// oldProgram is all that can be said while release 2.1.0 or an earlier one has the folder open. The probes speak
-// another protocol than the device does, so they tell only whether the relays have been upgraded.
-func (e Evidence) oldProgram() Finding {
-	switch {
-	case len(e.Status.Connected) > 0:
-		return Finding{"old_program", "An earlier release runs this device, and is connected.",
-			"Leave it running until your operator upgrades the relays. If a message waits, run that release's own doctor."}
-	case e.AnyRelay():
-		return Finding{"old_program", "The relays have been upgraded, but an earlier release still runs this device, so no mail moves.",
-			"Stop that program, and start this one with 'driftwood run'. No mail is lost."}
-	}
-	return Finding{"old_program", "An earlier release runs this device, and is not connected. No relay answers as this release.",
-		"Run that release's own doctor to find out why."}
 }
 
 func (e Evidence) copy() *Finding {

@@ -60,25 +60,3 @@ func inCamp(camp localapi.Camp) func(*Evidence) {
 	camp.Joined = true
 	return func(e *Evidence) { e.Probes, e.Status.Connected, e.Status.Camp = nil, nil, camp }
 }
-
-func TestAnOldProgramIsNotJudgedByProbesOfAnotherProtocol(t *testing.T) {
-	for _, c := range []struct {
-		name      string
-		relays    Outcome
-		connected []string
-		advice    string
-	}{
-		{"before the relays change", Silent, []string{"c01-a"}, "Leave it running"},
-		{"after they have", Genuine, nil, "Stop that program"},
-		{"with no network", Silent, nil, "that release's own doctor"},
-	} {
-		e := Evidence{
-			Probes: []Probe{{Kind: HomeRelay, Name: "c01-b", Outcome: c.relays}, {Kind: HomeRelay, Name: "c01-c", Outcome: c.relays}},
-			Newest: &roster.Bundle{Roster: &roster.Roster{}},
-			Status: localapi.Status{CanSend: true, Connected: c.connected},
-		}
-		if got := e.Findings(); len(got) != 1 || got[0].Code != "old_program" || !strings.Contains(got[0].Advice, c.advice) {
-			t.Errorf("%s: %v", c.name, got)
-		}
-	}
-}

@@ -49,7 +49,7 @@ type StoredFile struct {
 // draftLife is how long a file that no send has taken is kept.
 const draftLife = time.Hour
 
-// sendIDHeader names the send that a file is for. It is no parameter, since a running 2.0.0 would refuse the file.
+// sendIDHeader names the send that a file is for.
 const sendIDHeader = "Send-Id"
 
 // drafts are the files that wait, by token. One that a call is using is not among them.

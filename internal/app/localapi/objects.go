@@ -137,7 +137,8 @@ type Status struct {
 	Expires       time.Time `json:"expires"`
 	CanSend       bool      `json:"can_send"`
 	Mismatch      bool      `json:"mismatch,omitempty"` // the relays speak no version that it does
-	Protocol      int       `json:"protocol"`           // the newest version that the program speaks; releases before 3 leave it out
+	Release       string    `json:"release"`            // of the program; those up to 4.0.0 leave it out
+	Protocol      int       `json:"protocol"`           // the newest version that the program speaks
 	Format        int       `json:"format"`             // of the folder; releases up to 3.0.0 leave it out
 	Cause         string    `json:"cause,omitempty"`
 	Cell          string    `json:"cell"`
@@ -196,7 +197,7 @@ func StatusOf(s device.Status) Status {
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp), Pouches: Pouches(s.Pouches),
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
-		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Protocol: wire.NewestProtocol, Format: rows.Format, Mismatch: s.Mismatch,
+		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Release: wire.Release, Protocol: wire.NewestProtocol, Format: rows.Format, Mismatch: s.Mismatch,
 	}
 }
 

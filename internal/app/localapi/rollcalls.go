@@ -102,7 +102,7 @@ type Audience struct {
 
 // Question starts a roll call, or adds people to one.
 type Question struct {
-	Text string `json:"text,omitempty"` // a running 3.0.0 refuses a reminder that has one
+	Text string `json:"text,omitempty"`
 	Audience
 }
 
@@ -284,8 +284,7 @@ func (s *server) rollCallEvent(id string) (Event, error) {
 	return Event{Event: "rollcall", RollCall: new(rollCallOf(r))}, err
 }
 
-// ChangeRollCall makes a call that is safe to repeat under a key of letters and digits. That goes in a header, since a
-// running 3.0.0 would refuse an answer with an id.
+// ChangeRollCall makes a call that is safe to repeat under a key of letters and digits.
 func (c *Client) ChangeRollCall(ctx context.Context, path, key string, body []byte) (changed RollCall, err error) {
 	response, err := c.callWith(ctx, http.MethodPost, path, http.Header{sendIDHeader: {key}}, bytes.NewReader(body))
 	if err != nil {

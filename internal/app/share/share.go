@@ -157,22 +157,6 @@ func Client() *localapi.Client { return localapi.NewClient(sockets()...) }
 // A holder is silent while it opens, upgrades or closes the folder, which on a busy disk can take any time.
 // So a Daemon, which nobody may be there to start again, waits for as long as that lasts, and needs a log to say so.
 func Attach(ctx context.Context, need Need, options device.Options) (*Hold, error) {
-	return attach(ctx, need, options, hold)
-}
-
-// leaveAlone takes the place of hold for a folder that an earlier release had open. That may only be restarting,
-// and opening the folder would upgrade it for good, ahead of its relays.
-func leaveAlone(Need, device.Options) (*Hold, error) { return nil, device.ErrInUse }
-
-// holderSpeaksProtocol reports whether the program that has the folder open speaks today's protocol.
-func holderSpeaksProtocol(ctx context.Context) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	status, err := localapi.One[localapi.Status](ctx, Client(), http.MethodGet, "/v1/status", nil)
-	return err == nil && status.Protocol > 0, err
-}
-
-func attach(ctx context.Context, need Need, options device.Options, hold func(Need, device.Options) (*Hold, error)) (*Hold, error) {
 	client := Client()
 	for silentSince := time.Now(); ctx.Err() == nil; time.Sleep(poll) {
 		// Opening comes first, so that only a folder in use makes us trust its socket.
@@ -202,6 +186,18 @@ func attach(ctx context.Context, need Need, options device.Options, hold func(Ne
 	return nil, ctx.Err()
 }
 
+// ErrTooOld refuses a holder whose calls differ from today's in ways that would give wrong answers.
+var ErrTooOld = errors.New("release 3.0.0 or an earlier one runs this device, and this release cannot work through it: stop it, and start this release in its place")
+
+// CheckRelease returns ErrTooOld unless the holder is of release 4.0.0 or later. That one names no release, but was the first to give its format.
+func CheckRelease(ctx context.Context, client *localapi.Client) error {
+	status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+	if err == nil && status.Format == 0 {
+		return ErrTooOld
+	}
+	return err
+}
+
 // claim tells the holder of a need, and returns the need that it serves.
 func claim(ctx context.Context, client *localapi.Client, need Need) (Need, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -211,25 +207,19 @@ func claim(ctx context.Context, client *localapi.Client, need Need) (Need, error
 
 // Use calls work with a client of the device, and again whenever a change of holder breaks it.
 func Use(ctx context.Context, need Need, options device.Options, work func(*localapi.Client) error) error {
-	heldByOld, repairs := false, 0
+	repairs := 0
 	for steady := time.Now(); ; {
-		open := hold
-		if heldByOld {
-			open = leaveAlone
-		}
-		h, err := attach(ctx, need, options, open)
-		if heldByOld && errors.Is(err, errSilentHolder) {
-			return errors.New("the old program that had this device open has stopped: start it again")
-		} else if err != nil {
+		h, err := Attach(ctx, need, options)
+		if err != nil {
 			return err
 		}
-		if h == nil {
-			if upgraded, err := holderSpeaksProtocol(ctx); err == nil {
-				heldByOld = !upgraded
-			}
-		}
 		began := time.Now()
-		err = work(Client())
+		if h == nil {
+			err = CheckRelease(ctx, Client())
+		}
+		if err == nil {
+			err = work(Client())
+		}
 		if time.Since(began) > time.Second {
 			steady = time.Now()
 		}

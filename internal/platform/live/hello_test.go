@@ -120,6 +120,8 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 		mismatch       host.Mismatch
 	}{
 		{want: wire.NewestProtocol},
+		{caller: versions{3, 3}, want: 3}, // release 4.0.0
+		{server: versions{3, 3}, want: 3},
 		{caller: versions{2, 2}, server: versions{2, 3}, want: 2},
 		{caller: versions{2, 200}, server: versions{3, 4}, want: 4},
 		{caller: versions{2, 2}, mismatch: host.PeerTooNew},
