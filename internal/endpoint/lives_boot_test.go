@@ -131,3 +131,64 @@ func TestTimeOffCountsThoughTheRelaysHadBeenFast(t *testing.T) {
 	to.Start()
 	n.Never("it is shown", minute, func() bool { return len(to.Endpoint.Inbox(0, 9)) > 0 })
 }
+
+func TestRelaysSaveALifeFromAFastClockThatIsThenReset(t *testing.T) {
+	rebootAfterAFastClock(t, -60*day)
+}
+
+func TestRelaysSaveALifeFromAFastClockThatIsThenRight(t *testing.T) { rebootAfterAFastClock(t, 0) }
+
+// rebootAfterAFastClock boots a device offline with a fast clock, and then online with the given skew.
+func rebootAfterAFastClock(t *testing.T, skew time.Duration) {
+	n, from, to := timed(t, day)
+	deliverTimed(n, from, to)
+	cut := n.Confine(to)
+	boot(to, 2*day)
+	n.Run(10 * second)
+	cut.Heal()
+	boot(to, skew)
+	n.Run(5 * minute)
+	reached := len(to.Status().Connected)
+	// With a right clock, a message that was only hidden is shown again.
+	boot(to, 0)
+	if n.Run(minute); copiesLeft(from, to) != 2 {
+		t.Fatalf("a message with most of its life left is erased, though the device reached %d relays", reached)
+	}
+}
+
+func TestTheTimeOffStillCountsAfterAFastClockAndAResetOne(t *testing.T) {
+	n, from, to := timed(t, time.Hour)
+	deliverTimed(n, from, to)
+	cut := n.Confine(to)
+	boot(to, 2*day)
+	n.Run(10 * second)
+	to.CutPower()
+	cut.Heal()
+	n.Skip(2 * time.Hour)
+	boot(to, -60*day)
+	n.Run(5 * minute)
+	to.Skew = 0
+	n.Await("the message to go", 3*minute, func() bool { return storedMessages(to) == 0 })
+}
+
+// While the clock is reset, the device takes its error from a time that is itself a little behind.
+func TestACorrectionOfTheClockTakesNoSecondsFromALife(t *testing.T) {
+	for off := second; off < 5*second; off += second {
+		n, from, to := timed(t, time.Hour)
+		boot(to, -50*365*day)
+		began := n.Elapsed()
+		deliverTimed(n, from, to)
+		shown := to.Endpoint.Inbox(0, 1)[0].Expires.Sub(to.Wall()) + n.Elapsed() - began
+		cut := n.Confine(to)
+		to.CutPower()
+		n.Run(off)
+		to.Start()
+		n.Run(second)
+		cut.Heal()
+		boot(to, 0)
+		n.Run(sim.Soon)
+		if early := shown - (to.Endpoint.Inbox(0, 1)[0].Expires.Sub(to.Wall()) + n.Elapsed() - began); early > second {
+			t.Errorf("after %v off, the life ends %v early", off, early)
+		}
+	}
+}

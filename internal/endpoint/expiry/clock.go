@@ -51,6 +51,7 @@ func (c *clock) advance(r host.Reading, rosterTime time.Time) {
 	case lag == 0:
 		// If the wall clock was off, it may have been put right meanwhile, by as much.
 		c.claim.add(max(r.Wall.Sub(c.wall.Add(c.lag)), 0), wasOwed)
+		c.claim.rough = c.claim.rough || c.lag != 0
 	case r.Wall.Sub(c.wall) < longestOff:
 		c.claim.add(max(r.Wall.Sub(c.wall), 0), wasOwed)
 	}

@@ -19,11 +19,15 @@ type claim struct {
 	off     time.Duration
 	belated time.Duration // the part of that which came after the clock had been read without it
 	unheard time.Duration // how long the device has tried to hear the time while it hid a message
+	rough   bool          // it spans a correction of the wall clock, whose size is only an estimate
 }
 
 func (c *claim) Code(coder *wire.Coder) {
 	for _, d := range []*time.Duration{&c.off, &c.belated, &c.unheard} {
 		coder.Count((*int64)(d))
+	}
+	if coder.More() {
+		coder.Flags(&c.rough)
 	}
 }
 
@@ -95,23 +99,24 @@ func (s *Schedule) relaysTime() (time.Time, bool) {
 func (s *Schedule) settleClaim() bool {
 	agreed, known := s.relaysTime()
 	c, now := &s.clock, s.Now()
-	if !known || c.owed {
+	if !known || c.owed && c.claim.off == 0 {
 		return false
 	}
 	claimed, excess := c.claim, c.told.Add(c.claim.off).Sub(agreed)
 	if c.told.Sub(agreed) > tolerance { // the relays' earlier word was wrong, so only the wall clock can be judged
 		excess = c.wall.Sub(agreed)
 	}
+	toldBefore := c.told
 	c.told, c.claim = agreed, claim{}
 	// The stored clock must learn the time once in each boot, even if the wall clock has claimed nothing.
 	if claimed.off == 0 && (s.heardTime || s.env.Store.Get(clockRow) == nil) {
 		return false
 	}
 	s.heardTime = true
-	if excess < answerDelay {
+	if excess < answerDelay && !claimed.rough {
 		excess = 0
 	} else {
-		excess += answerDelay // the relays are then the only witness
+		excess = max(excess+answerDelay, 0) // the relays are then the only witness
 	}
 	counted, mustStore := max(claimed.off-excess, 0), s.env.Store.Room() > clockRoom
 	for _, e := range s.entries(func(e entry) bool { return e.running && (e.spared > 0 || !e.end(now).After(now.Add(claimed.off))) }) {
@@ -126,6 +131,9 @@ func (s *Schedule) settleClaim() bool {
 		}
 	}
 	c.now, c.belated = c.now.Add(counted), c.belated+min(claimed.belated, counted)
+	if c.owed { // the last time off may yet be claimed, from a wall clock that was fast by all that did not count
+		c.told, c.wall = toldBefore.Add(counted), c.wall.Add(counted-claimed.off)
+	}
 	if mustStore {
 		record.Put(s.env.Store, clockRow, c)
 	}
