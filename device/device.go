@@ -112,7 +112,7 @@ type Device struct {
 // open once at a time: otherwise the error is ErrInUse.
 func Open(dir string, o Options) (*Device, error) { return OpenWith(dir, o, seam.Seams{}) }
 
-// OpenWith is Open for this module's lab and tests, which alone can name its last argument.
+// OpenWith is Open for this module's web app, lab and tests, which alone can name its last argument.
 func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
@@ -137,7 +137,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	d := &Device{started: make(chan struct{}), files: parts.Files, log: log, opened: time.Now(), offline: o.Offline, waiters: make(map[uint64][]*listener)}
 	d.neighbours = newNeighbours(d, parts.Identity.Name)
 	d.proxy = egress.Config{Proxy: o.Proxy, Dial: o.Dial}.ChosenProxy()
-	config := live.Config{Key: parts.Identity.Key, Dial: o.Dial, Sockets: s.Sockets, Proxy: o.Proxy, Clock: s.Clock, Layer: s.Layer, Log: o.Log}
+	config := live.Config{Key: parts.Identity.Key, Dial: o.Dial, Sockets: s.Sockets, Web: s.Web, Proxy: o.Proxy, Clock: s.Clock, Layer: s.Layer, Log: o.Log}
 	if d.files != nil {
 		config.AddressFile, config.AddressCipher = d.files.AddressFile(), d.files
 	}

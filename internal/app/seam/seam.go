@@ -1,9 +1,10 @@
-// Package seam holds the parts of a device that the lab and tests may swap. It is internal so
-// that no app can give a device another clock or another trust store.
+// Package seam holds the parts of a device that another host, the lab and tests may swap. It is
+// internal so that no app can give a device another clock or another trust store.
 package seam
 
 import (
 	"net"
+	"net/http"
 
 	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/endpoint"
@@ -22,6 +23,8 @@ type Seams struct {
 	Clock   func() host.Reading
 	Layer   host.Layer
 	Sockets egress.DialFunc
+	// Web asks mirrors, on a host that has no TCP.
+	Web http.RoundTripper
 
 	// Verifier lets the devices of one process share the work of reading a roster.
 	Verifier trust.Verifier

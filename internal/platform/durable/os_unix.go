@@ -14,17 +14,6 @@ import (
 // ErrOtherVolume is how a rename between two volumes fails.
 const ErrOtherVolume = syscall.EXDEV
 
-// SyncDir makes the creation, renaming and removal of a directory's files durable.
-func SyncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-func syncName(path string) error { return SyncDir(filepath.Dir(path)) }
-
 type flocks []*os.File
 
 // Close unlocks first. A child that is being started holds a copy of the file until it has

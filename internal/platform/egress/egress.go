@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type Config struct {
 	Dial DialFunc
 	// Sockets replaces only the system's sockets and routes, for the lab. The dialer chooses addresses and limits as it does without it.
 	Sockets DialFunc
+	// Web replaces the dialer's own client of web servers, on a host that has no TCP.
+	Web http.RoundTripper
 	// Lookup replaces the system's name server, for tests.
 	Lookup LookupFunc
 	// File keeps what the dialer has learnt about addresses for its next start.

@@ -81,6 +81,9 @@ func (w *Web) HangUp() {
 
 // RoundTrip makes a request once more if it fails on a connection that was kept.
 func (w *Web) RoundTrip(request *http.Request) (*http.Response, error) {
+	if hosts := w.dialer.config.Web; hosts != nil {
+		return hosts.RoundTrip(request)
+	}
 	w.findWays(request.Context(), request.URL)
 	response, kept, err := w.ask(request)
 	if err != nil && kept && request.Body == nil && request.Context().Err() == nil {

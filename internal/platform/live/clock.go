@@ -2,13 +2,10 @@ package live
 
 import (
 	"crypto/rand"
-	"sync"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 )
-
-var bootID = sync.OnceValue(readBootID)
 
 // SystemClock reads this machine's clocks.
 func SystemClock() host.Reading {

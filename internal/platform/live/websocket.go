@@ -22,19 +22,6 @@ var ErrWebServer = errors.New("a web server answers in the relay's place")
 
 const maxHeaderBytes = 16 << 10
 
-// dialWebSocket returns the socket of a WebSocket that it opens on an HTTPS session.
-func dialWebSocket(ctx context.Context, web session, address string) (*socket, error) {
-	client := &http.Client{
-		Transport:     oneExchange{&frameGuard{Conn: stream{web.socket, web.tls}}},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-	ws, _, err := websocket.Dial(ctx, "https://"+strings.TrimSuffix(address, ":443")+"/", &websocket.DialOptions{HTTPClient: client})
-	if err != nil {
-		return nil, err
-	}
-	return inside(ws, web.socket), nil
-}
-
 func inside(ws *websocket.Conn, carrier *socket) *socket {
 	conn := egress.Carried{Conn: websocket.NetConn(context.Background(), ws, websocket.MessageBinary), Carrier: carrier}
 	s := newSocket(conn, new(counters), new(account)) // the carrier counts the bytes
@@ -44,26 +31,6 @@ func inside(ws *websocket.Conn, carrier *socket) *socket {
 		ws.CloseNow() // or its memory is never freed
 	}()
 	return s
-}
-
-// oneExchange is an http.RoundTripper on a connection that is already open.
-type oneExchange struct{ conn *frameGuard }
-
-func (e oneExchange) RoundTrip(request *http.Request) (*http.Response, error) {
-	if err := request.Write(e.conn); err != nil {
-		return nil, err
-	}
-	// We speak first inside the WebSocket, so the buffer swallows nothing.
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(e.conn.Conn, maxHeaderBytes)), request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusSwitchingProtocols {
-		response.Body = e.conn
-	} else {
-		response.Body = http.NoBody
-	}
-	return response, nil
 }
 
 var errNoWebSocket = errors.New("the caller asked for no WebSocket")

@@ -1,3 +1,5 @@
+//go:build !js
+
 // Package boltfile reads the bbolt files in which the first release kept a device's mail and an
 // enroller's ledger, so that they can be converted.
 package boltfile
@@ -49,12 +51,6 @@ func Is(path string) (bool, error) {
 		}
 	}
 	return false, unread
-}
-
-// Losses are the rows that damage has kept from being copied.
-type Losses struct {
-	Keys    [][]byte
-	Unnamed bool // there are others
 }
 
 // Copy commits every sound row of a file to a backend. It does not change the file.

@@ -1,0 +1,7 @@
+//go:build !js
+
+package live
+
+import "sync"
+
+var bootID = sync.OnceValue(readBootID)
