@@ -17,7 +17,7 @@ func (r *Roster) Changes(old *Roster) []string {
 	return changes
 }
 
-// SameMembers reports whether both rosters have the same mirrors, enrollers, cells, seats and former spares.
+// SameMembers reports whether both rosters have the same mirrors, web addresses, enrollers, cells, seats and former spares.
 func (r *Roster) SameMembers(other *Roster) bool { return slices.Equal(r.facts(), other.facts()) }
 
 func missing(mark string, facts, from []string) (marked []string) {
@@ -36,6 +36,9 @@ func missing(mark string, facts, from []string) (marked []string) {
 func (r *Roster) facts() (facts []string) {
 	for _, mirror := range r.Mirrors {
 		facts = append(facts, "mirror "+mirror)
+	}
+	for keyword, url := range r.Web.lines() {
+		facts = append(facts, keyword+" "+url)
 	}
 	for _, key := range r.Enrollers {
 		facts = append(facts, "enroller "+key.String())

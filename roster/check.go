@@ -36,6 +36,7 @@ func (r *Roster) check(under *Record, checked *Roster) error {
 		checkCount("former spares", len(r.FormerSpares), MaxFormerSpares),
 		checkCount("changes", len(r.Lineage), MaxLineage),
 		checkURLs("mirrors", r.Mirrors, MaxMirrors),
+		r.Web.check(),
 		r.checkMembers(under, checked),
 	)
 }

@@ -50,6 +50,7 @@ type Roster struct {
 	Cells            []Cell
 	Removed          []Removed
 	Mirrors          []string
+	Web              Web
 	Enrollers        []Key
 	RetiredEnrollers []Key
 	// Keys that earlier rosters listed and this one does not, oldest first. They keep an old plan
@@ -97,6 +98,9 @@ func (r *Roster) text(record [32]byte) []byte {
 	l.add("expires", formatTime(r.Expires))
 	for _, mirror := range r.Mirrors {
 		l.add("mirror", mirror)
+	}
+	for keyword, url := range r.Web.lines() {
+		l.add(keyword, url)
 	}
 	for _, key := range r.Enrollers {
 		l.add("enroller", key.String())
@@ -162,6 +166,10 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			r.Expires = v.time()
 		case "mirror":
 			r.Mirrors = append(r.Mirrors, v.rest)
+		case "certificate-authority":
+			r.Web.Authority = v.rest
+		case "site":
+			r.Web.Site = v.rest
 		case "enroller":
 			r.Enrollers = append(r.Enrollers, v.checked("key"))
 		case "retired-enroller":

@@ -14,6 +14,7 @@ type commands struct {
 	Renew   renewCommand   `cmd:"" help:"Sign the last roster again, with a new expiry."`
 	Burn    burnCommand    `cmd:"" help:"Replace relays, or a whole cell."`
 	Spare   spareCommand   `cmd:"" help:"Add spares, which wait to replace burned relays, or list them."`
+	Site    siteCommand    `cmd:"" help:"Sign a release of the web app, and write the static site that serves it."`
 	Show    showCommand    `cmd:"" help:"Verify a roster file and print what it says."`
 	CatchUp catchUpCommand `cmd:"" help:"Bring a signer that was restored from a backup up to the newest published roster."`
 	Succeed succeedCommand `cmd:"" help:"Replace a lost, stolen or old root key."`
@@ -30,5 +31,5 @@ type folder struct {
 func main() {
 	description := "Signs the rosters of a Driftwood network. Run it on a machine that is offline.\n\n" +
 		cli.Example("driftwood-root burn --dir root c01-b --out v48.roster")
-	cli.Main("driftwood-root", description, new(commands), kong.Vars{"dir": cli.DefaultDir("driftwood-root")})
+	cli.Main("driftwood-root", description, new(commands), kong.Vars{"dir": cli.DefaultDir("driftwood-root"), "app": packagedApp})
 }

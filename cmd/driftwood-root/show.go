@@ -62,6 +62,7 @@ func showJSON(b *roster.Bundle) error {
 		"network": r.Network, "fingerprint": b.Fingerprint(), "version": r.Version, "sum": fmt.Sprintf("%x", b.Sum()),
 		"issued": r.Issued, "expires": r.Expires, "clock_epoch": r.ClockEpoch,
 		"cells": r.Cells, "removed": list(r.Removed), "mirrors": list(r.Mirrors),
+		"certificate_authority": r.Web.Authority, "site": r.Web.Site,
 		"enrollers": list(r.Enrollers), "retired_enrollers": list(r.RetiredEnrollers),
 		"former_enrollers": list(r.FormerEnrollers), "former_relays": list(r.FormerRelays),
 		"generation": head.Generation, "root": head.Root, "threshold": head.Threshold, "successors": head.Successors,
@@ -84,6 +85,12 @@ func showText(b *roster.Bundle) error {
 	fmt.Fprintf(w, "  clock epoch\t%d\n", r.ClockEpoch)
 	for _, mirror := range r.Mirrors {
 		fmt.Fprintf(w, "  mirror\t%s\n", mirror)
+	}
+	if r.Web.Authority != "" {
+		fmt.Fprintf(w, "  certificate authority\t%s\n", r.Web.Authority)
+	}
+	if r.Web.Site != "" {
+		fmt.Fprintf(w, "  site\t%s\n", r.Web.Site)
 	}
 	for _, key := range r.Enrollers {
 		fmt.Fprintf(w, "  enroller\t%s\n", key)

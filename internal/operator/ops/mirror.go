@@ -98,6 +98,10 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (m *Mirror) send(w http.ResponseWriter, r *http.Request) {
+	// A roster is public, so any site's page may read it. Other devices are spared the header's bytes.
+	if r.Header.Get("Origin") != "" {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+	}
 	if m.Withholding() {
 		http.Error(w, "This mirror has lost its roster. Publish the live one again.", http.StatusServiceUnavailable)
 		return
@@ -118,7 +122,7 @@ func (m *Mirror) send(w http.ResponseWriter, r *http.Request) {
 	header.Set("Content-Type", "text/plain; charset=utf-8")
 	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("Cache-Control", "no-cache")
-	header.Set("Vary", "Accept-Encoding")
+	header.Set("Vary", "Accept-Encoding, Origin")
 	w.Write(body)
 }
 

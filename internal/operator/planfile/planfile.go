@@ -24,6 +24,8 @@ type Plan struct {
 	// network has changed since.
 	BasedOn          uint64       `toml:"based_on"`
 	Mirrors          []string     `toml:"mirrors"`
+	Authority        string       `toml:"certificate_authority"` // see roster.Web
+	Site             string       `toml:"site"`
 	Enrollers        []roster.Key `toml:"enrollers"`
 	RetiredEnrollers []roster.Key `toml:"retired_enrollers"`
 	Cells            []Cell       `toml:"cell"`
@@ -40,7 +42,7 @@ type Cell struct {
 // Of returns the plan that a roster carries out.
 func Of(r *roster.Roster) Plan {
 	c := r.Clone()
-	p := Plan{BasedOn: c.Version, Mirrors: c.Mirrors, Enrollers: c.Enrollers, RetiredEnrollers: c.RetiredEnrollers}
+	p := Plan{BasedOn: c.Version, Mirrors: c.Mirrors, Authority: c.Web.Authority, Site: c.Web.Site, Enrollers: c.Enrollers, RetiredEnrollers: c.RetiredEnrollers}
 	for _, cell := range c.Cells {
 		p.Cells = append(p.Cells, Cell{Name: cell.Name, Relays: cell.Relays[:]})
 	}
@@ -57,6 +59,7 @@ func Parse(data []byte) (Plan, error) {
 		return Plan{}, errors.New("the plan has no [[cell]]")
 	}
 	trim(p.Mirrors)
+	p.Authority, p.Site = strings.TrimSpace(p.Authority), roster.TidySite(p.Site)
 	for i := range p.Spares {
 		if err := tidy(&p.Spares[i]); err != nil {
 			return Plan{}, fmt.Errorf("spare number %d: %w", i+1, err)
@@ -155,6 +158,12 @@ func (p Plan) String() string {
 		fmt.Fprintf(&out, "based_on = %d\n", p.BasedOn)
 	}
 	fmt.Fprintf(&out, "mirrors = %s\nenrollers = %s\nretired_enrollers = %s\n", array(p.Mirrors), array(p.Enrollers), array(p.RetiredEnrollers))
+	if p.Authority != "" {
+		fmt.Fprintf(&out, "certificate_authority = %q\n", p.Authority)
+	}
+	if p.Site != "" {
+		fmt.Fprintf(&out, "site = %q\n", p.Site)
+	}
 	if len(p.Spares) > 0 {
 		fmt.Fprintf(&out, "spares = %s\n", relayArray(p.Spares))
 	}

@@ -78,6 +78,7 @@ func cautions(old, next *roster.Roster) (warnings []string) {
 	if next.Expires.Before(old.Expires) && !old.Issued.After(next.Issued.Add(roster.ClockSlack)) {
 		warn("This roster expires sooner than version %d, which runs until %s.", old.Version, date(old.Expires))
 	}
+	warnings = append(warnings, webCautions(old.Web, next.Web)...)
 	users := make(map[string]string)
 	for _, cell := range next.Cells {
 		for _, relay := range cell.Relays {

@@ -125,6 +125,7 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	draft := &Draft{Roster: roster.Roster{
 		Network: d.head.Network, Version: d.nextVersion(), ClockEpoch: last.ClockEpoch,
 		Mirrors: plan.Mirrors, Enrollers: plan.Enrollers, RetiredEnrollers: plan.RetiredEnrollers, FormerSpares: d.formerSpares(),
+		Web: roster.Web{Authority: plan.Authority, Site: plan.Site},
 	}}
 	next := &draft.Roster
 	if err := d.date(draft, t); err != nil {
@@ -155,6 +156,9 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	d.noteLoggedKeys(next)
 	next.NoteLineage(last)
 	if err := d.checkSpares(next, plan.Spares); err != nil {
+		return nil, err
+	}
+	if err := d.checkSite(next); err != nil {
 		return nil, err
 	}
 	draft.Changes = next.Changes(last)

@@ -118,6 +118,8 @@ func (d *drafter) checkSpares(r *roster.Roster, spares []roster.Relay) error {
 		switch {
 		case seated || listed[spare.Key] != 0 || r.Unseated(spare.Key):
 			return fmt.Errorf("the key of spare %s is or was in a roster: make a new one with 'driftwood-relay init' in an empty folder", spare.Name)
+		case slices.ContainsFunc(spare.Addresses, r.Web.SharesHost):
+			return siteShared(r, "spare "+spare.Name)
 		case hasSeat(r, spare.Name):
 			return fmt.Errorf("spare %s has the name of a seated relay: give it one of its own", spare.Name)
 		case slices.Contains(keys[:i], spare.Key) || slices.ContainsFunc(spares[:i], named(spare.Name)):
