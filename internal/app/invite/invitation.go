@@ -23,6 +23,9 @@ const (
 	MaxText = 16 << 10
 
 	format = 1
+	// webFormat is that of an invitation for the web app. It has the same fields, and programs of 4.0.0 refuse it.
+	webFormat = 2
+
 	prefix = "DRIFTWOOD:"
 )
 
@@ -33,11 +36,40 @@ type Invitation struct {
 	Fingerprint string    // the network's
 	Expires     time.Time // for the user to see: the enroller's clock decides
 	Addresses   []string  // of a few relays
+	// Web says that it is for the web app alone. The desk then knows that the app's site can take the device over.
+	Web bool
+	// Site makes the Text a link to the web app. It is not read back.
+	Site string
+}
+
+// Why an invitation is not for this device.
+var (
+	ErrNotForWeb  = errors.New("this invitation is for the driftwood program, and not for the web app: ask the operator for one that is a link")
+	ErrOnlyForWeb = errors.New("this invitation is for the web app: open its link in a browser, or ask the operator for one that is made without --web")
+)
+
+// CheckHost refuses an invitation of the other kind.
+func (inv *Invitation) CheckHost(browser bool) error {
+	switch {
+	case browser && !inv.Web:
+		return ErrNotForWeb
+	case inv.Web && !browser:
+		return ErrOnlyForWeb
+	}
+	return nil
 }
 
 // Code lists the invitation's fields.
 func (inv *Invitation) Code(c *wire.Coder) {
-	codeFormat(c)
+	version := uint64(format)
+	if inv.Web {
+		version = webFormat
+	}
+	c.Uint(&version)
+	c.Require(version == format || version == webFormat)
+	if version == webFormat && !inv.Web { // it is being read
+		inv.Web = true
+	}
 	c.Name(&inv.Name)
 	c.Fixed(inv.Secret[:])
 	c.Name(&inv.Fingerprint)
@@ -51,8 +83,13 @@ func codeFormat(c *wire.Coder) {
 	c.Require(version == format)
 }
 
-// Text is the invitation as one word, secret included.
-func (inv *Invitation) Text() string { return pasted.Word(prefix, inv) }
+// Text is the invitation as one word, secret included. In a link that follows the #, which a browser sends to no server.
+func (inv *Invitation) Text() string {
+	if inv.Site != "" {
+		return inv.Site + "/#" + pasted.Word(prefix, inv)
+	}
+	return pasted.Word(prefix, inv)
+}
 
 // Parse finds an invitation in a message.
 func Parse(message string) (*Invitation, error) {
