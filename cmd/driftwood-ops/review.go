@@ -18,7 +18,7 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// review stops a roster that would undo the live one, and asks before one that may cost mail.
+// review stops a roster that would undo the live one, shows how it differs from that, and asks before one that changes anything or may cost mail.
 func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *roster.Bundle) error {
 	own, err := c.seen().Last(next)
 	if err != nil {
@@ -67,6 +67,7 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 			review.Cautions = append(review.Cautions, "it replaces EVERY enroller, so no device can send or receive until driftwood-ops adopt --from has run")
 		}
 	}
+	changes := showChanges(review, next.Roster)
 	for _, undone := range review.Undone {
 		cli.Remarkf("Overriding version %d: %s.", live.Roster.Version, undone)
 	}
@@ -74,12 +75,31 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		cli.Remarkf("Warning: %s.", text.Safe(caution))
 	}
 	if len(review.Cautions) > 0 && c.asks() {
-		if err := cli.Confirm("Publish it all the same?"); err != nil {
-			return err
-		}
+		err = cli.Confirm("Publish it all the same?")
+	} else if changes && c.asks() {
+		err = cli.Confirm("Publish it?")
 	}
-	client.FormerMirrors = c.formerMirrors(next, own, review)
-	return nil
+	if err == nil {
+		client.FormerMirrors = c.formerMirrors(next, own, review)
+	}
+	return err
+}
+
+// showChanges reports whether there are any. The signer cannot know which of its earlier rosters were published, so only here is the list exact.
+func showChanges(review *ops.Review, next *roster.Roster) bool {
+	if review.Already {
+		cli.Remarkf("Roster %d is live already, so nothing changes. If you meant a new one, this is the wrong file.", next.Version)
+	}
+	if review.Live == nil {
+		return false
+	}
+	changes := next.Changes(review.Live.Roster)
+	if len(changes) == 0 {
+		cli.Remarkf("Roster %d only renews the live one, version %d.", next.Version, review.Live.Roster.Version)
+		return false
+	}
+	cli.Remarkf("Roster %d changes the live one, version %d:%s", next.Version, review.Live.Roster.Version, indented(changes))
+	return true
 }
 
 // formerMirrors lists those that devices which are behind may poll, and remembers the ones that next drops.

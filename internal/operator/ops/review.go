@@ -17,6 +17,7 @@ type Review struct {
 	// Live is the roster that it would replace. It is nil if none was found, or if the new one is
 	// published already.
 	Live     *roster.Bundle
+	Already  bool     // two relays of a cell hold the new one
 	Undone   []string // what would come back or vanish, because it was not signed after Live
 	Cautions []string // what is allowed, but may cost mail
 	// Unchecked is set if the network could not bear the roster out: too few showed the live one, or
@@ -44,7 +45,7 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 	case asNext.OtherNetwork() != nil:
 		return nil, asNext.OtherNetwork()
 	case asNext.witnessed(func(r RelayState) bool { return r.Current }):
-		return &Review{next: next, own: own, now: review.now}, nil
+		return &Review{Already: true, next: next, own: own, now: review.now}, nil
 	case own != nil && own.Sum() == next.Sum():
 		vouched = true // it was published from here before
 	}

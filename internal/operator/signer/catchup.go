@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // CatchUp returns a function that brings a restored folder up to a published roster, and what
-// that would change. The error is roster.ErrStale if the folder is not behind. With discard, a
+// that would change. The error is roster.ErrStale if the folder is not behind, and it then only notes that the roster is published. With discard, a
 // folder that is ahead goes back to that roster too, though its later versions stay spent.
 func (s *Signer) CatchUp(published *roster.Bundle, discard bool) (changes []string, apply func() error, err error) {
 	head := published.Head()
@@ -25,7 +26,7 @@ func (s *Signer) CatchUp(published *roster.Bundle, discard bool) (changes []stri
 		}
 		return nil, nil, fmt.Errorf("%w: an earlier root signed it", roster.ErrStale)
 	case !discard && s.knows(published):
-		return nil, nil, roster.ErrStale
+		return nil, nil, cmp.Or(s.log.notePublished(published.Roster.Version), roster.ErrStale)
 	}
 	changes = published.Roster.Changes(s.lastRoster())
 	vain, err := s.log.besides(published)
@@ -66,5 +67,5 @@ func (s *Signer) goOnFrom(published *roster.Bundle) (err error) {
 		return err
 	}
 	s.last = published
-	return nil
+	return s.log.notePublished(published.Roster.Version)
 }

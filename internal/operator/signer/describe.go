@@ -24,7 +24,11 @@ func (d *Draft) String() string {
 	for _, change := range d.Changes {
 		fmt.Fprintf(&out, "  %s\n", change)
 	}
-	if len(d.Changes) == 0 {
+	if len(d.Carried) > 0 {
+		out.WriteString("It includes these earlier changes, which this signer does not know to be published:\n")
+		fmt.Fprintf(&out, "  %s\n", strings.Join(d.Carried, "\n  "))
+		out.WriteString("If one was a mistake and is not published, stop, and run 'driftwood-root catch-up --discard' on the live roster.\n")
+	} else if len(d.Changes) == 0 {
 		out.WriteString("  Nothing else changes.\n")
 	}
 	for _, warning := range d.Warnings {

@@ -25,6 +25,7 @@ type Terms struct {
 type Draft struct {
 	Roster   roster.Roster
 	Changes  []string
+	Carried  []string // earlier rosters' changes, which may not be published
 	Warnings []string
 
 	spares []roster.Relay // to note when it is signed
@@ -161,7 +162,7 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	if err := d.checkSite(next); err != nil {
 		return nil, err
 	}
-	draft.Changes = next.Changes(last)
+	draft.Changes, draft.Carried = next.Changes(last), d.carried()
 	if err := d.planSpares(draft, plan.Spares); err != nil {
 		return nil, err
 	}
