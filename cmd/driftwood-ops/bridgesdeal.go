@@ -271,7 +271,7 @@ func (*bridgesRetireCommand) Help() string {
 		cli.Example("driftwood-ops bridges retire recipes.example.org --through office --dir desk --roster v48.roster")
 }
 
-func (c *bridgesRetireCommand) Run(ctx context.Context) error {
+func (c *bridgesRetireCommand) Run(ctx context.Context) (err error) {
 	d, err := c.openDealer(ctx)
 	if err != nil {
 		return err
@@ -290,8 +290,10 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was retired: %w", err)
 	}
-	d.ledger, err = d.witnesses().Update(ctx, func(*bridges.Ledger) error { return nil })
-	if err != nil {
+	d.ledger, err = d.witnesses().NoteRetirements(ctx)
+	if fewNoted := err; errors.Is(err, bridges.ErrFewNoted) {
+		defer func() { err = errors.Join(err, fewNoted) }() // those who have a seized bridge must not wait for a gate
+	} else if err != nil {
 		return fmt.Errorf("only this folder knows of the retirement, and nothing was dealt, so run this again: %w", err)
 	}
 	cli.Remarkf("Retired. The reserve has %s left.", count(len(d.ledger.Pool(bridges.Reserve)), "bridge"))

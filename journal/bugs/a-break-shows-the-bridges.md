@@ -1,6 +1,6 @@
 # A break or an overload shows a phone's bridges (K42, K26)
 
-**Open.** Found by [a second look at the ways](../ways.md).
+**A stated limit,** in [Bridges](../../docs/bridges.md). Found by [a second look at the ways](../ways.md).
 
 **Cause.** A phone cannot tell a block from a break that its system does not report, or from relays that have all stalled. It tries its bridges, and one of those calls can be the first packet to pass when the network is back.
 
@@ -17,6 +17,6 @@ an unanswered call. An independent test of links broke promise 3 with each lengt
 **Proof that it cannot end wholly.** Take two networks, in which a phone's every packet to a relay or a mirror is dropped from the same moment. In the first a censor does that, a bridge is open, and a burn is published.
 Promise 3 requires a first packet to a bridge at some time *t* within the minute. The second has a break that drops everything, and ends just before *t*. Up to *t* the phone has received the same in both, so it sends that packet in both.
 In the second it passes, on a network that blocks nothing. So no phone keeps promise 3 and also never calls a bridge on an open network. A stall of all relays is alike, beside a censor that lets connections open and then drops them.
-A call to a third party does not help, since the censor may drop that too. A design can only make the chance smaller, as the rounds did, so this stays a known issue.
+A call to a third party does not help, since the censor may drop that too. A design can only make the chance smaller, as the rounds did, so this is a limit.
 
-**Tests.** `bridges_break_test.go` in `internal/endpoint`. Still expected to fail: `TestKnownBridgesAreNotCalledAfterABreakThatIsNotReported` and `TestKnownBridgesAreNotCalledWhileTheRelaysStall`.
+**Tests.** `bridges_break_test.go` in `internal/endpoint`. `TestAStallOfAllRelaysIsTakenForABlock` holds the other side of the proof. It replaces two tests that asked for the impossible.

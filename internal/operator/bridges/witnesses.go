@@ -87,6 +87,23 @@ func (h hearing) checkEnough() error {
 	return nil
 }
 
+// ErrFewNoted means that a restored desk could still miss a retirement.
+var ErrFewNoted = errors.New("too few gates have noted the retirement, so a restored desk could deal the bridge again")
+
+// checkNoted fails unless the gates that have answered meet every half that a deal may go by. A backup may still count
+// gates that have gone out of use, so each of those counts as one that has not answered, as far as the others can make up for it.
+func (h hearing) checkNoted(l *Ledger) error {
+	var ever []Gate
+	for _, b := range l.Bridges {
+		ever = union(ever, b.Gates())
+	}
+	noted := slices.DeleteFunc(slices.Clone(h), func(one witness) bool { return one.err != nil })
+	if len(noted) < min(len(h), len(ever)/2+1) {
+		return fmt.Errorf("%w: start the silent gates, or move or retire their bridges, and run this again", ErrFewNoted)
+	}
+	return nil
+}
+
 func (w Witnesses) warnOf(h hearing) {
 	if _, err := h.silence(); err != nil {
 		w.Warn(err)
@@ -129,23 +146,37 @@ func (w Witnesses) Preview(ctx context.Context, l *Ledger) error {
 // Update is File.Update for deals. Half of the gates must have been heard before the change, and must have noted it afterwards.
 // Otherwise it fails, and no deal may leave.
 func (w Witnesses) Update(ctx context.Context, change func(*Ledger) error) (*Ledger, error) {
+	l, _, err := w.update(ctx, change)
+	return l, err
+}
+
+// NoteRetirements leaves the ledger's retirements with the gates. With ErrFewNoted it returns the ledger too, and deals may leave.
+func (w Witnesses) NoteRetirements(ctx context.Context) (*Ledger, error) {
+	l, h, err := w.update(ctx, func(*Ledger) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return l, h.checkNoted(l)
+}
+
+func (w Witnesses) update(ctx context.Context, change func(*Ledger) error) (*Ledger, hearing, error) {
 	_, h, err := w.catchUp(ctx)
 	if err == nil {
 		err = h.checkEnough()
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	l, err := w.File.Update(change)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	w.tell(ctx, h, l)
 	if err := h.checkEnough(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	w.warnOf(h)
-	return l, nil
+	return l, h, nil
 }
 
 // Add is Ledger.Add, with what the gates know of the bridge. It needs only the bridge's own gate, since it is how dead
