@@ -18,13 +18,21 @@ import (
 )
 
 func TestAnInvitationGoesOnlyByTheBridgesThatAFolderIsHeldTo(t *testing.T) {
+	for _, lost := range []string{"mail.db", "deal*"} {
+		t.Run(lost, func(t *testing.T) { joinAgainWithout(t, lost) })
+	}
+}
+
+func joinAgainWithout(t *testing.T, lost string) {
 	t.Parallel()
 	n, dir := dt.Start(t, 1), t.TempDir()
 	pass := n.Enrol(dt.Must(card.ParseRequest(dt.Must(device.Init(dir, "eve")))))[0]
 	only := deal.Deal{Serial: 1, Only: true, Bridges: []string{"https://127.0.0.1:1/secret"}}
 	link := dt.Must(only.Seal(n.Bundle.Roster.Network, n.Enroller, pass.Card, [32]byte{1})).Link()
 	dt.Check(device.JoinWith(dir, pass.Bytes(), n.Bundle.Fingerprint(), device.Options{BridgeLink: link}))
-	dt.Check(os.Remove(filepath.Join(dir, "mail.db")))
+	for _, path := range dt.Must(filepath.Glob(filepath.Join(dir, lost))) {
+		dt.Check(os.Remove(path))
+	}
 
 	var calls atomic.Int32
 	dial := func(_ context.Context, _, address string) (net.Conn, error) {

@@ -37,6 +37,11 @@ func (d *Device) Doctor(timeout int64) (*Diagnosis, error) {
 	evidence, err := doctor.Examine(context.Background(), doctor.Patient{
 		Roster: file, Proxy: d.device.Proxy(), NetworkChanged: d.device.NetworkChanged,
 		Import: func(roster []byte) { d.ImportRoster(roster) },
+		AskRelays: func(timeout time.Duration) ([]string, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			defer cancel()
+			return d.device.AskRelays(ctx)
+		},
 		Status: func() (localapi.Status, error) {
 			status, err := d.device.Status()
 			return localapi.StatusOf(status), err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"time"
 
@@ -69,6 +70,10 @@ func (c *doctorCommand) examine(ctx context.Context, client *localapi.Client) (d
 		Roster: file, Proxy: proxy.URL,
 		Status: func() (localapi.Status, error) {
 			return localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+		},
+		AskRelays: func(timeout time.Duration) ([]string, error) {
+			answering, err := localapi.One[localapi.Answering](ctx, client, http.MethodPost, "/v1/ask-relays?"+url.Values{"timeout": {timeout.String()}}.Encode(), nil)
+			return answering.Relays, err
 		},
 		NetworkChanged: func() { client.Stream(ctx, http.MethodPost, "/v1/network-changed", nil, nil) },
 		Import:         func(roster []byte) { client.Stream(ctx, http.MethodPost, "/v1/roster", roster, nil) },

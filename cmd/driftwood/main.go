@@ -97,7 +97,7 @@ func (f *folder) enter() error {
 // use runs work on the device, perhaps more than once.
 func (f *folder) use(ctx context.Context, need share.Need, work func(*localapi.Client) error) error {
 	if need == share.Network {
-		work = remarkingOnMismatch(ctx, work)
+		work = remarkingOnProxy(ctx, remarkingOnMismatch(ctx, work))
 	}
 	return f.unlocking(func(options device.Options) error { return share.Use(ctx, need, options, work) })
 }

@@ -58,14 +58,23 @@ func (f Folder) CheckNetwork(fingerprint string) error {
 	return nil
 }
 
-// Confinement reports whether the folder's deal lets the device use only some bridges. It needs no store.
+// Confinement reports whether the folder's deal lets the device use only some bridges.
 func (f Folder) Confinement(identity *card.Identity) (bridges []string, confined bool, err error) {
 	h, err := f.unlocked(nil)
 	if err != nil {
 		return nil, false, err
 	}
 	defer h.lock.Close()
-	return ways.Confinement(spareDeal{h.dealVault(identity)})
+	spare := spareDeal{h.dealVault(identity)}
+	if bridges, confined, err = ways.Confinement(spare, nil); confined || err != nil || !h.has(mailFile) {
+		return bridges, confined, err
+	}
+	mail, err := h.openMail()
+	if err != nil {
+		return nil, false, err
+	}
+	unread := withStore(mail, func(store host.Store) { bridges, confined, err = ways.Confinement(spare, store) })
+	return bridges, confined, errors.Join(err, unread, mail.Close())
 }
 
 // Create makes a joined, unprotected device in an empty folder, from keys that were made elsewhere.

@@ -8,11 +8,9 @@ import (
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
-func TestKnownADeadLinkOnABridgeIsNotCalledHealthy(t *testing.T) {
-	known.Bug(t, "On a bridge, `doctor` can call a dead link healthy", "nothing answers, and the device is called healthy")
+func TestADeadLinkOnABridgeIsNotCalledHealthy(t *testing.T) {
 	held := rosterWithAMirror()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(held.Roster.Issued)) // or the finding is a wrong clock
@@ -29,6 +27,10 @@ func TestKnownADeadLinkOnABridgeIsNotCalledHealthy(t *testing.T) {
 				}
 				return status, nil
 			},
+			AskRelays: func(timeout time.Duration) ([]string, error) {
+				time.Sleep(min(timeout, time.Until(listedUntil)))
+				return nil, nil
+			},
 			NetworkChanged: func() { listedUntil = time.Now() },
 		}, 15*time.Second)
 		if err != nil {
@@ -42,4 +44,13 @@ func TestKnownADeadLinkOnABridgeIsNotCalledHealthy(t *testing.T) {
 			t.Errorf("it found %+v", found)
 		}
 	})
+}
+
+func TestAServiceThatLacksTheShellsProxyIsNoFreeze(t *testing.T) {
+	held := rosterWithAMirror()
+	e := Evidence{Newest: held, Now: held.Roster.Issued, LacksProxy: true, Probes: []Probe{{Kind: OtherRelay, Outcome: Genuine}}}
+	e.Status.CutOff = true
+	if found := e.Findings()[0]; found.Code != "proxy" {
+		t.Errorf("it found %+v", found)
+	}
 }

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/app/localapi"
@@ -15,6 +16,7 @@ type Patient struct {
 	Proxy  string // that it connects through
 
 	Status         func() (localapi.Status, error)
+	AskRelays      func(timeout time.Duration) (answered []string, err error)
 	NetworkChanged func()
 	Import         func(roster []byte) // if this fails, the device has a newer one, or its status names the cause
 }
@@ -34,9 +36,18 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 		p.NetworkChanged() // ends any back-off
 	}
 
+	// No probe takes the device's way, so it asks by itself. If its links are dead it finds that out meanwhile, and tries others.
+	var answered []string
+	if e.indirect() && len(e.Status.Connected) > 0 {
+		if answered, err = p.AskRelays(3 * timeout); err != nil {
+			return e, err
+		}
+	}
+
 	// The probes must not go round the proxy of a daemon that was started from another shell.
-	out := egress.Default()
-	if p.Proxy != (egress.Config{}).ChosenProxy() {
+	out, shells := egress.Default(), egress.Config{}.ChosenProxy()
+	e.LacksProxy = p.Proxy == "" && shells != ""
+	if p.Proxy != "" && p.Proxy != shells {
 		out = egress.New(egress.Config{Proxy: p.Proxy})
 	}
 	e.Newest = bundle
@@ -63,6 +74,11 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	// A device that has only just started has yet to hear its camp.
 	for end := time.Now().Add(3 * time.Second); readStatus() == nil && e.isAloneInCamp() && time.Now().Before(end); {
 		time.Sleep(50 * time.Millisecond)
+	}
+	unheard := func(relay string) bool { return !slices.Contains(answered, relay) }
+	if err == nil && e.indirect() && slices.ContainsFunc(e.Status.Connected, unheard) {
+		answered, err = p.AskRelays(timeout)
+		e.Status.Connected = answered
 	}
 	e.Status.Camp.AwaitsOwners = e.Status.Camp.AwaitsOwners || nearby.AwaitsOwners
 	e.Status.Camp.AwaitsClocks = e.Status.Camp.AwaitsClocks || nearby.AwaitsClocks

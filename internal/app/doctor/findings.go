@@ -19,6 +19,8 @@ type Evidence struct {
 	Newest *roster.Bundle  // that the device or a probe had
 	Status localapi.Status // after the probes
 	Now    time.Time
+
+	LacksProxy bool // the probes went through a proxy, and the device has none
 }
 
 // A Finding is a problem and what to do about it.
@@ -166,6 +168,9 @@ func (e Evidence) path() *Finding {
 	const move = "Messages that do not show as saved are not safe yet. Try another network, or ask a colleague nearby to be your --neighbour. " + fetchRoster
 	proxy, byProxy := errors.AsType[*egress.ProxyError](e.failures())
 	switch {
+	case e.LacksProxy && relays > 0 && (len(e.Status.Connected) == 0 || e.Status.CutOff) && !e.Status.Revoked:
+		return &Finding{"proxy", "Relays answer through this shell's proxy, but the running device has no proxy, and does not get through.",
+			"Set HTTPS_PROXY where the device is started, and restart it. For its service, run 'systemctl --user edit driftwood', and add Environment=HTTPS_PROXY=URL under [Service]."}
 	case unreached && byProxy:
 		return &Finding{"proxy", "No relay can be reached through the " + proxy.Error() + ".",
 			"Check that the proxy runs and allows these connections, and check HTTPS_PROXY or ALL_PROXY. Nothing is sent round it."}

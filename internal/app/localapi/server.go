@@ -68,6 +68,7 @@ func Handler(d *device.Device) http.Handler {
 	mux.Handle("GET /v1/roster", route(s.exportRoster))
 	mux.Handle("POST /v1/roster", route(s.importRoster))
 	mux.Handle("GET /v1/proxy", route(func(c *call) error { return c.line(Proxy{d.Proxy()}) }))
+	mux.Handle("POST /v1/ask-relays", route(s.askRelays, "timeout"))
 	mux.Handle("POST /v1/network-changed", route(func(*call) error { d.NetworkChanged(); return nil }))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		newCall(w, r).fail(&Error{fmt.Sprintf("this device has no call %s %s: check the method and the path, or restart it after an upgrade", r.Method, r.URL.Path), "unknown_call", http.StatusNotFound})

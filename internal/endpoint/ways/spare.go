@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -71,12 +72,18 @@ func (s *Set) noteUnsaved(err error) {
 	}
 }
 
-// Confinement reads a spare copy for a caller that has no store. It reports whether the device may use only some bridges.
-func Confinement(spare host.Vault) (bridges []string, confined bool, err error) {
+// Confinement reports whether the device may use only some bridges, for a caller that does not run it. It is enough
+// that either copy says so. The store is nil if there is none.
+func Confinement(spare host.Vault, store host.Store) (bridges []string, confined bool, err error) {
 	var held heldDeal
 	value, err := spare.Load()
 	if value != nil {
 		err = wire.Unmarshal(value, &held)
+	}
+	if store != nil && !held.forbidsDirect() {
+		var row stored
+		record.Get(store, storedKey, &row)
+		held = row.heldDeal
 	}
 	return held.Bridges, held.forbidsDirect(), err
 }
