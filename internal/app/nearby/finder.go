@@ -132,8 +132,12 @@ func (f *finder) announceAt() time.Time {
 			size++
 		}
 	}
-	gap := leastGap + time.Duration(size)*time.Second/crowdRate
-	return slices.MaxFunc([]time.Time{f.owed.Add(time.Duration(f.chance * float64(gap))), f.announced.Add(gap)}, time.Time.Compare)
+	share := time.Duration(size) * time.Second / crowdRate
+	gap, rest := leastGap+share, leastGap+share
+	if f.greetings == 0 {
+		rest = max(leastGap, share) // with a whole gap of rest, answers would bunch at its end
+	}
+	return slices.MaxFunc([]time.Time{f.owed.Add(time.Duration(f.chance * float64(gap))), f.announced.Add(rest)}, time.Time.Compare)
 }
 
 func (f *finder) announce(now time.Time) {
