@@ -25,20 +25,24 @@ type (
 	// ValidFor only so long, and have a Key that makes Start safe to repeat.
 	Question = rollcall.Question
 	// RollCall has an ID, a Caller, the question's Text, perhaps a Team, when it Started and is ValidUntil, and the Clock
-	// that those are a TimeBy; its Phase, any ClosingText, how many were Asked, and any Hindrance to its answers.
+	// that those are a TimeBy; its Phase, any ClosingText, how many were Asked, any Hindrance to its answers, and whether it is PutAway.
 	//
 	// One that is Mine has Counts by PersonState, and how many more are Unknown because it was Recovered from its answers,
 	// perhaps with its TextCut, or Unconfirmed because none of them has its caller's signature. It says if LateHelp was asked
-	// for after its close, and if it is Uncounted: a lost store may have asked more people.
+	// for after its close, and if it is Uncounted: a lost store may have asked more people. Members who have joined
+	// its Team since are NotAsked, until RemindTeam.
 	//
 	// Any other has its caller's
 	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
 	// has Seen it, her Answers, and the Delivery of the last.
 	RollCall = rollcall.Call
+	// RollCallMark says of a message which Kind of part it is, and has its roll call's ID, Caller, Topic, Team, when that
+	// Started, and its State now.
+	RollCallMark = report.RollCallMark
 	// RollCallPhase says whether a roll call is over.
 	RollCallPhase = rollcall.Phase
 	// Person is a row of a caller's table: a Name and DisplayName, her State, the Answer that counts, all her Answers, any
-	// Doubt about those, whether she is Revoked or was Unasked, and any Reason why she is NotReached.
+	// Doubt about those, whether she is Revoked or was Unasked, any Reason why she is NotReached, and when her phone was last Checked.
 	Person = rollcall.Person
 	// PersonState is how one person stands in a roll call.
 	PersonState = rollcall.State
@@ -160,6 +164,10 @@ func (r RollCalls) named(call RollCall) RollCall {
 	if !call.Mine {
 		caller, _ := r.d.core.Contact(call.Caller)
 		call.DisplayName, call.DeskName = caller.DisplayName, caller.DeskName
+	} else if call.Team != "" && call.Phase == RollCallOpen {
+		if team, err := r.d.core.Teams().Find(call.Team); err == nil && team.State == Accepted {
+			call.NotAsked = r.d.rollCalls.Newcomers(call.ID, team.Everyone())
+		}
 	}
 	return call
 }
@@ -321,6 +329,12 @@ func (r RollCalls) withTeam(ctx context.Context, team string, write func() error
 // Close tells everyone who has a row that the roll call is over, perhaps with a text. Any who are Unknown need Remind.
 func (r RollCalls) Close(ctx context.Context, id, text string) (RollCall, error) {
 	return changeInTurn(ctx, r.d, nil, r.then(id, func() error { return r.d.rollCalls.Close(id, text) }))
+}
+
+// PutAway is for an app that keeps a roll call in sight while someone needs help, even after its end. It notes that the user,
+// whether she called or was asked, has dealt with that. The next call for help undoes it.
+func (r RollCalls) PutAway(ctx context.Context, id string) (RollCall, error) {
+	return change(ctx, r.d, r.then(id, func() error { return r.d.rollCalls.PutAway(id) }))
 }
 
 // Delete erases a roll call and its table from this device, but not its messages. Its caller must have ended it.

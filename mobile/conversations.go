@@ -51,17 +51,20 @@ type Message struct {
 	Incoming       *Incoming
 	Outgoing       *Outgoing
 	Body           []byte
-	Post           *Post // of one that this device sent to a team
+	Post           *Post         // of one that this device sent to a team
+	RollCall       *RollCallMark // or nil
 
 	// These describe what a reply answers, if the conversation still has it.
 	QuoteOrder           int64
 	QuoteFrom, QuoteText string
+	QuoteRollCall        *RollCallMark
 }
 
 func message(m device.Message) *Message {
 	shown := &Message{
 		Order: int64(m.Order), ConversationID: m.Conversation, Body: m.Body,
 		QuoteOrder: int64(m.Quote.Order), QuoteFrom: m.Quote.From, QuoteText: m.Quote.Text,
+		RollCall: rollCallMark(m.RollCall), QuoteRollCall: rollCallMark(m.Quote.RollCall),
 	}
 	if m.Incoming.Pos != 0 {
 		shown.Incoming = incoming(m.Incoming)

@@ -22,13 +22,15 @@ type RollCall struct {
 	ClosingText         string
 	Asked               int64
 	Mine                bool
+	PutAway             bool // it has ended, and the user has dealt with its calls for help so far
 
 	// If it is Mine, how many people are in each state, and how many have no row.
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
-	LateHelp                                                bool // someone has called for help since it was closed
-	TextCut                                                 bool // Text is only the start of the question
-	Uncounted                                               bool // a lost store may have asked more people than the counts have
-	Unconfirmed                                             bool // only other phones say that this device's name has asked it
+	LateHelp                                                bool   // someone has called for help since it was closed
+	TextCut                                                 bool   // Text is only the start of the question
+	Uncounted                                               bool   // a lost store may have asked more people than the counts have
+	Unconfirmed                                             bool   // only other phones say that this device's name has asked it
+	NotAsked                                                string // the names, with spaces between them, of those who have joined its team since
 
 	// Otherwise:
 	DisplayName, DeskName string // the caller's
@@ -55,7 +57,25 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked,
 		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: delivery,
 		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
+		PutAway: r.PutAway, NotAsked: strings.Join(r.NotAsked, " "),
 	}, nil
+}
+
+// A RollCallMark says which part of a roll call a message is. Show it with the message, since several can be open at once.
+type RollCallMark struct {
+	RollCallID     string
+	Kind           string // question, close, safe or help
+	State          string // of the roll call now: open, closed, expired or deleted
+	Caller, TeamID string
+	Topic          string // the start of the question
+	Started        int64
+}
+
+func rollCallMark(m device.RollCallMark) *RollCallMark {
+	if m.ID == "" {
+		return nil
+	}
+	return &RollCallMark{m.ID, m.Kind, m.State, m.Caller, m.Team, m.Topic, millis(m.Started)}
 }
 
 // An Answer is what someone has said in a roll call.
@@ -94,6 +114,7 @@ type Person struct {
 	Doubt             string // mail_lost, mail_waiting, new_phone, order_unknown, not_receiving or empty
 	Revoked, Unasked  bool
 	Reason            string // why she is not reached, if anything is known
+	Checked           int64  // when relays last confirmed that her phone has her name, or 0
 }
 
 // A PersonList is some rows.
@@ -159,7 +180,7 @@ func (r *RollCalls) People(rollCallID, state, match string, offset, limit int32)
 	people, err := r.calls.People(rollCallID, chosen)
 	list := new(PersonList)
 	for _, p := range people {
-		row := &Person{p.Name, p.DisplayName, p.DeskName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason}
+		row := &Person{p.Name, p.DisplayName, p.DeskName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason, millis(p.Checked)}
 		if p.Answer != nil {
 			row.Answer = answerList(*p.Answer).At(0)
 		}
@@ -191,6 +212,11 @@ func (r *RollCalls) Remind(rollCallID, names string) (*RollCall, error) {
 // RemindOf is Remind with all of the question, which adding people needs if the roll call is TextCut or Unconfirmed.
 func (r *RollCalls) RemindOf(rollCallID, question, names string) (*RollCall, error) {
 	return rollCall(r.calls.RemindWith(context.Background(), rollCallID, device.Reminder{Text: question, To: strings.Fields(text.Name(names))}))
+}
+
+// PutAway notes that the user has dealt with the calls for help of a roll call that has ended.
+func (r *RollCalls) PutAway(rollCallID string) (*RollCall, error) {
+	return rollCall(r.calls.PutAway(context.Background(), rollCallID))
 }
 
 // Close tells everyone that the roll call is over. The text may be empty.

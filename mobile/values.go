@@ -24,15 +24,16 @@ type Incoming struct {
 	OrderUnknown bool // mail that was sent before it may be missing, or may yet come
 	MayRepeat    bool // the device may have shown it before it was restored
 
-	Received    int64     // by this device's clock; 0 for what the first release stored
-	DisplayName string    // of its sender; a colleague may have chosen it, so show it only beside From
-	DeskName    string    // the same if the desk signed it, and otherwise empty
-	TeamID      string    // of the team that it was posted to
-	TeamState   string    // of that team
-	Unlisted    bool      // its sender is not on that team's list
-	ReplyTo     string    // the id of the message that it answers
-	Location    *Location // or nil
-	RollCallID  string    // of the roll call that it is part of
+	Received    int64         // by this device's clock; 0 for what the first release stored
+	DisplayName string        // of its sender; a colleague may have chosen it, so show it only beside From
+	DeskName    string        // the same if the desk signed it, and otherwise empty
+	TeamID      string        // of the team that it was posted to
+	TeamState   string        // of that team
+	Unlisted    bool          // its sender is not on that team's list
+	ReplyTo     string        // the id of the message that it answers
+	Location    *Location     // or nil
+	RollCallID  string        // of the roll call that it is part of
+	RollCall    *RollCallMark // or nil
 
 	Nearby        bool  // it came straight from a member of the camp
 	CardConfirmed int64 // when relays had then last confirmed its sender, or 0 for never
@@ -48,7 +49,7 @@ func incoming(m device.Incoming) *Incoming {
 		OrderUnknown: m.OrderUnknown, MayRepeat: m.MayRepeat,
 		Received: millis(m.Received), DisplayName: m.DisplayName, DeskName: m.DeskName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
 		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location), RollCallID: m.RollCall.ID, Nearby: m.Nearby, CardConfirmed: millis(m.CardConfirmed),
-		Attachments: int64(len(m.Attachments)), attachments: m.Attachments,
+		Attachments: int64(len(m.Attachments)), attachments: m.Attachments, RollCall: rollCallMark(m.RollCall),
 	}
 }
 

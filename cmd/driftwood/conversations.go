@@ -84,7 +84,7 @@ func (c *conversationsCommand) Run(ctx context.Context) error {
 		if found.Last != nil {
 			const previewLetters = 60
 			first, _, _ := strings.Cut(shownMessage(*found.Last), "\n")
-			line += fmt.Sprintf(": %.*s", previewLetters, first)
+			line += fmt.Sprintf("%s: %.*s", briefMark(found.Last.RollCall), previewLetters, first)
 		}
 		fmt.Fprintf(out, "%d  %s\n", found.Order, line)
 	}
@@ -206,7 +206,7 @@ func printMessage(w io.Writer, m localapi.Message) {
 	fmt.Fprintf(w, "%d  %s: %s\n", m.Order, heading, shownMessage(m))
 	if m.Quote != nil {
 		first, _, _ := strings.Cut(m.Quote.Text, "\n")
-		fmt.Fprintf(w, "    > %s: %s\n", text.Safe(m.Quote.From), text.Safe(first))
+		fmt.Fprintf(w, "    > %s%s: %s\n", text.Safe(m.Quote.From), briefMark(m.Quote.RollCall), text.Safe(first))
 	}
 }
 
@@ -221,18 +221,16 @@ func shownMessage(m localapi.Message) string {
 		return shownContent(new(m.Excerpt+"…"), "", sent.Content)
 	}
 	absent := fmt.Sprintf("(%d bytes: save them with 'driftwood outbox --body %d')", sent.Size, sent.Pos)
-	return shownContent(sent.Text, absent, sent.Content)
+	return shownContent(sent.Text, absent, sent.Content) + shownMark(m.RollCall)
 }
 
 func shownIncoming(m localapi.Incoming) string {
 	absent := fmt.Sprintf("(%d bytes that are not text: save them with --body %d)", m.Size, m.Pos)
 	shown := shownContent(m.Text, cmp.Or(unreadableNotes[m.Unreadable], absent), m.Content)
 	if r := m.RollCall; r.Kind == "question" && r.State == "open" {
-		shown += "\n    ! a roll call: driftwood rollcall answer " + r.ID + " safe (or help)"
-	} else if r.ID != "" {
-		shown += "\n    ! in roll call " + r.ID + ", which is " + r.State
+		return shown + "\n    ! a roll call: driftwood rollcall answer " + r.ID + " safe (or help)"
 	}
-	return shown
+	return shown + shownMark(m.RollCall)
 }
 
 // shownContent indents further lines, so that none can pass for another sender's message.

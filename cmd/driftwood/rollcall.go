@@ -269,6 +269,7 @@ type rollCallClose struct {
 	rollCallChange
 	namedRollCall
 	Text []string `arg:"" optional:"" help:"What everyone should know, in quotes."`
+	Yes  bool     `help:"Do not ask, even at a terminal while someone needs help or has not been reached."`
 }
 
 func (rollCallClose) Help() string {
@@ -280,8 +281,32 @@ func (c *rollCallClose) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !c.Yes && cli.Attended() {
+		if err := c.confirm(ctx); err != nil {
+			return err
+		}
+	}
 	err = c.change(ctx, "the end of the roll call", c.namedRollCall.path()+"/close", body, shownRollCall)
 	return c.reportUntold(c.reportStuck(ctx, "stand-down", nil, err))
+}
+
+// confirm asks before a close that leaves anyone behind, and again if someone has called for help meanwhile.
+func (c *rollCallClose) confirm(ctx context.Context) error {
+	for accepted := -1; ; {
+		r, err := callOnce[localapi.RollCall](ctx, &c.folder, http.MethodGet, c.namedRollCall.path(), nil)
+		if err != nil || !r.Mine || r.State == "closed" {
+			return err
+		}
+		unreached := r.Counts.NotReached + r.Counts.Revoked + r.Counts.Unknown + len(r.NotAsked)
+		if r.Counts.Help <= accepted || (r.Counts.Help+unreached == 0 && !r.Uncounted) {
+			return nil
+		}
+		cli.Remarkf("%s", shownRollCall(r))
+		if err := cli.Confirm(fmt.Sprintf("Need help: %d. Not reached: %d. Tell everyone that it is over all the same?", r.Counts.Help, unreached)); err != nil {
+			return err
+		}
+		accepted = r.Counts.Help
+	}
 }
 
 type rollCallDelete struct {

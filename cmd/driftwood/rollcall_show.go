@@ -28,6 +28,33 @@ func (f format) printRollCall(w io.Writer, r localapi.RollCall, shown func(local
 	return err
 }
 
+// shownMark is the line that follows a message which is part of a roll call.
+func shownMark(r localapi.RollCallMark) string {
+	if r.ID == "" {
+		return ""
+	}
+	shown := fmt.Sprintf("\n    ! in roll call %s, which is %s", r.ID, r.State)
+	if r.Kind != "question" {
+		shown += fmt.Sprintf(`: %s asked%s at %s, "%s"`, text.Safe(r.Caller), shownTeam(r.Team), localTime(r.Started), safeLines(r.Topic, " / "))
+	}
+	return shown
+}
+
+// briefMark goes before a text that is cut to one line.
+func briefMark(r localapi.RollCallMark) string {
+	if r.ID == "" {
+		return ""
+	}
+	return fmt.Sprintf("  [roll call %.4s, %s]", r.ID, r.State)
+}
+
+func shownTeam(id string) string {
+	if id == "" {
+		return ""
+	}
+	return " " + text.Safe(id)
+}
+
 const callerRevoked = "the caller's phone has been revoked, so nobody reads an answer until they have a new one"
 
 const (
@@ -65,6 +92,9 @@ func shownRollCall(r localapi.RollCall) string {
 		shown += fmt.Sprintf("\n    %d help, %d not reached, %d reached, %d seen, %d safe, %d revoked", n.Help, n.NotReached, n.Reached, n.Seen, n.Safe, n.Revoked)
 		if r.Hindrance != "" {
 			shown += "\n    nobody counts as safe, since newer answers cannot reach this device: " + keptAway[r.Hindrance]
+		}
+		if len(r.NotAsked) > 0 {
+			shown += fmt.Sprintf("\n    %d of the team were NOT ASKED. To ask them, give 'driftwood rollcall remind' --team %s", len(r.NotAsked), text.Safe(r.Team))
 		}
 		if r.LateHelp {
 			shown += "\n    someone has called for HELP since it was closed"
@@ -233,11 +263,7 @@ func (c *rollCallShow) Run(ctx context.Context) error {
 	case !call.Mine:
 		return c.display(ctx, &c.folder, []localapi.RollCall{call})
 	}
-	if unknown := call.Counts.Unknown; unknown > 0 { // or the rows alone could read as if everyone were safe
-		rest := localapi.Person{Name: fmt.Sprintf("(%d unknown)", unknown), State: "not_reached", Reason: "this device has lost the list of who was asked"}
-		helps := slices.IndexFunc(append(people, rest), func(p localapi.Person) bool { return p.State != "help" })
-		people = slices.Insert(people, helps, rest)
-	}
+	people = slices.Insert(people, slices.IndexFunc(append(people, localapi.Person{}), func(p localapi.Person) bool { return p.State != "help" }), rowless(call)...)
 	out := bufio.NewWriter(os.Stdout)
 	c.printTable(out, people)
 	err = out.Flush()
@@ -248,6 +274,17 @@ func (c *rollCallShow) Run(ctx context.Context) error {
 		cli.Remarkf("There may be newer answers: %s.", why)
 	}
 	return err
+}
+
+// rowless stands in for the people whom a table lacks. Its own rows could otherwise read as if everyone were safe.
+func rowless(call localapi.RollCall) (people []localapi.Person) {
+	if unknown := call.Counts.Unknown; unknown > 0 {
+		people = append(people, localapi.Person{Name: fmt.Sprintf("(%d unknown)", unknown), State: "not_reached", Reason: "this device has lost the list of who was asked"})
+	}
+	for _, name := range call.NotAsked {
+		people = append(people, localapi.Person{Name: name, State: "not_reached", Reason: "they are in the team now, and were not asked"})
+	}
+	return people
 }
 
 // printTable leaves any error to the writer's Flush.
@@ -262,11 +299,22 @@ func (c *rollCallShow) printTable(out *bufio.Writer, people []localapi.Person) {
 			continue
 		}
 		name := withDisplayName(p.Name, p.DisplayName, p.DeskName)
-		fmt.Fprintf(out, "%-11s  %s%s\n", p.State, text.Safe(name), shownDetails(p.Details, localTime))
+		fmt.Fprintf(out, "%-11s  %s%s%s\n", p.State, text.Safe(name), shownDetails(p.Details, localTime), shownCheck(p))
 		for _, remark := range remarksOn(p, localTime) {
 			fmt.Fprintf(out, "%13s%s\n", "", remark)
 		}
 	}
+}
+
+// shownCheck says how lately the relays have vouched for a phone. Until the next check, a revocation goes unnoticed.
+func shownCheck(p localapi.Person) string {
+	switch {
+	case !p.Checked.IsZero():
+		return "  (phone checked " + localTime(p.Checked) + ")"
+	case p.State == "safe":
+		return "  (phone not checked yet)"
+	}
+	return ""
 }
 
 var doubtRemarks = map[string]string{
@@ -294,23 +342,25 @@ func remarksOn(p localapi.Person, shownTime func(time.Time) string) []string {
 	return slices.DeleteFunc(remarks, func(remark string) bool { return remark == "" })
 }
 
-// sheetTime names its zone, since a sheet is read on other machines.
-func sheetTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+// sheetTime names its zone, since a sheet is read on other machines. It is empty for no time.
+func sheetTime(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format(time.RFC3339)
+}
 
 // printSheet marks the file as UTF-8 only if a spreadsheet needs that, since the mark trips up simple scripts.
 func printSheet(out *bufio.Writer, people []localapi.Person) {
 	var sheet strings.Builder
 	w := csv.NewWriter(&sheet)
-	w.Write([]string{"name", "state", "time", "text", "place", "display_name", "remarks"})
+	w.Write([]string{"name", "state", "time", "text", "place", "display_name", "remarks", "checked"})
 	for _, p := range people {
-		when, remarks := "", remarksOn(p, sheetTime)
-		if !p.Time.IsZero() {
-			when = sheetTime(p.Time)
-		}
+		remarks := remarksOn(p, sheetTime)
 		if p.TimeBy != "" {
 			remarks = append(remarks, "the time is not sure"+clockRemarks[p.TimeBy])
 		}
-		w.Write([]string{textCell(p.Name), p.State, when, textCell(p.Text), geoLink(p.Location), textCell(p.DisplayName), textCell(strings.Join(remarks, " | "))})
+		w.Write([]string{textCell(p.Name), p.State, sheetTime(p.Time), textCell(p.Text), geoLink(p.Location), textCell(p.DisplayName), textCell(strings.Join(remarks, " | ")), sheetTime(p.Checked)})
 	}
 	w.Flush()
 	if strings.ContainsFunc(sheet.String(), func(r rune) bool { return r > 127 }) {

@@ -80,6 +80,32 @@ func TestARollCallFromItsStartToItsEnd(t *testing.T) {
 	expect(t, desk.run(0, "rollcall", "list").out, "")
 }
 
+func TestEachPartOfARollCallNamesItAndANewMemberIsMissed(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk, amina := user{t, n.Folder("desk")}, user{t, n.Folder("amina")}
+	n.Absent("chen")
+	amina.start("run").await("running")
+	desk.start("run").await("running")
+	desk.run(0, "team", "set", "north", "amina")
+	id := strings.TrimSpace(desk.run(0, "rollcall", "start", "--team", "north", "Fire drill", "--wait", "delivered").out)
+	amina.run(0, "rollcall", "answer", id, "safe", "at home", "--wait", "delivered")
+	amina.run(0, "send", "desk", "--reply-to", amina.run(0, "inbox", "--json").column("id"), "On my way")
+	contains(t, desk.run(0, "inbox").out, "at home\n    ! in roll call "+id+", which is open: desk asked north@desk at ")
+	contains(t, desk.run(0, "rollcall", "show", id).out, "(phone ")
+
+	desk.run(0, "team", "set", "north", "amina", "chen")
+	expect(t, desk.run(0, "rollcall", "show", id, "--json").column("state"), "not_reached safe")
+	contains(t, desk.run(0, "rollcall", "remind", id).out, "1 of the team were NOT ASKED")
+
+	desk.run(0, "rollcall", "close", id, "All clear", "--wait", "delivered")
+	read := amina.run(0, "read", "desk").out
+	contains(t, read, `, "Fire drill"`)
+	contains(t, read, "> desk  [roll call "+id[:4]+", closed]: Fire drill")
+	contains(t, amina.run(0, "conversations").out, "[roll call "+id[:4]+", closed]: All clear")
+	contains(t, desk.run(0, "search", "drill").out, "Fire drill\n    ! in roll call "+id+", which is closed")
+}
+
 func TestARestoredCallersTableSaysWhomItLacks(t *testing.T) {
 	t.Parallel()
 	n := dt.Start(t, 1)

@@ -237,6 +237,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 	e.index = index.New(e.env, counts, index.Hooks{
 		Incoming:  func(pos uint64) (report.Incoming, bool) { return e.inbox.Find(pos) },
 		Outgoing:  e.Outgoing,
+		RollCall:  func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, true) },
 		LargeBody: e.shelf.Read,
 	})
 	e.grants = e.newGrants(encapsulate)
@@ -283,7 +284,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 				e.index.Raise(from)
 			}
 		},
-		RollCall: e.rollCalls.Mark,
+		RollCall: func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, false) },
 	})
 	e.legacy = legacy.NewReader(e.env, legacy.Hooks{
 		Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, WentBack: e.inbox.WentBack, Add: e.inbox.Add, Remove: e.inbox.Remove,

@@ -17,7 +17,7 @@ type RollCalls interface {
 	Open(Mail)
 	Take(m *rows.Message, by wire.KeyID) // a message that is new, before it enters the inbox
 	Ended(pos uint64, m *rows.Message)   // a sent one that is delivered or cancelled
-	Mark(m *rows.Message) report.RollCallMark
+	Mark(m *rows.Message, sent bool) report.RollCallMark
 	Gap(from string)
 	WentBack()
 	CardChanged(name string)
@@ -81,13 +81,13 @@ func (e *Endpoint) hindrance() Hindrance {
 
 type noRollCalls struct{}
 
-func (noRollCalls) Open(Mail)                              {}
-func (noRollCalls) Take(*rows.Message, wire.KeyID)         {}
-func (noRollCalls) Ended(uint64, *rows.Message)            {}
-func (noRollCalls) Mark(*rows.Message) report.RollCallMark { return report.RollCallMark{} }
-func (noRollCalls) Gap(string)                             {}
-func (noRollCalls) WentBack()                              {}
-func (noRollCalls) CardChanged(string)                     {}
-func (noRollCalls) MakeWay(string) error                   { return nil }
-func (noRollCalls) Review()                                {}
-func (noRollCalls) CarriedTime(time.Time)                  {}
+func (noRollCalls) Open(Mail)                                    {}
+func (noRollCalls) Take(*rows.Message, wire.KeyID)               {}
+func (noRollCalls) Ended(uint64, *rows.Message)                  {}
+func (noRollCalls) Mark(*rows.Message, bool) report.RollCallMark { return report.RollCallMark{} }
+func (noRollCalls) Gap(string)                                   {}
+func (noRollCalls) WentBack()                                    {}
+func (noRollCalls) CardChanged(string)                           {}
+func (noRollCalls) MakeWay(string) error                         { return nil }
+func (noRollCalls) Review()                                      {}
+func (noRollCalls) CarriedTime(time.Time)                        {}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -83,11 +82,20 @@ func (l *lock) unlock(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// waiting tells a locked page one thing: whether its user owes a roll call an answer.
+// waiting tells even a locked page how many answers its user owes, and how many people wait for her help.
 func (l *lock) waiting(w http.ResponseWriter, _ *http.Request) {
 	calls, _ := l.device.RollCalls().List()
+	var owed, help int
+	for _, c := range calls {
+		if c.Owed {
+			owed++
+		}
+		if !c.PutAway && (c.Phase != device.RollCallClosed || c.LateHelp) {
+			help += c.Counts[device.Help]
+		}
+	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	json.NewEncoder(w).Encode(map[string]bool{"rollcall": slices.ContainsFunc(calls, func(c device.RollCall) bool { return c.Owed })})
+	json.NewEncoder(w).Encode(map[string]int{"owed": owed, "help": help})
 }
 
 func refuse(w http.ResponseWriter, status int, code, message string) {

@@ -57,6 +57,8 @@ type Message struct {
 	Outgoing     *Outgoing `json:"outgoing,omitempty"`
 	Post         *Post     `json:"post,omitempty"`
 	Quote        *Quote    `json:"quote,omitempty"`
+
+	RollCall RollCallMark `json:"rollcall,omitzero"`
 }
 
 // Quote is the start of the message that another answers.
@@ -68,6 +70,8 @@ type Quote struct {
 	FileName    string `json:"file_name,omitempty"`
 	FileType    string `json:"file_type,omitempty"`
 	HasLocation bool   `json:"has_location,omitempty"`
+
+	RollCall RollCallMark `json:"rollcall,omitzero"`
 }
 
 func conversation(c device.Conversation) Conversation {
@@ -101,9 +105,10 @@ func message(m device.Message, maxBody uint64, sought text.Query) Message {
 	if m.Post.ID != "" {
 		shown.Post = new(Post(m.Post))
 	}
-	if m.Quote.Order != 0 {
-		shown.Quote = new(Quote(m.Quote))
+	if q := m.Quote; q.Order != 0 {
+		shown.Quote = &Quote{q.Order, q.From, q.Text, q.FileName, q.FileType, q.HasLocation, RollCallMark(q.RollCall)}
 	}
+	shown.RollCall = RollCallMark(m.RollCall)
 	return shown
 }
 

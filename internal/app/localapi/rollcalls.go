@@ -31,13 +31,15 @@ type RollCall struct {
 	ClosingText string    `json:"closing_text,omitempty"`
 	Asked       int       `json:"asked"`
 	Hindrance   string    `json:"hindrance,omitempty"`
+	PutAway     bool      `json:"put_away,omitempty"`
 
-	Counts      *Counts `json:"counts,omitempty"`
-	Recovered   bool    `json:"recovered,omitempty"`
-	TextCut     bool    `json:"text_cut,omitempty"`
-	Uncounted   bool    `json:"uncounted,omitempty"`
-	Unconfirmed bool    `json:"unconfirmed,omitempty"`
-	LateHelp    bool    `json:"late_help,omitempty"`
+	Counts      *Counts  `json:"counts,omitempty"`
+	Recovered   bool     `json:"recovered,omitempty"`
+	TextCut     bool     `json:"text_cut,omitempty"`
+	Uncounted   bool     `json:"uncounted,omitempty"`
+	Unconfirmed bool     `json:"unconfirmed,omitempty"`
+	LateHelp    bool     `json:"late_help,omitempty"`
+	NotAsked    []string `json:"not_asked,omitempty"` // they have joined its team since
 
 	Owed     bool     `json:"owed"`
 	Seen     bool     `json:"seen"`
@@ -80,18 +82,24 @@ type Person struct {
 	DeskName    string `json:"desk_name,omitempty"`
 	State       string `json:"state"`
 	Details
-	Answers []Answer `json:"answers,omitempty"`
-	Doubt   string   `json:"doubt,omitempty"`
-	Revoked bool     `json:"revoked,omitempty"`
-	Unasked bool     `json:"unasked,omitempty"`
-	Reason  string   `json:"reason,omitempty"`
+	Answers []Answer  `json:"answers,omitempty"`
+	Doubt   string    `json:"doubt,omitempty"`
+	Revoked bool      `json:"revoked,omitempty"`
+	Unasked bool      `json:"unasked,omitempty"`
+	Reason  string    `json:"reason,omitempty"`
+	Checked time.Time `json:"checked,omitzero"` // when relays last confirmed that her phone has her name
 }
 
-// RollCallMark says which part of a roll call a received message is.
+// RollCallMark says which part of a roll call a message is, and tells that roll call from any other.
 type RollCallMark struct {
 	ID    string `json:"id"`
 	Kind  string `json:"kind"`
 	State string `json:"state"`
+
+	Caller  string    `json:"caller"`
+	Topic   string    `json:"topic,omitempty"` // the start of the question
+	Team    string    `json:"team,omitempty"`
+	Started time.Time `json:"started"`
 }
 
 // Audience is a team, or else some names.
@@ -113,7 +121,7 @@ func rollCallOf(r device.RollCall) RollCall {
 		ID: r.ID, Caller: r.Caller, Mine: r.Mine, Text: r.Text, Team: r.Team, Started: r.Started.UTC(), ValidUntil: r.ValidUntil.UTC(),
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
-		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
+		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, NotAsked: r.NotAsked,
 		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {
@@ -132,7 +140,7 @@ func rollCallAnswer(a device.Answer) Answer {
 func rollCallPerson(p device.Person) Person {
 	shown := Person{
 		Name: p.Name, DisplayName: p.DisplayName, DeskName: p.DeskName, State: p.State.String(), Answers: mapped(p.Answers, rollCallAnswer),
-		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason,
+		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason, Checked: p.Checked,
 	}
 	if p.Answer != nil {
 		shown.Details = rollCallAnswer(*p.Answer).Details
@@ -150,6 +158,7 @@ func (s *server) routeRollCalls(mux *http.ServeMux) {
 	mux.Handle("POST /v1/rollcalls/{call}/answer", s.oneRollCall(s.answerRollCall, "state", "location", "id"))
 	mux.Handle("POST /v1/rollcalls/{call}/remind", s.oneRollCall(s.remind, "id"))
 	mux.Handle("POST /v1/rollcalls/{call}/close", s.oneRollCall(s.closeRollCall))
+	mux.Handle("POST /v1/rollcalls/{call}/put-away", s.oneRollCall(func(c *call, id string, _ terms) (device.RollCall, error) { return calls.PutAway(c.Context(), id) }))
 	mux.Handle("DELETE /v1/rollcalls/{call}", route(s.deleteRollCall, "despite_help"))
 }
 

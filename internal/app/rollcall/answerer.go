@@ -44,7 +44,7 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	s.tell(c, p, &note{kind: answerNote, answer: a, current: true}, a.body(), aloudIf(help || text != ""))
 	a.pos = p.pos
 	p.answers = append(p.answers[max(len(p.answers)+1-mostKept, 0):], a)
-	p.seen, p.unsure, p.withdrawn = true, false, false
+	p.seen, p.unsure, p.withdrawn, c.putAway = true, false, false, false
 	s.savePeer(c, p)
 	if d := (duty{c.id, p.name}); len(p.answers) == 1 {
 		s.settle(d) // the answer says that she has seen it

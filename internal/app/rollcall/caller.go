@@ -224,6 +224,32 @@ func (s *Set) Close(typed, text string) error {
 	return nil
 }
 
+// PutAway notes that the user, at either end, has dealt with the calls for help of a call that has ended. The next one undoes that.
+func (s *Set) PutAway(typed string) error {
+	c, err := s.find(typed)
+	if err != nil {
+		return err
+	}
+	if s.phase(c) == Open {
+		return ErrOpen
+	}
+	c.putAway = true
+	s.save(c)
+	return nil
+}
+
+// Newcomers returns those of some names that have no row in an open call. While a table lacks people, nothing shows who is new.
+func (s *Set) Newcomers(typed string, names []string) []string {
+	c, err := s.findMine(typed)
+	if err != nil || s.phase(c) != Open || c.unknown() > 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool {
+		_, hasRow := slices.BinarySearchFunc(s.listing(c), name, listed.compare)
+		return hasRow || name == c.caller
+	})
+}
+
 // Delete erases a call's rows, but not its messages. A caller must have ended it, and told everyone so. It
 // keeps a call in which someone needs help.
 func (s *Set) Delete(typed string) error {

@@ -3,6 +3,7 @@ package rollcall
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -190,7 +191,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 		}
 		p.answers.add(a, inTurn)
 		news = !stood && slices.Contains(p.answers.ids(answer.standingHelp), a.id)
-		c.lateHelp = c.lateHelp || (news && c.closedMs != 0)
+		c.lateHelp, c.putAway = c.lateHelp || (news && c.closedMs != 0), c.putAway && !news
 		if p.answers.contested() {
 			s.owe(duty{c.id, p.name}, quietly)
 		}
@@ -263,13 +264,24 @@ func (s *Set) callOf(n *note, from, to string) *call {
 	return s.callWith(to, n.salt)
 }
 
-// Mark implements endpoint.RollCalls.
-func (s *Set) Mark(m *rows.Message) report.RollCallMark {
+// Mark implements endpoint.RollCalls. A message outlasts its call, and then describes that from its own note.
+func (s *Set) Mark(m *rows.Message, sent bool) report.RollCallMark {
 	n, _ := noteOf(m)
-	c := s.callOf(n, m.Peer, s.Env.Identity.Name)
-	if c == nil || c.deleted || n.kind == silenceNote {
+	from, to := m.Peer, s.Env.Identity.Name
+	if sent {
+		from, to = to, from
+	}
+	c := s.callOf(n, from, to)
+	if c == nil || n.kind == silenceNote || (!n.fromCaller() && n.salt != n.boundSalt()) {
 		return report.RollCallMark{}
 	}
-	kind := cmp.Or(map[noteKind]string{questionNote: "question", closeNote: "close"}[n.kind], n.answer.state().String())
-	return report.RollCallMark{ID: c.id.String(), Kind: kind, State: s.phase(c).String()}
+	about, state := c.header, s.phase(c).String()
+	if c.deleted {
+		about, state = n.header, "deleted"
+	}
+	return report.RollCallMark{
+		ID: idOf(c.caller, n.salt).String(), State: state,
+		Kind:   cmp.Or(map[noteKind]string{questionNote: "question", closeNote: "close"}[n.kind], n.answer.state().String()),
+		Caller: c.caller, Topic: about.topic, Team: about.team, Started: time.UnixMilli(about.startMs).UTC(),
+	}
 }

@@ -110,8 +110,12 @@ func (s *Set) find(typed string) (found *call, err error) {
 }
 
 func checkText(text string) error {
-	if len(text) > MaxText || !utf8.ValidString(text) {
-		return fmt.Errorf("%w: a text is UTF-8 of at most %d bytes", ErrInvalid, MaxText)
+	if !utf8.ValidString(text) {
+		return fmt.Errorf("%w: the text is not UTF-8", ErrInvalid)
+	}
+	if len(text) > MaxText {
+		fits := utf8.RuneCountInString(strings.ToValidUTF8(text[:MaxText], ""))
+		return fmt.Errorf("%w: the text is too long, and only %d of its characters would fit", ErrInvalid, fits)
 	}
 	return nil
 }

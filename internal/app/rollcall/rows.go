@@ -43,6 +43,7 @@ type call struct {
 	era         era
 	withheld    bool       // the user has cancelled the post of its closing text, so that goes to nobody new
 	erasedHelps []answerID // the calls for help that the user had seen when she deleted it
+	putAway     bool       // it has ended, and the user has dealt with its calls for help so far
 
 	// These are not stored.
 	id        id
@@ -93,6 +94,10 @@ func (c *call) Code(w *wire.Coder) {
 	if w.More() {
 		w.Flags(&c.withheld)
 		wire.List(w, &c.erasedHelps, MaxPeople, func(id *answerID, w *wire.Coder) { w.Fixed(id[:]) })
+	}
+	if w.More() {
+		w.Flags(&c.putAway)
+		c.watch.round.Code(w)
 	}
 }
 
@@ -220,6 +225,8 @@ type listed struct {
 	state State
 }
 
+func (l listed) compare(name string) int { return strings.Compare(l.name, name) }
+
 func callKey(i id) []byte { return record.Key(rows.RollCallTable, i[:]) }
 
 func peerKey(i id, name string) []byte {
@@ -262,7 +269,7 @@ func (s *Set) savePeer(c *call, p *peer) {
 	}
 	p.state, p.stored = p.judge(), true
 	c.counts[p.state]++
-	at, found := slices.BinarySearchFunc(c.listing, p.name, func(l listed, name string) int { return strings.Compare(l.name, name) })
+	at, found := slices.BinarySearchFunc(c.listing, p.name, listed.compare)
 	if found {
 		c.listing[at].state = p.state
 	} else {

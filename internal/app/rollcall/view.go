@@ -93,6 +93,7 @@ type Call struct {
 	ClosingText string
 	Asked       int
 	Hindrance   endpoint.Hindrance // that keeps answers from this device, or holds its own back
+	PutAway     bool               // it has ended, and the user has dealt with its calls for help so far
 
 	// If it is Mine:
 	Counts      [states]int // by State
@@ -102,6 +103,7 @@ type Call struct {
 	TextCut     bool        // so Text is only the start of the question
 	Unconfirmed bool        // or nothing but other phones' word shows that this device's name has asked it
 	LateHelp    bool        // someone needs help, and a call for it has come since the close
+	NotAsked    []string    // members of its Team who have no row, while it is open
 
 	// Otherwise:
 	Owed     bool // the user should answer
@@ -133,6 +135,9 @@ type Person struct {
 	Revoked     bool   // also if her State is Help
 	Unasked     bool   // she has answered a call that did not go to her
 	Reason      string // why she is NotReached, if anything is known
+
+	// Checked is when two relays last confirmed that her phone has her name, or zero if they never have.
+	Checked time.Time
 }
 
 func (a *answer) state() State {
@@ -168,7 +173,7 @@ func (all answers) describe(c *call) (described []Answer) {
 func (s *Set) describe(c *call) Call {
 	d := Call{
 		ID: c.id.String(), Caller: c.caller, Mine: c.mine, Text: c.question, Team: c.team, Started: time.UnixMilli(c.startMs),
-		Phase: s.phase(c), ClosingText: c.closingText, Asked: c.asked,
+		Phase: s.phase(c), ClosingText: c.closingText, Asked: c.asked, PutAway: c.putAway,
 	}
 	if c.untilMs != 0 {
 		d.ValidUntil = time.UnixMilli(c.untilMs)
@@ -213,7 +218,7 @@ func (s State) despite(h endpoint.Hindrance) State {
 	return s
 }
 
-// Find describes one call, but for its caller's display name.
+// Find describes one call, but for its caller's display name and who is NotAsked.
 func (s *Set) Find(typed string) (Call, error) {
 	c, err := s.find(typed)
 	if err != nil {
@@ -266,6 +271,7 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 		if shown := row.State.despite(hindrance); shown != row.State {
 			row.State, row.Doubt = shown, NotReceiving
 		}
+		row.Checked = s.checked(name)
 		if counting := p.counting(); counting != nil {
 			row.Answer = new(counting.describe(c))
 		}

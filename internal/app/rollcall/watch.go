@@ -1,30 +1,45 @@
 package rollcall
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A watch looks up the peers of a call, in rounds. Otherwise a device hears of a revocation or a new phone only when it
-// next writes to that name. Its place and its rest are stored, since a phone may never run for longer than a rest.
+// next writes to that name. A round begins with those who are safe, since a revocation ends that. Its place and its rest are stored,
+// since a phone may never run for longer than a rest.
 type watch struct {
 	from            string // the name with which the round goes on
 	width           int    // how many are looked up at once
 	sinceMs, restMs int64  // the start of its rest by this device's clock, which also runs while the program does not; and the length
+	round           round
 
 	// These are not stored.
 	alarm  host.Alarm
 	asking *lookUps
 }
 
+// A round goes through the list twice: for those who are safe, and then for all whom it has yet to check.
+type round struct {
+	beganMs  int64 // by the relays' time; zero until its first batch
+	safeDone bool
+}
+
+func (r *round) Code(c *wire.Coder) {
+	wire.Int(c, &r.beganMs, lastMs)
+	c.Flags(&r.safeDone)
+}
+
 const (
 	widestWatch = 64
-	watchShare  = 20 // a batch is followed by a rest of this many times its length, which leaves the link to mail
+	watchShare  = 20   // a batch is followed by a rest of this many times the link's time for its bytes, which leaves the link to mail
+	lookUpBytes = 1000 // about what three relays' answers for one name take
 
 	shortestPause = 10 * time.Second // between rounds
 	watchPatience = 3 * time.Second  // this, and two retry timeouts, is how long a name holds up those after it
@@ -86,7 +101,7 @@ func (s *Set) owesLookUps(c *call) bool {
 // lookUps are one batch of a watch.
 type lookUps struct {
 	names    []string
-	next     string // the name after those; empty at the end of the round
+	next     string // the name after those; empty at the end of the list
 	answered int
 	took     time.Duration // until the last answer
 }
@@ -94,13 +109,20 @@ type lookUps struct {
 // nextBatch passes over names that have never had a device. Those have no phone to lose, and the outbox looks for their first.
 func (s *Set) nextBatch(c *call) *lookUps {
 	people, batch := s.listing(c), new(lookUps)
-	first, _ := slices.BinarySearchFunc(people, c.watch.from, func(l listed, name string) int { return strings.Compare(l.name, name) })
-	for passed, p := range people[first:] {
+	first, _ := slices.BinarySearchFunc(people, c.watch.from, listed.compare)
+	round, passed := c.watch.round, 0
+	for _, p := range people[first:] {
+		isSafe := c.mine && p.state == Safe
+		if !isSafe && !round.safeDone {
+			continue
+		}
 		if len(batch.names) == max(c.watch.width, 1) || passed == batchSize {
 			batch.next = p.name
 			break
 		}
-		if s.Cards.Known(p.name) {
+		passed++
+		isDone := isSafe && round.safeDone && s.checked(p.name).UnixMilli() >= round.beganMs
+		if !isDone && s.Cards.Known(p.name) {
 			batch.names = append(batch.names, p.name)
 		}
 	}
@@ -116,7 +138,13 @@ func (s *Set) lookUp(c *call) {
 		s.lookUpAfter(c, shortestPause)
 		return
 	}
+	askedMs, _ := s.nowMs()
+	c.watch.round.beganMs = cmp.Or(c.watch.round.beganMs, askedMs)
 	w, batch, began := &c.watch, s.nextBatch(c), s.Env.Now()
+	if len(batch.names) == 0 && batch.next == "" && !w.round.safeDone {
+		w.from, w.round.safeDone = "", true
+		batch = s.nextBatch(c)
+	}
 	w.asking = batch
 	if len(batch.names) > 0 {
 		batch.took = watchPatience + 2*s.Links.Budget().RetryTimeout()
@@ -124,6 +152,9 @@ func (s *Set) lookUp(c *call) {
 	s.Env.After(&w.alarm, batch.took, func() { s.endBatch(c) })
 	for _, name := range batch.names {
 		s.Cards.Refresh(name, func(fresh bool) {
+			if fresh && c.mine && s.hasRoomForRow() {
+				s.Cards.Confirm(name, time.UnixMilli(askedMs))
+			}
 			if !fresh || w.asking != batch {
 				return
 			}
@@ -143,16 +174,42 @@ func (s *Set) endBatch(c *call) {
 		s.lookUpAfter(c, shortestPause) // the same names are still owed
 		return
 	}
+	busy := s.timeOfBytes(batch)
 	w.from, w.width = batch.next, min(max(2*len(batch.names), w.width), widestWatch)
-	if batch.took > time.Second {
+	if busy > time.Second {
 		w.width = len(batch.names) / 2
 	}
-	if batch.next == "" {
-		s.rest(c, min(watchShare*batch.took, time.Minute)+s.pause(c))
-	} else {
-		s.rest(c, min(watchShare*batch.took, time.Minute))
+	rest := min(watchShare*busy, time.Minute)
+	switch {
+	case batch.next != "":
+	case w.round.safeDone:
+		w.round, rest = round{}, rest+s.pause(c)
+	default:
+		w.round.safeDone = true
 	}
+	s.rest(c, rest)
 	if s.hasRoomForRow() {
 		record.Put(s.Env.Store, callKey(c.id), c)
 	}
+}
+
+// timeOfBytes is how long a batch kept the link busy. A wait for the round trip costs mail nothing. The link's rate may be
+// out of date or only a floor, so it counts only within what the batch's own time allows.
+func (s *Set) timeOfBytes(batch *lookUps) time.Duration {
+	link := s.Links.Budget()
+	if link.Thin() { // there even the round trip is mostly the time of bytes
+		return batch.took
+	}
+	byRate := pace.Transfer(len(batch.names)*lookUpBytes, link.DownRate())
+	return max(min(byRate, batch.took-link.RoundTrip()), batch.took-link.RetryTimeout(), 0)
+}
+
+// checked is the last time at which relays took a name's present phone to hold it, or zero.
+func (s *Set) checked(name string) time.Time {
+	if holder := s.Cards.Usable(name); holder != nil {
+		if at := s.Cards.Confirmed(holder); at.UnixMilli() > 0 {
+			return at
+		}
+	}
+	return time.Time{}
 }

@@ -2,11 +2,14 @@ package rollcall_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // wakeUntil runs a device only as a phone's system does: briefly, and until it has no more to do.
@@ -63,4 +66,69 @@ func TestNamesWithoutPhonesHideNoRevocation(t *testing.T) {
 	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
 	s.PublishCards(s.her.Revoke())
 	s.awaitRow(rollcall.Revoked, rollcall.NoDoubt)
+}
+
+// crowd has a caller on a radio ask 40 people, of whom only the last by name answers.
+func crowd(t *testing.T, kbit int, trip time.Duration) *scene {
+	t.Parallel()
+	n, caller, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 41, RollCalls: true})
+	s := &scene{Network: n, caller: caller}
+	var names []string
+	for _, d := range s.Devices {
+		if d == caller {
+			continue
+		}
+		if names = append(names, d.Identity.Name); slices.Max(names) == d.Identity.Name {
+			s.her = d
+		}
+	}
+	s.start(0, names...)
+	s.awaitOwed()
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	sim.Radio(caller, kbit, trip)
+	caller.Kill()
+	caller.Start()
+	return s
+}
+
+func TestALongRoundTripDoesNotKeepARevokedPhoneSafe(t *testing.T) {
+	s := crowd(t, 2000, 1500*time.Millisecond)
+	s.Run(3 * time.Minute)
+	s.PublishCards(s.her.Revoke())
+	s.awaitRow(rollcall.Revoked, rollcall.NoDoubt)
+}
+
+func TestOnAThinLinkTheSafeAreCheckedFirstAndTheLinkIsLeftToMail(t *testing.T) {
+	const kbit, span = 4, 10 * time.Minute
+	s := crowd(t, kbit, time.Second)
+	var asked []string
+	bytes := sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
+		if lookup, is := f.(*wire.Lookup); is && from == s.caller.Node && lookup.Name != s.caller.Identity.Name {
+			asked = append(asked, lookup.Name)
+			return 350
+		}
+		return 0
+	})
+	s.Run(span)
+	if len(asked) == 0 || asked[0] != s.her.Identity.Name {
+		t.Errorf("the look-ups are for %v, and only %s is safe", asked, s.her)
+	}
+	if share := float64(*bytes) / (kbit * 1000 / 8 * span.Seconds()); share > 0.1 {
+		t.Errorf("the look-ups take %.0f%% of the link", 100*share)
+	}
+}
+
+func TestARowIsCheckedOnlyWhenRelaysAnswer(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe)
+	s.Await("a check", time.Minute, func() bool { return !s.row().Checked.IsZero() })
+	s.Run(time.Second)
+	away, last := s.cutOff(s.caller), s.row().Checked
+	s.Run(5 * time.Minute)
+	if checked := s.row().Checked; last.IsZero() || !checked.Equal(last) {
+		t.Errorf("with no link, her row's check has gone from %v to %v", last, checked)
+	}
+	away.Heal()
+	s.Await("another check", 3*time.Minute, func() bool { return s.row().Checked.After(last.Add(5 * time.Minute)) })
 }

@@ -25,6 +25,8 @@ import (
 type Hooks struct {
 	Incoming func(pos uint64) (report.Incoming, bool)
 	Outgoing func(pos uint64) (report.Outgoing, bool)
+	// RollCall says what a sent message is to a roll call.
+	RollCall func(*rows.Message) report.RollCallMark
 	// LargeBody reads a sent body that is kept as a blob, or returns nil.
 	LargeBody func(blob.Secret) []byte
 }

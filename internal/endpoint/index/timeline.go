@@ -82,7 +82,7 @@ func (x *Index) message(conversation string, order uint64, p place) (m report.Me
 	m.Conversation, m.Order = conversation, order
 	if p.table == rows.InboxTable {
 		m.Incoming, found = x.hooks.Incoming(p.pos)
-		m.Incoming.Order, m.Body = order, m.Incoming.Body
+		m.Incoming.Order, m.Body, m.RollCall = order, m.Incoming.Body, m.Incoming.RollCall
 		return m, found
 	}
 	if isTeam(conversation) {
@@ -91,6 +91,9 @@ func (x *Index) message(conversation string, order uint64, p place) (m report.Me
 	}
 	m.Outgoing, found = x.hooks.Outgoing(p.pos)
 	m.Outgoing.Order, m.Body = order, x.Body(m.Outgoing)
+	if row := new(rows.Message); found && !isTeam(conversation) && record.Get(x.store, rows.PositionKey(rows.OutboxTable, p.pos), row) {
+		m.RollCall = x.hooks.RollCall(row)
+	}
 	return m, found
 }
 
@@ -118,7 +121,7 @@ func (x *Index) quote(reply *report.Message) (q report.Quote) {
 		return report.Quote{}
 	}
 	files := m.Incoming.Attachments
-	q.From, q.HasLocation = m.Incoming.From, m.Incoming.Location != nil
+	q.From, q.HasLocation, q.RollCall = m.Incoming.From, m.Incoming.Location != nil, m.RollCall
 	if at.table == rows.OutboxTable {
 		q.From, q.HasLocation, files = x.env.Identity.Name, m.Outgoing.Location != nil, m.Outgoing.Attachments
 	}

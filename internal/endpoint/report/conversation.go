@@ -73,6 +73,8 @@ type Message struct {
 	Body  []byte // nil if the device has none
 	Post  Post   // of a post that this device sent
 	Quote Quote
+
+	RollCall RollCallMark // zero unless it is part of one, whoever sent it
 }
 
 // A Quote is the start of the message that another answers, if the conversation still has it.
@@ -83,6 +85,7 @@ type Quote struct {
 
 	FileName, FileType string // of its first attachment
 	HasLocation        bool
+	RollCall           RollCallMark
 }
 
 // A Filter chooses sent messages. Its zero value chooses all.

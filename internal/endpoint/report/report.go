@@ -162,7 +162,13 @@ type Incoming struct {
 type RollCallMark struct {
 	ID    string
 	Kind  string // question, close, safe or help
-	State string // of the roll call, as it is now: open, closed or expired
+	State string // of the roll call, as it is now: open, closed, expired or deleted
+
+	// These tell the roll call from any other.
+	Caller  string
+	Topic   string // the start of its question
+	Team    string
+	Started time.Time
 }
 
 // A Gap is mail that was delivered to this device and is not in its inbox, because the device

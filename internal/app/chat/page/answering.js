@@ -1,16 +1,22 @@
 // What someone who is asked in a roll call sees: the question, two large buttons, and how far her answer has come.
 
-import { address, call, rollCallPath } from "./api.js";
+import { address, call, post, rollCallPath } from "./api.js";
 import { textBody } from "./content.js";
 import { arrange, box, button, element, text } from "./dom.js";
-import { byClock, fill, moment } from "./format.js";
+import { fill } from "./format.js";
+import { keepLive, readRollCall } from "./live.js";
+import { isLocked } from "./lock.js";
 import { who } from "./names.js";
+import { ending, heading, origin } from "./origin.js";
+import { sleep } from "./pace.js";
 import { placeField } from "./place.js";
 import { closeSheet, field, formAbove, sheet, toast } from "./sheet.js";
 import { explain, words } from "./words.js";
 
 /** @import {RollCall} from "./api.js" */
 /** @import {Part} from "./dom.js" */
+
+const retryMs = 1000;
 
 /** @type {Promise<unknown>} the latest answer, until the device has it */
 let storing = Promise.resolve();
@@ -30,20 +36,16 @@ function answer({ id }, state, note, location) {
 }
 
 /**
- * Tells a roll call from another with the same question.
+ * Says whether a roll call that has ended is kept in sight by a call for help: the user's own, or one that she has not closed it upon.
  * @param {RollCall} roll
  */
-export function origin({ team, started, time_by }) {
-  return box("line origin", team && who(team), element("time", { className: "when" }, byClock(moment(Date.parse(started) || 0), time_by)));
+export function canPutAway({ state, put_away, counts, late_help, answers = [] }) {
+  if (state === "open" || put_away) return false;
+  return counts ? !!late_help || (counts.help > 0 && state === "expired") : answers.at(-1)?.state === "help";
 }
 
-/**
- * Says that a roll call has ended, if it has.
- * @param {Pick<RollCall, "state" | "closing_text">} roll
- */
-export function ending({ state, closing_text }) {
-  return (state === "closed" || state === "expired") && box("ended", element("strong", {}, words.rollCallEnded[state]), closing_text && text("", closing_text));
-}
+/** @param {RollCall} roll */
+export const putAway = ({ id }) => post(`${rollCallPath(id)}/put-away`);
 
 /**
  * The parts of a question. Its buttons stay whatever else changes, so that no touch is lost to a new drawing.
@@ -99,21 +101,56 @@ function verdicts(roll) {
 /** @param {RollCall} roll */
 function addDetails(roll) {
   const note = element("textarea", { id: "help-note", rows: 3, dir: "auto" });
-  const place = placeField(false);
-  // A place that cannot be read as one goes as words, so that it never holds back her text.
-  const send = () => place.read().then(
-    (location) => answer(roll, "help", note.value.trim(), location),
-    () => answer(roll, "help", `${note.value.trim()}\n${place.typed()}`.trim()));
-  formAbove(words.iNeedHelp, words.send, send,
-    element("p", {}, words.helpDetails), field(words.whatHappened, note), ...place.parts);
+  const [subject, place] = [box(""), placeField(false)];
+  const send = async () => {
+    const sought = place.sought();
+    // A place that cannot be read as one goes as words, so that it never holds back her text.
+    const [sent] = await place.read().then(
+      (location) => answer(roll, "help", note.value.trim(), location),
+      () => answer(roll, "help", `${note.value.trim()}\n${place.typed()}`.trim()));
+    if (sought) followWithPosition(sent, sought);
+  };
+  const { dialog } = formAbove(words.iNeedHelp, words.send, send,
+    subject, element("p", {}, words.helpDetails), field(words.whatHappened, note), ...place.parts);
+  const draw = (/** @type {RollCall} */ now) => arrange(subject, [{ key: [now.state], make: () => heading(now) }]);
+  draw(roll);
+  keepLive(dialog, roll.id, draw);
   note.focus();
+}
+
+/**
+ * Adds a position to a call for help that left before the browser had found it.
+ * @param {RollCall} sent as it stood then
+ * @param {Promise<string>} sought
+ */
+async function followWithPosition(sent, sought) {
+  const warn = (/** @type {Event} */ event) => event.preventDefault();
+  const follow = async (/** @type {string} */ location) => {
+    await storing;
+    const last = (await readRollCall(sent.id)).answers?.at(-1);
+    // She may have said since that she is safe, or where she is.
+    if (last?.state !== "help" || (last.location && last.time !== sent.answers?.at(-1)?.time)) return;
+    if (!location) return toast(words.positionNotSent);
+    await answer(sent, "help", last.text, location);
+    toast(words.positionSent);
+  };
+  addEventListener("beforeunload", warn);
+  toast(words.positionFollows);
+  const location = await sought;
+  while (await follow(location).catch((error) => isLocked(error) || toast(words.positionNotSent))) await sleep(retryMs);
+  removeEventListener("beforeunload", warn);
 }
 
 /** @param {RollCall} roll */
 export function openQuestion(roll) {
-  const shown = box("");
-  arrange(shown, [question(roll)]);
-  sheet(words.rollCall, shown);
+  const shown = box("asked");
+  const { dialog, attempt } = sheet(words.rollCall, shown);
+  const draw = (/** @type {RollCall} */ now) => arrange(shown, [
+    question(now),
+    canPutAway(now) && now.delivery === "delivered" && { key: [], make: () => button(words.putAway, () => attempt(() => putAway(now))) },
+  ]);
+  draw(roll);
+  keepLive(dialog, roll.id, draw);
 }
 
 /**

@@ -9,13 +9,16 @@
  *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
  * @typedef {Mail & {from: string, received?: string, late?: boolean, order_unknown?: boolean, may_repeat?: boolean,
  *   key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
- *   rollcall?: {id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"]}}} Incoming
+ *   display_name?: string, rollcall?: RollCallMark}} Incoming
+ * @typedef {{id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"] | "deleted", caller: string,
+ *   topic?: string, team?: string, started: string}} RollCallMark
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string,
  *   where?: {place: "recipient" | "courier" | "relays", since: string}}} Outgoing
  * @typedef {{id: string, recipients: number} & Record<State, number>} Post
  * @typedef {{order: number, conversation: string, display_name?: string, desk_name?: string, excerpt?: string, incoming?: Incoming,
- *   outgoing?: Outgoing, post?: Post, quote?: {order: number, from: string, body: string, file_name?: string, file_type?: string, has_location?: boolean}}} Message
+ *   outgoing?: Outgoing, post?: Post, rollcall?: RollCallMark,
+ *   quote?: {order: number, from: string, body: string, file_name?: string, file_type?: string, has_location?: boolean, rollcall?: RollCallMark}}} Message
  * @typedef {{name: string, display_name: string}} Member
  * @typedef {Member & {desk_name?: string, teams: string[], key?: string}} Contact
  * @typedef {{id: string, name: string, manager: string, managers: string[], announcements: boolean, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
@@ -38,10 +41,10 @@
  * @typedef {"phone" | "arrival"} Clock
  * @typedef {{state: "safe" | "help", time?: string, time_by?: Clock, text?: string, location?: Place}} Answer
  * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
- *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting", revoked?: boolean, unasked?: boolean, reason?: string}} Person
+ *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting", revoked?: boolean, unasked?: boolean, reason?: string, checked?: string}} Person
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
- *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean,
+ *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean, put_away?: boolean, not_asked?: string[],
  *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {Record<string, string | number | undefined>} Query
  */

@@ -40,7 +40,7 @@ const sender = new Sender(() => {
 /** @type {List} */
 const list = new List(sender, showUnread);
 const search = new Search();
-const rollCalls = new RollCalls(() => [list.refresh(), pane?.thread.refresh()]);
+const rollCalls = new RollCalls(() => [list.refresh(), pane?.thread.refresh(), search.followRollCalls()]);
 
 const link = element("span", { id: "link", className: "last", role: "status" });
 const banner = element("div", { id: "banner", role: "alert" });
@@ -208,7 +208,7 @@ follow((news, leading) => {
     refreshPost();
   }
   search.forget(news.removed);
-  notify(news.arrived, leading);
+  notify(news, leading);
 });
 list.refresh();
 

@@ -284,12 +284,14 @@ class Composer {
   #askLocation() {
     const place = placeField(true);
     const take = async () => {
+      await place.sought();
       const read = await place.read();
+      if (!dialog.open) return;
       if (!this.#location) this.#missing = Math.max(this.#missing - 1, 0);
       this.#location = read;
       this.#edited();
     };
-    formSheet(words.location, words.attach, take, ...place.parts);
+    const { dialog } = formSheet(words.location, words.attach, take, ...place.parts);
   }
 
   draw() {
@@ -302,7 +304,7 @@ class Composer {
     arrange(this.#extras, [
       this.timer && this.#chip(["timer", this.timer], () => this.#setTimer(""), () => icon("timer"), fill(words.timerSet, { duration: duration(this.timer) })),
       this.#ownTimer && this.#chip(["own", this.#ownTimer], editing(() => (this.#ownTimer = "")), () => icon("timer"), fill(words.timerSet, { duration: duration(this.#ownTimer) })),
-      this.#replyTo && this.#chip(["reply", this.#replyTo, replying], editing(() => (this.#replyTo = "")), () => icon("reply"), replying, answered && gist(answered)),
+      this.#replyTo && this.#chip(["reply", this.#replyTo, replying, answered?.rollcall], editing(() => (this.#replyTo = "")), () => icon("reply"), replying, answered && gist(answered)),
       this.#location && this.#chip(["location", this.#location], editing(() => (this.#location = "")), () => icon("location"), words.location, this.#place),
       this.#missing > 0 && this.#chip(["missing", this.#missing], editing(() => (this.#missing = 0)), () => icon("file"), count(words.missing, this.#missing), words.missingNote),
       ...this.#uploads.map(({ id, file, preview }) => this.#chip(

@@ -46,11 +46,35 @@ export function textBody(content) {
   return made;
 }
 
+/** The passage that a search has found, until its message is shown. */
+let passage = "";
+
+/** @param {string} found the text from just before a hit, in the message that is about to be opened */
+export const seek = (found) => void (passage = found);
+
 /**
- * Shows all of the text in a message that was sought, since the hit may be anywhere in it.
+ * Shows all of the text in a message that was sought, and brings the passage that was found into view.
  * @param {Element | null} sought
  */
-export const unfold = (sought) => sought?.querySelector(".body")?.dispatchEvent(new Event("unfold"));
+export function unfold(sought) {
+  const body = sought?.querySelector(".body:not(.absent)");
+  if (!body) return;
+  body.dispatchEvent(new Event("unfold"));
+  let at = passage ? body.textContent.indexOf(passage) : -1;
+  passage = "";
+  for (const piece of body.querySelectorAll("p")) {
+    const content = piece.firstChild;
+    if (content instanceof Text && at >= 0 && at < content.length) {
+      const place = element("span", {});
+      piece.style.contentVisibility = "";
+      piece.insertBefore(place, content.splitText(at));
+      place.scrollIntoView({ block: "center" });
+      place.remove();
+      return piece.normalize();
+    }
+    at -= piece.textContent.length;
+  }
+}
 
 /**
  * Shows a body that is long or is not text, once it comes into view. Whatever is UTF-8 is text, even if it

@@ -7,16 +7,24 @@
 import { batches } from "./api.js";
 import { sleep } from "./pace.js";
 
-/** @typedef {{status: boolean, rollCalls: boolean, all: boolean, changed: Set<string>, arrived: Set<string>, removed: Set<string>}} News */
+/** @import {Incoming} from "./api.js" */
+/**
+ * @typedef {{status: boolean, rollCalls: boolean, all: boolean, changed: Set<string>, arrived: Set<string>, removed: Set<string>,
+ *   urgent: Incoming[], resumed?: boolean}} News resumed says that events may have been missed
+ */
 
 const retryMs = 1000;
+
+/** @param {Incoming} incoming */
+const isUrgent = ({ rollcall }) => !!rollcall && rollcall.kind !== "safe" && (rollcall.kind !== "question" || rollcall.state === "open");
 
 /**
  * @param {any[]} events
  * @returns {News}
  */
 function digest(events) {
-  const news = { status: false, rollCalls: false, all: false, changed: new Set(), arrived: new Set(), removed: new Set() };
+  /** @type {News} */
+  const news = { status: false, rollCalls: false, all: false, changed: new Set(), arrived: new Set(), removed: new Set(), urgent: [] };
   for (const { status, incoming, outgoing, conversation, team, rollcall, event, removed = [] } of events) {
     const id = (incoming ?? outgoing)?.conversation ?? (conversation ?? team)?.id;
     if (status) news.status = true;
@@ -24,6 +32,7 @@ function digest(events) {
     else if (id) news.changed.add(id);
     else news.all = true;
     if (event === "incoming" && id) news.arrived.add(id);
+    if (event === "incoming" && isUrgent(incoming)) news.urgent.push(incoming);
     for (const order of removed) news.removed.add(`${id}/${order}`);
   }
   return news;
@@ -38,11 +47,11 @@ export function follow(take) {
     take(news, true);
   };
   navigator.locks.request(location.pathname, async () => {
-    for (;;) {
+    for (let resumed = false; ; resumed = true) {
       let fresh = true; // anything may have happened while nobody listened
       try {
         for await (const events of batches("v1/events?max_body=0")) {
-          tell({ ...digest(events), ...(fresh && { status: true, all: true }) });
+          tell({ ...digest(events), ...(fresh && { status: true, all: true, resumed }) });
           fresh = false;
         }
       } catch {

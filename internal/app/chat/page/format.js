@@ -137,20 +137,38 @@ export function briefly(at) {
  */
 export function gist(message) {
   const { body = message.excerpt, location, attachments: [attachment] = [] } = mailOf(message);
-  const { kind, state = "open" } = message.incoming?.rollcall ?? {};
+  const { kind, state = "open", topic = "" } = message.rollcall ?? {};
   if (kind === "question" && state !== "open") return words.rollCallEnded[state];
-  return body ? firstLine(inOwnWords(message, body)) : kindOf(attachment, !!location);
+  if (!body) return kindOf(attachment, !!location);
+  const said = firstLine(inOwnWords(message.rollcall, body));
+  if (kind === "close") return fill(words.endsWith, { topic: topic.length > 24 ? `${topic.slice(0, boundary(topic, 24))}…` : topic, text: said });
+  return kind === "help" || kind === "safe" ? `${said} · ${fill(words.answerTo, { topic })}` : said;
 }
 
 /**
- * Translates the word with which an answer to a roll call begins. A sent message does not say whether it is one, but
- * its own writer is not misled by a translation.
- * @param {Message} message
+ * Translates the word with which an answer to a roll call begins.
+ * @param {import("./api.js").RollCallMark | undefined} mark
  * @param {string} body
  */
-export function inOwnWords({ incoming }, body) {
-  const mayBeAnswer = !incoming || ["help", "safe"].includes(incoming.rollcall?.kind ?? "");
-  return mayBeAnswer ? body.replace(/^(HELP|SAFE)(?=: |$)/, (word) => (word === "HELP" ? words.helpWord : words.safeWord)) : body;
+export function inOwnWords(mark, body) {
+  if (mark?.kind === "help") return body.replace(/^HELP(?=: |$)/, words.helpWord);
+  return mark?.kind === "safe" ? body.replace(/^SAFE(?=: |$)/, words.safeWord) : body;
+}
+
+/**
+ * Gives as much of a roll call's id as the commands need. It is the same on every phone, so it can be said over a radio.
+ * @param {string} id
+ */
+export const callNumber = (id) => fill(words.callNumber, { number: id.slice(0, 4) });
+
+/**
+ * Lists the first few of many names.
+ * @param {string[]} names
+ */
+export function someOf(names) {
+  const few = 10;
+  const name = names.slice(0, few).join(", ");
+  return names.length > few ? fill(words.andMore, { name, n: names.length - few }) : name;
 }
 
 /**

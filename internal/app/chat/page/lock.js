@@ -2,6 +2,7 @@
 
 import { Refusal, call, post } from "./api.js";
 import { element, icon } from "./dom.js";
+import { urgencyWatch } from "./notify.js";
 import { sleep } from "./pace.js";
 import { field } from "./sheet.js";
 import { readStatus } from "./status.js";
@@ -36,6 +37,7 @@ export async function untilUnlocked() {
   let unlocked = () => {};
   const waiting = element("p", { className: "reason", role: "alert" });
   const screen = lockScreen(() => unlocked(), waiting);
+  const whatIsUrgent = urgencyWatch();
   for (;;) {
     try {
       await readStatus();
@@ -44,8 +46,8 @@ export async function untilUnlocked() {
       if (!isLocked(error)) document.body.replaceChildren(element("p", { id: "banner", role: "alert" }, words.stopped));
       else if (!screen.isConnected) document.body.replaceChildren(screen);
       screen.querySelector("input")?.focus();
-      const [{ rollcall }] = await call("waiting").catch(() => [{}]);
-      if (!!rollcall !== !!waiting.textContent) waiting.textContent = rollcall ? words.rollCallWaits : "";
+      const said = await whatIsUrgent();
+      if (said !== waiting.textContent) waiting.textContent = said;
     }
     await Promise.race([sleep(pollMs), new Promise((wake) => (unlocked = wake))]);
   }

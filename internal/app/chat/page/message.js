@@ -1,13 +1,13 @@
 // A message's bubble.
 
 import { cancel, canCancel, openActions, readdress } from "./actions.js";
-import { ending } from "./answering.js";
 import { mailOf, mailPath } from "./api.js";
 import { nearbyNote, whereabouts } from "./camp.js";
 import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.js";
 import { arrange, box, button, element, icon, iconButton, text } from "./dom.js";
 import { clock, fill, inOwnWords, kindOf, moment, timeOf } from "./format.js";
 import { tinted, who } from "./names.js";
+import { belonging } from "./origin.js";
 import { openPost } from "./post.js";
 import { go } from "./route.js";
 import { status } from "./status.js";
@@ -47,9 +47,8 @@ export function lookOf(message) {
  */
 export function messagePart(message, continues, context) {
   const mail = mailOf(message);
-  const { incoming, quote } = message;
+  const { incoming, quote, rollcall } = message;
   const { location } = mail;
-  const rollcall = incoming?.rollcall;
   const inTeam = incoming && incoming.from !== message.conversation;
   const reason = reasonOf(message);
   return {
@@ -62,7 +61,7 @@ export function messagePart(message, continues, context) {
       item.classList.toggle("withdrawn", stateOf(message) === "cancelled");
       arrange(/** @type {HTMLElement} */ (item.firstElementChild), [
         inTeam && !continues && { key: ["author", message.display_name, message.desk_name], make: () => tinted(box("author", who(incoming.from, message.display_name, message.desk_name)), incoming.from) },
-        rollcall && { key: ["rollcall", rollcall.state], make: () => box("", text("hint", words.rollCall), ending(rollcall)) },
+        rollcall && { key: ["rollcall", rollcall], make: () => belonging(rollcall) },
         mail.reply_to && { key: ["quote", quote], make: () => quotation(message) },
         ...(mail.attachments ?? []).map((attachment, i) => attachmentPart(attachment, `${mailPath(message)}/attachments/${i}`, !!incoming)),
         location && { key: ["location"], make: () => locationCard(location) },
@@ -84,7 +83,7 @@ function body(message) {
   const { incoming } = message;
   if (incoming?.unreadable) return box("body absent", words.unreadable[incoming.unreadable]);
   const content = mailOf(message).body;
-  return content === undefined ? fetchedBody(`${mailPath(message)}/body`) : textBody(inOwnWords(message, content));
+  return content === undefined ? fetchedBody(`${mailPath(message)}/body`) : textBody(inOwnWords(message.rollcall, content));
 }
 
 /** @param {Message} message */
@@ -92,7 +91,8 @@ function quotation({ conversation, quote }) {
   if (!quote) return box("quote absent", words.quoteGone);
   const name = quote.from === status.name ? words.you : quote.from;
   const file = quote.file_name ? { name: quote.file_name, type: quote.file_type ?? "" } : undefined;
-  return element("button", { className: "quote", onclick: () => go(conversation, quote.order) }, text("who", name), text("last", quote.body || kindOf(file, quote.has_location)));
+  return element("button", { className: "quote", onclick: () => go(conversation, quote.order) },
+    text("who", name), text("last", inOwnWords(quote.rollcall, quote.body) || kindOf(file, quote.has_location)), quote.rollcall && belonging(quote.rollcall));
 }
 
 /**

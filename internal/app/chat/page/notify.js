@@ -9,7 +9,7 @@ import { go, linkTo, route } from "./route.js";
 import { toast } from "./sheet.js";
 import { words } from "./words.js";
 
-/** @import {Conversation} from "./api.js" */
+/** @import {Conversation, Incoming} from "./api.js" */
 
 /** Time for a tab that shows the conversation to mark it as read. */
 const graceMs = 500;
@@ -18,6 +18,8 @@ const mostAtOnce = 3;
 
 /** @type {Set<string>} */
 const arrived = new Set();
+/** @type {Map<string, Incoming>} the latest urgent message of each roll call, by the tag of its notification */
+const urgent = new Map();
 let leading = false;
 
 /** Some phones' browsers have no notifications. */
@@ -32,34 +34,75 @@ export function offerNotifications() {
   return permission() === "default" && box("buttons notifications", button(words.notify, ask));
 }
 
+/**
+ * Has the system alert the user. One that takes the place of another under its tag would otherwise be silent.
+ * The system keeps notifications where no deletion reaches, so they never hold a message's text.
+ * @param {string} title
+ * @param {{body: string, tag: string, requireInteraction?: boolean}} options
+ * @param {string} [id] of the conversation that it opens
+ */
+function alertUser(title, options, id) {
+  if (permission() !== "granted") return;
+  const notice = new Notification(title, /** @type {NotificationOptions} */ ({ ...options, renotify: true }));
+  notice.onclick = () => {
+    notice.close();
+    focus();
+    if (id) go(id);
+  };
+}
+
+/**
+ * Returns a function that asks the device what is urgent, and says so in words. It alerts whenever there is more of that.
+ * It works while the page is locked, and needs no events.
+ */
+export function urgencyWatch() {
+  let known = { owed: 0, help: 0 };
+  return async () => {
+    const [before, [now]] = [known, await call("waiting").catch(() => [known])];
+    known = now;
+    const body = [now.owed && words.rollCallWaits, now.help && words.helpWaits].filter(Boolean).join(" ");
+    if (now.owed > before.owed || now.help > before.help) alertUser("Driftwood", { body, tag: "roll calls", requireInteraction: true });
+    return body;
+  };
+}
+
+/** Each roll call has a notification of its own, which stays until it is touched. No flood of other mail pushes that out. */
+function announceUrgent() {
+  const senders = new Set();
+  for (const [tag, { from, display_name, rollcall }] of urgent) {
+    const body = rollcall?.kind === "help" ? words.helpWaits : rollcall?.kind === "close" ? words.rollCallOver : words.rollCallWaits;
+    alertUser(nameOf(from, display_name), { body, tag, requireInteraction: true }, from);
+    senders.add(from);
+  }
+  urgent.clear();
+  return senders;
+}
+
 const announce = paced(async () => {
   await sleep(graceMs);
-  const ids = [...arrived].slice(-mostAtOnce);
+  const [alerted, ids] = [announceUrgent(), [...arrived].slice(-mostAtOnce)];
   arrived.clear();
   for (const id of ids) {
     /** @type {Conversation[]} */
-    const [{ display_name: name, unread }] = await call(conversationPath(id));
+    const [{ display_name: name, desk_name, unread }] = await call(conversationPath(id));
     if (!unread) continue;
     const body = count(words.unread, unread);
     const listIsHidden = !document.querySelector("nav")?.offsetParent;
     if (listIsHidden && route().id !== id) {
-      toast(element("a", { className: "row", href: linkTo(id) }, avatar(id), box("lines", who(id, name), text("last", body))));
+      toast(element("a", { className: "row", href: linkTo(id) }, avatar(id), box("lines", who(id, name, desk_name), text("last", body))));
     }
-    // The system keeps notifications where no deletion reaches, so they never hold the text.
-    if (!leading || permission() !== "granted") continue;
-    new Notification(nameOf(id, name), { body, tag: id }).onclick = () => {
-      focus();
-      go(id);
-    };
+    if (leading && !alerted.has(id)) alertUser(nameOf(id, name), { body, tag: id }, id);
   }
 });
 
 /**
- * @param {Set<string>} ids of conversations with new mail
+ * @param {import("./feed.js").News} news
  * @param {boolean} forAllTabs whether this tab is the one that notifies the system
  */
-export function notify(ids, forAllTabs) {
+export function notify(news, forAllTabs) {
   leading = forAllTabs;
-  for (const id of ids) arrived.add(id);
-  if (ids.size) announce();
+  for (const id of news.arrived) arrived.add(id);
+  if (leading) for (const incoming of news.urgent) urgent.set(`roll call ${incoming.rollcall?.id}`, incoming);
+  if (leading && news.resumed) urgencyWatch()();
+  if (news.arrived.size) announce();
 }

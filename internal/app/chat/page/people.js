@@ -7,7 +7,7 @@ import { avatar, who } from "./names.js";
 import { explain, words } from "./words.js";
 
 /** @import {Contact, Team} from "./api.js" */
-/** @typedef {{id: string, name: string, note?: string, isNew?: boolean}} Person */
+/** @typedef {{id: string, name: string, deskName?: string, note?: string, isNew?: boolean}} Person */
 
 const shown = 20;
 
@@ -30,7 +30,7 @@ export async function findPeople(typed, signal, withTeams) {
   ]);
   const found = [
     ...teams.filter((team) => team.id.includes(name)).map((team) => ({ id: team.id, name: team.name, note: headcount(team) })),
-    ...contacts.map((c) => ({ id: c.name, name: c.display_name, note: c.teams.join(" · ") })),
+    ...contacts.map((c) => ({ id: c.name, name: c.display_name, deskName: c.desk_name, note: c.teams.join(" · ") })),
   ];
   const isNew = /^[a-z0-9][a-z0-9._-]{0,63}$/.test(name) && !found.some(({ id }) => id === name);
   return isNew ? [...found, { id: name, name, note: fill(words.useName, { name }), isNew }] : found;
@@ -51,8 +51,8 @@ export async function findExactly(typed, withTeams = false) {
  * @param {Person} person
  * @param {() => unknown} onclick
  */
-export function personRow({ id, name, note }, onclick) {
-  return element("button", { type: "button", className: "row person", onclick }, avatar(id), box("lines", who(id, name), note && text("last", note)));
+export function personRow({ id, name, deskName, note }, onclick) {
+  return element("button", { type: "button", className: "row person", onclick }, avatar(id), box("lines", who(id, name, deskName), note && text("last", note)));
 }
 
 /**

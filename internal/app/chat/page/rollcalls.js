@@ -1,13 +1,16 @@
 // Keeps roll calls in sight, above whatever else the page shows.
 
 import { call, post, rollCallPath } from "./api.js";
-import { ending, openQuestion, origin, question, standing } from "./answering.js";
+import { canPutAway, openQuestion, question, standing } from "./answering.js";
+import { startRollCall } from "./calling.js";
 import { arrange, box, button, element, icon, text } from "./dom.js";
 import { firstLine } from "./format.js";
+import { refreshDialogs } from "./live.js";
 import { who } from "./names.js";
+import { ending, origin } from "./origin.js";
 import { paced } from "./pace.js";
 import { attempt, choices, sheet, sheets } from "./sheet.js";
-import { openTable, refreshTable, startRollCall, summary } from "./table.js";
+import { openTable, summary } from "./table.js";
 import { isUncovered, topDialog } from "./touch.js";
 import { words } from "./words.js";
 
@@ -21,6 +24,8 @@ const holdMs = 10_000;
 export class RollCalls {
   #asking = element("div", { id: "asking", role: "alert" });
   #rows = box("");
+  /** All of them, while a dialog lists those. */
+  #listed = box("recipients");
   view = element("aside", { id: "rollcalls", ariaLabel: words.rollCalls }, this.#asking, this.#rows);
   /** @type {RollCall[]} */
   #all = [];
@@ -31,7 +36,7 @@ export class RollCalls {
   constructor(onEnd) {
     const states = () => this.#all.map(({ id, state }) => id + state).join();
     this.refresh = paced(async () => {
-      refreshTable();
+      refreshDialogs();
       const before = states();
       this.#all = await call("v1/rollcalls");
       if (states() !== before) onEnd();
@@ -54,9 +59,10 @@ export class RollCalls {
     arrange(this.#asking, [asked && question(asked, others.some((roll) => !roll.mine && hasHelp(roll)))]);
     this.#raise();
     arrange(this.#rows, [
-      ...shown.map((roll) => ({ key: [roll.id], make: () => element("button", { className: "row" }), update: (/** @type {HTMLElement} */ made) => fillRow(made, roll) })),
+      ...shown.map(rowOf),
       others.length > shown.length && { key: [], make: () => button(words.showMore, () => this.openAll()) },
     ]);
+    arrange(this.#listed, this.#listed.isConnected ? this.#all.map(rowOf) : []);
     if (asked && !asked.seen && isUncovered(this.#asking) && document.hasFocus()) await post(`${rollCallPath(asked.id)}/seen`);
   }
 
@@ -86,8 +92,8 @@ export class RollCalls {
   }
 
   openAll() {
-    sheet(words.rollCalls, choices(["rollcall", words.newRollCall, () => attempt(startRollCall)]),
-      box("recipients", ...this.#all.map((roll) => fillRow(element("button", { className: "row" }), roll))));
+    sheet(words.rollCalls, choices(["rollcall", words.newRollCall, () => attempt(startRollCall)]), this.#listed);
+    arrange(this.#listed, this.#all.map(rowOf));
   }
 }
 
@@ -115,13 +121,18 @@ function urgency(roll) {
 }
 
 /**
- * One that has ended stays in sight while a call for help is unsettled: the caller has not closed it since, or does not have it yet.
+ * One that has ended stays in sight until its calls for help are put away, and her own until the caller has it.
  * @param {RollCall} roll
  */
-function matters({ state, counts, late_help, answers = [], delivery }) {
-  if (state === "open") return true;
-  return counts ? late_help || (counts.help > 0 && state === "expired") : answers.at(-1)?.state === "help" && delivery !== "delivered";
+function matters(roll) {
+  return roll.state === "open" || canPutAway(roll) || (roll.answers?.at(-1)?.state === "help" && roll.delivery !== "delivered");
 }
+
+/**
+ * @param {RollCall} roll
+ * @returns {import("./dom.js").Part}
+ */
+const rowOf = (roll) => ({ key: [roll.id], make: () => element("button", { className: "row" }), update: (made) => fillRow(made, roll) });
 
 /**
  * @param {HTMLElement} row
@@ -132,5 +143,4 @@ function fillRow(row, roll) {
   const lines = () => box("lines", !roll.mine && who(roll.caller, roll.display_name, roll.desk_name), text(roll.mine ? "who" : "last", firstLine(roll.text)),
     origin(roll), ending(roll), box("facts", ...(roll.mine ? summary(roll) : standing(roll))));
   arrange(row, [{ key: [], make: () => box("timer", icon("rollcall")) }, { key: [roll], make: lines }]);
-  return row;
 }

@@ -1,9 +1,11 @@
 // The search field above the list, which finds people, teams and messages.
 
 import { address, call, mailOf, maxBody } from "./api.js";
+import { seek } from "./content.js";
 import { box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
-import { boundary, briefly, fill, firstLine, gist, timeOf } from "./format.js";
+import { boundary, briefly, fill, firstLine, gist, inOwnWords, timeOf } from "./format.js";
 import { avatar, nameOf, who } from "./names.js";
+import { belonging } from "./origin.js";
 import { sleep } from "./pace.js";
 import { findExactly, findPeople, personRow } from "./people.js";
 import { go } from "./route.js";
@@ -49,6 +51,11 @@ export class Search {
     const gone = [...this.#messages.querySelectorAll("button")].filter((row) => removed.has(row.value));
     for (const row of gone) row.remove();
     if (gone.length && !this.#messages.querySelector(".hit")) this.#run();
+  }
+
+  /** Searches again if a hit is part of a roll call, since one of those has opened or ended. */
+  followRollCalls() {
+    if (this.#messages.querySelector(".belonging")) this.#run();
   }
 
   clear() {
@@ -124,8 +131,8 @@ export class Search {
  * @param {string} typed
  */
 function hitRow(message, typed) {
-  const id = message.conversation;
-  const body = mailOf(message).body || message.excerpt || gist(message);
+  const { conversation: id, incoming, display_name, desk_name, excerpt: around, rollcall, order } = message;
+  const body = inOwnWords(rollcall, mailOf(message).body || around || gist(message));
   const found = new RegExp(typed.split(/\s+/).map((word) => word.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")).join("|"), "iu").exec(body);
   const start = boundary(body, (found?.index ?? 0) - 16);
   const excerpt = !found ? [firstLine(body)] : [
@@ -133,7 +140,17 @@ function hitRow(message, typed) {
     element("mark", {}, found[0]),
     firstLine(body.slice(found.index + found[0].length)),
   ];
-  return element("button", { type: "button", className: "row hit", value: `${id}/${message.order}`, onclick: () => go(id, message.order) },
+  const isFromPeer = incoming?.from === id;
+  const onclick = () => {
+    seek(around ?? (found ? body.slice(found.index) : ""));
+    go(id, order);
+  };
+  return element("button", { type: "button", className: "row hit", value: `${id}/${order}`, onclick },
     avatar(id),
-    box("lines", box("line", who(id, message.incoming?.from === id ? message.display_name : id), text("when", briefly(timeOf(message)))), element("bdi", { className: "last" }, ...excerpt)));
+    box("lines",
+      box("line", isFromPeer ? who(id, display_name, desk_name) : who(id), text("when", briefly(timeOf(message)))),
+      !isFromPeer && box("line by", incoming ? who(incoming.from, display_name, desk_name) : text("who", words.you)),
+      element("bdi", { className: "last" }, ...excerpt),
+      incoming?.unlisted && box("remark", words.unlisted),
+      rollcall && belonging(rollcall)));
 }

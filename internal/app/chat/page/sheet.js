@@ -47,7 +47,8 @@ function sheetAbove(title, ...children) {
     if (busy) return;
     busy = true;
     problem.textContent = "";
-    await work().then(() => close(dialog), (error) => (problem.textContent = explain(error)));
+    // The user may have closed the dialog meanwhile, and must still learn that her work has failed.
+    await work().then(() => close(dialog), (error) => (dialog.isConnected ? (problem.textContent = explain(error)) : toast(explain(error))));
     busy = false;
   };
   return { dialog, attempt };
@@ -120,7 +121,8 @@ export function formAbove(title, label, work, ...children) {
  * @param {Child} [subject]
  */
 export function confirmSheet(label, question, work, subject) {
-  const { attempt } = sheet(label, subject, element("p", {}, question), button(label, () => attempt(work), "solid danger"));
+  const { attempt, dialog } = sheet(label, subject, element("p", {}, question), button(label, () => attempt(work), "solid danger"));
+  return dialog;
 }
 
 /** @param {Choice[]} all */

@@ -47,6 +47,8 @@ export function editTeam(team) {
   };
   // A staff list only fills in the form. The managers stay.
   let fromFiles = 0;
+  /** @type {Promise<void> | undefined} */
+  let reading;
   const fillFrom = async (/** @type {File} */ file) => {
     if (!name.reportValidity()) throw new Error(name.validationMessage);
     /** @type {Member[]} */
@@ -56,7 +58,10 @@ export function editTeam(team) {
     fromFiles++;
     draw();
   };
-  const staffList = fileInput({ id: "staff-list" }, ([file]) => fillFrom(file).catch((error) => attempt(() => Promise.reject(error))));
+  const staffList = fileInput({ id: "staff-list" }, ([file]) => {
+    reading = fillFrom(file).finally(() => (reading = undefined));
+    reading.catch((error) => attempt(() => Promise.reject(error)));
+  });
   const addPerson = (/** @type {Person} */ person) => {
     if (!members.has(person.id)) members.set(person.id, { name: person.id, display_name: person.name });
     draw();
@@ -69,6 +74,7 @@ export function editTeam(team) {
   };
   const add = picker(words.addMember, addPerson);
   const save = async () => {
+    if (reading) return reading.then(() => Promise.reject(new Error(words.listJustRead))); // she has yet to see whom it removes
     const typed = add.querySelector("input")?.value.trim();
     const person = typed ? await findExactly(typed) : undefined;
     if (typed && !person) throw new Error(fill(words.pickOrClear, { name: typed }));
@@ -86,6 +92,16 @@ export function editTeam(team) {
   const { attempt } = formSheet(team ? words.editTeam : words.newTeam, words.save, save,
     field(words.teamName, name), field(words.whoPosts, posters), add, list, button(words.fromStaffList, () => staffList.click()), staffList, mistyped, dropped);
   draw();
+}
+
+/**
+ * Goes by this device's list of a team, though no member has confirmed it since a restore.
+ * @param {string} id
+ */
+export async function useOwnList(id) {
+  const [team] = await call(teamPath(id));
+  if (team.doubts) throw new Error(words.settleFirst); // to accept would confirm some of those unseen
+  await post(`${teamPath(id)}/accept`);
 }
 
 /**

@@ -110,8 +110,8 @@ export class Thread {
     const target = this.#target && this.#list.querySelector(this.#target);
     const anchor = anchors.find(({ item }) => item.isConnected);
     if (target) {
-      unfold(target);
       target.scrollIntoView({ block: target.matches(".divider") ? "start" : "center" });
+      unfold(target);
       target.classList.add("sought");
       this.#following = false;
       this.#target = undefined;

@@ -73,7 +73,8 @@ export function guardTouches() {
   addEventListener("pointerdown", ({ timeStamp, clientX, clientY }) => (touch = { at: timeStamp, x: clientX, y: clientY }), true);
   addEventListener("click", judge, true);
   new MutationObserver(lookAtNextFrame).observe(document.body, { subtree: true, childList: true, attributes: true, characterData: true });
-  for (const change of ["scroll", "load", "input"]) document.addEventListener(change, lookAtNextFrame, true);
+  // These move things with no change to the document. The last is for a row that is laid out only once it comes into view.
+  for (const change of ["scroll", "load", "loadedmetadata", "input", "contentvisibilityautostatechange"]) document.addEventListener(change, lookAtNextFrame, true);
   addEventListener("resize", lookAtNextFrame);
   document.addEventListener("visibilitychange", look);
 }

@@ -1,10 +1,11 @@
 // The bubble of a message that is not in the outbox.
 
-import { call, download, post, teamPath, unsentPath } from "./api.js";
+import { download, unsentPath } from "./api.js";
 import { locationCard, textBody } from "./content.js";
 import { box, button, element, icon, text } from "./dom.js";
 import { asLocation, fill, moment } from "./format.js";
 import { attempt, confirmSheet } from "./sheet.js";
+import { useOwnList } from "./teams.js";
 import { fromDevice, words } from "./words.js";
 
 /** @import {Context} from "./actions.js" */
@@ -66,12 +67,7 @@ export function unsentPart(waiting, { sender, takeBack }) {
     await takeBack(await written(waiting), lostFiles(waiting));
     await sender.discard(waiting);
   };
-  const useList = async () => {
-    const [team] = await call(teamPath(waiting.to));
-    if (team.doubts) throw new Error(words.settleFirst); // to accept would confirm some of those unseen
-    await post(`${teamPath(waiting.to)}/accept`);
-    sender.retry(waiting);
-  };
+  const useList = () => useOwnList(waiting.to).then(() => sender.retry(waiting));
   const once = (/** @type {() => Promise<unknown>} */ work) => async () => {
     made.inert = true;
     await attempt(work);

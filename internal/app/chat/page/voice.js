@@ -2,7 +2,8 @@
 
 import { box, element } from "./dom.js";
 import { amount } from "./format.js";
-import { attempt, formSheet } from "./sheet.js";
+import { attempt, formSheet, sheet } from "./sheet.js";
+import { topDialog } from "./touch.js";
 import { words } from "./words.js";
 
 /** With its container, speech then takes about 2 kB a second. */
@@ -18,8 +19,14 @@ const containers = { "audio/webm;codecs=opus": "webm", "audio/ogg;codecs=opus": 
  */
 export async function recordVoice(take) {
   const [mimeType, ending] = Object.entries(containers).find(([type]) => window.MediaRecorder?.isTypeSupported(type)) ?? [];
-  const microphone = mimeType && await navigator.mediaDevices?.getUserMedia({ audio: { channelCount: 1 } }).catch(() => undefined);
-  if (!mimeType || !microphone) throw new Error(words.noMicrophone);
+  if (!mimeType || !navigator.mediaDevices) throw new Error(words.noMicrophone);
+  // The browser may ask for permission, and the answer may come when the user has gone on to something else.
+  const { dialog: asking } = sheet(words.voiceNote, element("p", { className: "hint" }, words.awaitsMicrophone));
+  const microphone = await navigator.mediaDevices.getUserMedia({ audio: { channelCount: 1 } }).catch(() => undefined);
+  const isWanted = topDialog() === asking;
+  asking.close();
+  if (!microphone) throw new Error(words.noMicrophone);
+  if (!isWanted) return microphone.getTracks().forEach((track) => track.stop());
   const recorder = new MediaRecorder(microphone, { mimeType, audioBitsPerSecond: bitsASecond });
   /** @type {Promise<Blob>} */
   const sound = new Promise((resolve) => (recorder.ondataavailable = ({ data }) => resolve(data)));
@@ -52,6 +59,14 @@ export async function recordVoice(take) {
 }
 
 /**
+ * A player that has started keeps its connection even while it is paused, and a browser opens only six to one server. So only
+ * one player is in use at a time, in all tabs together. This makes that one let go.
+ */
+let release = () => {};
+const players = new BroadcastChannel(`${location.pathname} sound`);
+players.onmessage = () => release();
+
+/**
  * @param {string} url
  * @param {() => HTMLElement} asFile stands in for a sound that this browser cannot play
  */
@@ -59,5 +74,17 @@ export function player(url, asFile) {
   const audio = element("audio", { src: url, controls: true, preload: "metadata", ariaLabel: words.voiceNote });
   const made = box("voice", audio);
   audio.onerror = () => made.replaceChildren(asFile());
+  let resumeAt = 0;
+  const letGo = () => {
+    [release, resumeAt] = [() => {}, audio.ended ? 0 : audio.currentTime];
+    audio.load();
+  };
+  audio.onplay = audio.onseeking = () => {
+    if (release === letGo) return;
+    release();
+    players.postMessage("");
+    release = letGo;
+    if (resumeAt && !audio.seeking) audio.currentTime = resumeAt;
+  };
   return made;
 }

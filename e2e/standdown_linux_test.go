@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAStandDownAtATerminalAsksWhileSomeoneNeedsHelp(t *testing.T) {
+	t.Parallel()
+	r := newRehearsal(t, installation{programs(t), "../packaging/debian/driftwood-relay.service", "../packaging/debian/relay.env"})
+	r.runbooks["first half"], _, _ = strings.Cut(r.runbooks["Evacuation"], "**3.")
+	r.play("Day one")
+	r.play("first half")
+	const dir = " --dir machines/bilal/.config/driftwood"
+	listed := func(what string) bool { return strings.Contains(r.run("driftwood rollcall list"+dir), what) }
+	r.eventually("bilal has the call for help", func() bool { return listed("1 help") })
+
+	for _, consent := range []string{"n", "y"} {
+		screen, err := r.typeIn(t.Context(), `driftwood rollcall close "$(cat flood.id)" "Stand down"`+dir, consent)()
+		if closes := consent == "y"; !strings.Contains(screen, "Need help: 1.") || (err == nil) != closes || listed("closed") != closes {
+			t.Errorf("with the answer %s, the command ends with %v:\n%s", consent, err, screen)
+		}
+	}
+}

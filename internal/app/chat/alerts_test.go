@@ -1,0 +1,112 @@
+package chat_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+
+	"tideline.example/driftwood/device"
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+// recordAlerts keeps the notifications that alert. By the standard, one that replaces another of its tag does so only with renotify.
+func (p *page) recordAlerts() {
+	p.run(`window.alerts = [];
+		const tags = new Set();
+		window.Notification = class {
+			static permission = "granted";
+			constructor(title, {body, tag, renotify}) {
+				if (renotify || !tags.has(tag)) alerts.push(title + ": " + body);
+				tags.add(tag);
+			}
+		}`)
+}
+
+func (p *page) alerted(times int, words string) {
+	p.t.Helper()
+	p.until(`alerts.filter((each) => each.includes(%s)).length === %s`, words, times)
+}
+
+func TestUrgentMailAlwaysAlerts(t *testing.T) {
+	n, amina, bilal, p := pair(t)
+	p.talkTo("nobody")
+	p.recordAlerts()
+	say(t, bilal, "amina", "Lunch is at one")
+	p.alerted(1, "bilal: 1 unread")
+	id := ask(t, bilal, device.Question{Text: "Flood"})
+	p.alerted(1, "bilal: A roll call waits")
+	dt.Must(bilal.RollCalls().Remind(dt.Context(t), id))
+	p.alerted(2, "bilal: A roll call waits")
+	end(t, bilal, id, "Go back")
+	p.alerted(1, "bilal: A roll call is over")
+
+	// All of this falls into one announcement, which names only the newest few conversations.
+	id = ask(t, amina, device.Question{Text: "Fire", To: []string{"bilal"}})
+	p.run(`const real = setTimeout, held = [];
+		window.setTimeout = (f, ms) => (ms === 500 ? held.push(f) : real(f, ms));
+		window.goOn = () => { window.setTimeout = real; held.forEach((f) => f()); }`)
+	answer(t, bilal, id, device.Help, "")
+	for i := range 3 {
+		say(t, n.Device(fmt.Sprint("worker", i)), "amina", "Hello")
+		p.shows("#conversations a", fmt.Sprint("worker", i))
+	}
+	p.run(`goOn()`)
+	p.alerted(1, "bilal: Someone has called for help")
+}
+
+func TestALockedPageAlertsToo(t *testing.T) {
+	_, amina, bilal, p := pair(t)
+	id := ask(t, amina, device.Question{Text: "Fire", To: []string{"bilal"}})
+	p.setPassphrase()
+	p.run(`window.isFirstLoad = true`)
+	p.click("nav button", "Lock")
+	p.until(`!window.isFirstLoad && find("#locked")`)
+	p.recordAlerts()
+	answer(t, bilal, id, device.Help, "")
+	p.alerted(1, "Someone has called for help")
+	p.shows("#locked", "Someone has called for help")
+	ask(t, bilal, device.Question{Text: "Flood"})
+	p.alerted(1, "A roll call waits")
+}
+
+// silence is a WAV file that is too long for a browser to read ahead to its end.
+func silence() []byte {
+	const size = 24 << 20
+	var file bytes.Buffer
+	for _, field := range []any{
+		[]byte("RIFF"), uint32(36 + size), []byte("WAVEfmt "), uint32(16), []uint16{1, 2}, []uint32{44100, 4 * 44100}, []uint16{4, 16},
+		[]byte("data"), uint32(size), make([]byte, size),
+	} {
+		dt.Check(binary.Write(&file, binary.LittleEndian, field))
+	}
+	return file.Bytes()
+}
+
+func TestOnlyOneSoundKeepsAConnection(t *testing.T) {
+	_, _, bilal, p := pair(t)
+	for range 2 {
+		sendFile(t, bilal, "amina", device.About{Name: "interview.wav", Type: "audio/wav"}, silence())
+	}
+	other, _ := p.another("#bilal")
+	play := func(tab *page, nth int) {
+		t.Helper()
+		tab.until(`document.querySelectorAll("audio")[%s].readyState > 0`, nth)
+		dt.Must(chromedp.Call(tab.tab, runtime.Evaluate, runtime.EvaluateParams{Expression: script(`document.querySelectorAll("audio")[%s].play()`, nth), UserGesture: new(true)}))
+		tab.until(`document.querySelectorAll("audio")[%s].played.length`, nth)
+	}
+	const started = `[...document.querySelectorAll("audio")].filter((each) => each.played.length).length === %s`
+	p.until(`document.querySelectorAll("audio").length === 2`)
+	play(p, 0)
+	p.run(`find("audio").pause(); find("audio").currentTime = 100`)
+	play(p, 1)
+	p.until(started, 1)
+	play(other, 0)
+	p.until(started, 0)
+	play(p, 0)
+	p.run(`window.resumedAt = find("audio").currentTime`)
+	p.until(`resumedAt >= 100`)
+}
