@@ -124,7 +124,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.cards.TakeOffered(c, f)
 		r.replicator.EndsOffered()
 	case *wire.CardList:
-		r.cards.AnswerList(c, f)
+		r.replicator.AnswerCardList(c, f)
 	case *wire.FirstCardsOffered:
 		r.cards.TakeFirstCardsOffered(c, f)
 	case *wire.WantCards:

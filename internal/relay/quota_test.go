@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -77,6 +78,40 @@ func TestAFullDiskRefusesNewMailServesOldAndResumes(t *testing.T) {
 		t.Error("a full disk took new mail")
 	}
 	n.Settle()
+}
+
+func TestACellThatRestartsOnDisksThatTakeNoWritesDeliversAndConfirmsNothing(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	away := n.Confine(to)
+	old := sim.SaveAndVanish(n, sim.Bystander(n, from, to), to, 3)
+	for _, r := range to.Home() {
+		r.Kill()
+		r.Disk.Failing = true
+		r.Start()
+	}
+	refused := from.Send(to, 100)
+	away.Heal()
+	n.AwaitReceived(minute, old...)
+	n.Never("a relay that can store nothing saved mail, or settled", minute, func() bool {
+		return refused.Saved || slices.ContainsFunc(to.Home(), func(r *sim.Relay) bool { return r.Status().Settled })
+	})
+	n.Settle()
+}
+
+func TestARelayThatRestartsOnAFailingDiskConfirmsNoCellmatesMail(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	failing, burned, mate := to.Home()[0], to.Home()[1], to.Home()[2]
+	failing.Kill()
+	n.Burn(burned)
+	n.Publish()
+	n.Run(sim.Soon)
+	n.Must(trust.Pin(failing.Disk, n.Bundle, host.Reading{Wall: n.Time()}))
+	failing.Disk.Failing = true
+	failing.Start()
+	n.Await("it to catch up", minute, func() bool { return failing.Status().Ready })
+	n.Never("its cellmate settled on its word", minute, func() bool { return mate.Status().Settled })
+	failing.Disk.Failing = false
+	sim.AwaitSettled(n)
 }
 
 func TestAFailingDiskGivesNoReceipt(t *testing.T) {

@@ -49,6 +49,10 @@ func (f *Compare) Code(c *Coder) {
 	c.Fixed(f.Digest[:])
 }
 
+// NotOnDisk takes the place of the version in a Compared, Holdings or CardsLacking that has not waited for a failing disk.
+// Every release reads that as an answer under a newer roster: it ends its round, and counts nothing as confirmed.
+const NotOnDisk = 1<<64 - 1
+
 // Compared answers a Compare, in order, once what it describes is on disk.
 type Compared struct {
 	Version uint64

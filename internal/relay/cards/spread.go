@@ -117,7 +117,7 @@ func (d *Directory) passOn(ends *wire.Cards) {
 }
 
 // AnswerList says which of the listed records this relay lacks. A stranger is answered under no version.
-func (d *Directory) AnswerList(from *mesh.Contact, f *wire.CardList) {
+func (d *Directory) AnswerList(from *mesh.Contact, f *wire.CardList, reply func(*wire.CardsLacking)) {
 	d.mesh.Enqueue(from, len(f.IDs)*len(wire.Digest{}), func(done func()) {
 		answer := new(wire.CardsLacking)
 		if from.MayHandIn() {
@@ -128,7 +128,7 @@ func (d *Directory) AnswerList(from *mesh.Contact, f *wire.CardList) {
 				}
 			}
 		}
-		d.mesh.AnswerOnDisk(from, answer)
+		reply(answer)
 		done()
 	})
 }

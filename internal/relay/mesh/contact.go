@@ -42,6 +42,8 @@ type Contact struct {
 	chores     []chore
 	choreBytes int // with the one under way
 	pooled     [pools]int
+
+	roundAnswers int // that wait for the disk
 }
 
 // Link is the contact's link.

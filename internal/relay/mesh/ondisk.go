@@ -12,6 +12,23 @@ func (m *Mesh) AnswerOnDisk(c *Contact, answer wire.Frame) {
 	}
 }
 
+// AnswerRoundOnDisk is AnswerOnDisk for the requests of a peer's round, which tells its answers apart by their order.
+func (m *Mesh) AnswerRoundOnDisk(c *Contact, answer wire.Frame) {
+	c.roundAnswers++
+	if !m.onDisk(c.pool(), func() { c.roundAnswers--; c.link.Send(answer) }) {
+		m.HangUp(c)
+	}
+}
+
+// AnswerRoundNow does not wait for the disk. If an earlier answer still does, it closes the link, and the peer starts again.
+func (m *Mesh) AnswerRoundNow(c *Contact, answer wire.Frame) {
+	if c.roundAnswers > 0 {
+		m.HangUp(c)
+		return
+	}
+	c.link.Send(answer)
+}
+
 // ReceiptOnDisk is the store's Sync for a receipt or an ack. It reports false if it drops that, since the sender asks again.
 func (m *Mesh) ReceiptOnDisk(give func()) (queued bool) { return m.onDisk(knownPool, give) }
 

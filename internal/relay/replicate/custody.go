@@ -165,10 +165,11 @@ func (r *Replicator) TakeFinished(from *mesh.Contact, f *wire.Finished) {
 		return
 	}
 	c.heard = *f
-	if !f.Lacking {
+	// After answers that did not wait for the disk, the cellmate knows neither what is stored here, nor under which roster.
+	if !f.Lacking && r.node.Store.Failing() == nil {
 		c.finished = f.Version
 	}
-	if r.phase == catchingUp {
+	if r.phase == catchingUp && f.Version <= r.node.Version() {
 		r.catchUpWith(c.peer.Name(), f)
 	}
 	r.checkSettled()

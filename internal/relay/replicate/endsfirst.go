@@ -25,9 +25,7 @@ type deferral struct {
 
 // askForEndsFirst follows an offer of mail. It puts that off at most once on a link.
 func (r *Replicator) askForEndsFirst(c *mesh.Contact) {
-	p := r.mesh.PeerAt(c)
-	fromMate := p != nil && p.Cell() == r.node.Cell()
-	if fromMate || !c.MayHandIn() || !r.cards.AwaitsOffer(c) || r.deferralOn(c) != nil {
+	if r.isMate(c) || !c.MayHandIn() || !r.cards.AwaitsOffer(c) || r.deferralOn(c) != nil {
 		return
 	}
 	d := &deferral{link: c}

@@ -13,6 +13,27 @@ import (
 
 // The other end of a courier's round. Each answer is one of its link's chores.
 
+// answer waits until what it describes is on disk. But a relay that has started on a disk that takes no writes could then
+// never catch up, and would deliver nothing. So it answers its cellmates at once, under a version that confirms nothing.
+func (r *Replicator) answer(c *mesh.Contact, answer wire.Frame, version *uint64) {
+	if r.phase != catchingUp || r.node.Store.Failing() == nil || !r.isMate(c) {
+		r.mesh.AnswerRoundOnDisk(c, answer)
+		return
+	}
+	*version = wire.NotOnDisk
+	r.mesh.AnswerRoundNow(c, answer)
+}
+
+func (r *Replicator) isMate(c *mesh.Contact) bool {
+	p := r.mesh.PeerAt(c)
+	return p != nil && p.Cell() == r.node.Cell()
+}
+
+// AnswerCardList says which of the listed records this relay lacks.
+func (r *Replicator) AnswerCardList(c *mesh.Contact, f *wire.CardList) {
+	r.cards.AnswerList(c, f, func(answer *wire.CardsLacking) { r.answer(c, answer, &answer.Version) })
+}
+
 // AnswerCompare says where this relay's table differs. Like the other answers it is sent to a
 // stranger too, but empty, since the stranger may be a relay with a newer roster.
 func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
@@ -27,12 +48,12 @@ func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
 			if hashtree.Combine(digests) != f.Digest {
 				answer.Buckets = slices.Clone(digests)
 			}
-			r.mesh.AnswerOnDisk(c, answer)
+			r.answer(c, answer, &answer.Version)
 			done()
 		}
 		switch {
 		case !c.MayHandIn():
-			r.mesh.AnswerOnDisk(c, answer)
+			r.mesh.AnswerRoundOnDisk(c, answer)
 			done()
 		case f.Group == wire.WholeTable:
 			hashtree.Survey(r.node.Host, r.table(f.Table), finish)
@@ -64,7 +85,11 @@ func (r *Replicator) answerHoldings(c *mesh.Contact, items []wire.LetterHolding)
 	if c.MayHandIn() {
 		answer = &wire.Holdings{Version: r.node.Version(), LostStore: r.stamps.Lost(), Items: items}
 	}
-	r.mesh.AnswerOnDisk(c, answer)
+	if len(items) == 0 { // askBehind, whose only question is what has been stored
+		r.mesh.AnswerRoundOnDisk(c, answer)
+		return
+	}
+	r.answer(c, answer, &answer.Version)
 }
 
 // An unpacking is a parcel on its way through the checks.
