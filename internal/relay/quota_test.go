@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -82,15 +81,21 @@ func TestAFullDiskRefusesNewMailServesOldAndResumes(t *testing.T) {
 
 func TestACellThatRestartsOnDisksThatTakeNoWritesDeliversAndConfirmsNothing(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	away := n.Confine(to)
+	to.Kill()
 	old := sim.SaveAndVanish(n, sim.Bystander(n, from, to), to, 3)
 	for _, r := range to.Home() {
 		r.Kill()
 		r.Disk.Failing = true
+		r.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+			if compared, ok := f.(*wire.Compared); ok && r.Disk.Failing && compared.Version != wire.NotOnDisk {
+				t.Errorf("%s confirms what it cannot store, under version %d", r, compared.Version)
+			}
+			l.Send(f)
+		}}).Layer
 		r.Start()
 	}
 	refused := from.Send(to, 100)
-	away.Heal()
+	to.Start()
 	n.AwaitReceived(minute, old...)
 	n.Never("a relay that can store nothing saved mail, or settled", minute, func() bool {
 		return refused.Saved || slices.ContainsFunc(to.Home(), func(r *sim.Relay) bool { return r.Status().Settled })
@@ -98,18 +103,16 @@ func TestACellThatRestartsOnDisksThatTakeNoWritesDeliversAndConfirmsNothing(t *t
 	n.Settle()
 }
 
-func TestARelayThatRestartsOnAFailingDiskConfirmsNoCellmatesMail(t *testing.T) {
+func TestARelayThatCanStoreNoRosterIsNotReadyUnderItsOldOne(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1})
-	failing, burned, mate := to.Home()[0], to.Home()[1], to.Home()[2]
+	failing := to.Home()[0]
 	failing.Kill()
-	n.Burn(burned)
+	n.Burn(to.Home()[1])
 	n.Publish()
 	n.Run(sim.Soon)
-	n.Must(trust.Pin(failing.Disk, n.Bundle, host.Reading{Wall: n.Time()}))
 	failing.Disk.Failing = true
 	failing.Start()
-	n.Await("it to catch up", minute, func() bool { return failing.Status().Ready })
-	n.Never("its cellmate settled on its word", minute, func() bool { return mate.Status().Settled })
+	n.Never("it was ready", minute, func() bool { return failing.Status().Ready })
 	failing.Disk.Failing = false
 	sim.AwaitSettled(n)
 }

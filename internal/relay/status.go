@@ -41,6 +41,9 @@ func (r *Relay) LookedStatus(done func(wire.Status)) {
 	r.claims.Blobs().Look(func() { done(r.Status()) })
 }
 
+// MatesAreSound reports whether both cellmates have said that they have lost nothing.
+func (r *Relay) MatesAreSound() bool { return r.replicator.MatesAreSound() }
+
 // AwaitMerge says whether another store of this relay waits to be merged into its own.
 func (r *Relay) AwaitMerge(waits bool) { r.stamps.AwaitMerge(waits) }
 

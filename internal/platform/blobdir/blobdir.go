@@ -11,6 +11,9 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 )
 
+// mostSparedInodes is enough for the tables of a store of 16 GiB.
+const mostSparedInodes = 2048
+
 // A Dir is a host.Files.
 type Dir struct {
 	FS   vfs.FS
@@ -94,7 +97,16 @@ func syncAndClose(file vfs.File, err error) error {
 }
 
 // Room implements host.Files. It is ample until the folder is made, and on a file system that cannot say.
+// Each file takes an inode, so there is none once only those are left that a store on the same disk may need.
 func (d Dir) Room() int64 {
+	if inodes := durable.InodesOf(d.FS, d.Path); inodes.Below(min(inodes.All/4, mostSparedInodes)) {
+		return 0
+	}
+	return d.FreeBytes()
+}
+
+// FreeBytes is Room, whatever the inodes.
+func (d Dir) FreeBytes() int64 {
 	usage, err := d.FS.GetDiskUsage(d.Path)
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64

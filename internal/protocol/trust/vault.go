@@ -28,8 +28,17 @@ func OpenFileOn(disk durable.Disk, path string) host.Vault { return vaultOn(osDi
 // ReadFile is OpenFile for files that must stay as they are, even if one needs mending.
 func ReadFile(path string) host.Vault { return vaultOn(untouchedDisk{}, path) }
 
+// FilesAreGone reports whether neither of a vault's files exists.
+func FilesAreGone(path string) bool {
+	_, first := os.Stat(path)
+	_, second := os.Stat(path + copySuffix)
+	return errors.Is(first, fs.ErrNotExist) && errors.Is(second, fs.ErrNotExist)
+}
+
+const copySuffix = ".copy"
+
 func vaultOn(disk disk, path string) host.Vault {
-	return &fileVault{disk: disk, paths: [2]string{path, path + ".copy"}}
+	return &fileVault{disk: disk, paths: [2]string{path, path + copySuffix}}
 }
 
 // A fileVault keeps two checksummed copies and overwrites them in place, one after the other.

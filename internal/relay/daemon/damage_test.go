@@ -88,15 +88,7 @@ func TestWhatWasSetAsideMakesWayForTheRefill(t *testing.T) {
 	c.seats[2].start(vfs.NewMem())
 	c.save(c.join(0), 1, 20)
 	victim.stop()
-	names, err := disk.List(filepath.Join(data, storeDir))
-	must(t, err)
-	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
-			emptied, err := disk.Create(filepath.Join(data, storeDir, name), vfs.WriteCategoryUnspecified)
-			must(t, err)
-			must(t, emptied.Close())
-		}
-	}
+	victim.spoilTables(disk)
 	victim.start(disk)
 	victim.awaitLetters(20)
 	if _, err := disk.Stat(disk.aside); err != nil {

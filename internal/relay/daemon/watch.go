@@ -22,13 +22,16 @@ func (d *daemon) watchFolder(ctx context.Context, in *instance) {
 			return
 		}
 		d.findUnmerged()
-		mayLackMail := true
+		mayLackMail, matesHaveIt := true, false
 		in.host.Do(func() {
 			in.relay.AwaitMerge(d.unmerged.Load())
 			mayLackMail = !in.relay.Status().LostStore.IsZero()
+			matesHaveIt = in.relay.MatesAreSound()
 		})
 		d.folder.Tidy(mayLackMail)
-		d.folder.MakeRoom(2 * d.reserve())
+		if !mayLackMail || matesHaveIt { // or what was set aside may be the last copy of saved mail
+			d.folder.MakeRoom(2 * d.reserve())
+		}
 	}
 }
 

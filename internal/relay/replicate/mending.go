@@ -39,6 +39,11 @@ func (r *Replicator) tellMatesAgain() {
 	}
 }
 
+// MatesAreSound reports whether the relay has a seat, and both cellmates have said that they have lost nothing.
+func (r *Replicator) MatesAreSound() bool {
+	return r.node.Seated() && !slices.ContainsFunc(r.mates, func(c *courier) bool { return c.heard.Version == 0 || c.heard.LostStore })
+}
+
 // checkMended is for a relay that has just been found settled, or is settled still.
 func (r *Replicator) checkMended() {
 	if !r.node.Seated() {

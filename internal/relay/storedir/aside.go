@@ -1,6 +1,7 @@
 package storedir
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tideline.example/driftwood/internal/platform/blobdir"
+	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 )
 
@@ -27,52 +29,64 @@ func (f *Folder) SetAsides() uint64 { return f.setAsides.Load() }
 
 // setAside moves a folder's files, and not the folder, which may be a mount point.
 func (f *Folder) setAside(disk vfs.FS, folder string, cause error) error {
-	from, volume := f.path(folder), f.path(filepath.Dir(folder))
-	if f.isMountPoint(folder) {
-		volume = from
+	from := f.path(folder)
+	pebblekv.DropBallast(disk, from) // whose room and inodes the next store needs
+	var to string
+	err := error(durable.ErrOtherVolume)
+	if !f.isMountPoint(folder) {
+		to, err = moveFiles(disk, from, filepath.Dir(from))
 	}
+	if errors.Is(err, durable.ErrOtherVolume) { // no file can leave a btrfs subvolume either, nor a folder with a quota of its own
+		to, err = moveFiles(disk, from, from)
+	}
+	if err != nil {
+		return err
+	}
+	f.setAsides.Add(1)
+	f.Log.Error("damage found and set aside: the relay will refill itself, but check its disk", "moved_to", to, "error", cause)
+	f.removeIfEmpty(disk, folder)
+	return nil
+}
+
+// moveFiles moves a folder's files into a new folder among those that are set aside on a volume, and returns that.
+func moveFiles(disk vfs.FS, from, volume string) (to string, err error) {
 	names, err := disk.List(from)
 	if err != nil {
-		return err
+		return "", err
 	}
-	to, err := newAside(disk, filepath.Join(volume, asideDir), filepath.Base(folder))
-	if err != nil {
-		return err
+	aside := filepath.Join(volume, asideDir)
+	to = filepath.Join(aside, time.Now().UTC().Format("20060102T150405.000Z-")+filepath.Base(from))
+	if err := disk.MkdirAll(to, 0o700); err != nil {
+		return "", err
 	}
 	for _, name := range names {
 		if info, err := disk.Stat(filepath.Join(from, name)); err == nil && info.IsDir() {
 			continue
 		}
 		if err := disk.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
-			return err
-		}
-	}
-	f.setAsides.Add(1)
-	f.Log.Error("damage found and set aside: the relay will refill itself, but check its disk", "moved_to", to, "error", cause)
-	if err := syncDirs(disk, to, filepath.Dir(to), volume, from); err != nil {
-		return err
-	}
-	f.removeIfEmpty(disk, folder)
-	return nil
-}
-
-// newAside makes an empty folder among those that were set aside.
-func newAside(disk vfs.FS, aside, name string) (string, error) {
-	if err := disk.MkdirAll(aside, 0o700); err != nil {
-		return "", err
-	}
-	earlier, err := disk.List(aside)
-	if err != nil {
-		return "", err
-	}
-	slices.Sort(earlier)
-	for _, name := range earlier[:max(len(earlier)+1-keptAside, 0)] {
-		if err := disk.RemoveAll(filepath.Join(aside, name)); err != nil {
+			disk.Remove(to) // if it is empty
 			return "", err
 		}
 	}
-	to := filepath.Join(aside, time.Now().UTC().Format("20060102T150405.000Z-")+name)
-	return to, disk.MkdirAll(to, 0o700)
+	if err := syncDirs(disk, to, aside, volume, from); err != nil {
+		return "", err
+	}
+	return to, removeOlder(disk, aside, filepath.Base(to))
+}
+
+// removeOlder leaves keptAside folders, among them the one that was just made, whatever the clock says.
+func removeOlder(disk vfs.FS, aside, newest string) error {
+	names, err := disk.List(aside)
+	if err != nil {
+		return err
+	}
+	earlier := slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return name == newest })
+	for _, name := range earlier[:max(len(earlier)+1-keptAside, 0)] {
+		if err := disk.RemoveAll(filepath.Join(aside, name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // removeIfEmpty spares data/store, where a volume may be mounted or linked.
@@ -106,4 +120,4 @@ func (f *Folder) MakeRoom(wanted int64) {
 	}
 }
 
-func (f *Folder) room(dir string) int64 { return blobdir.Dir{FS: f.FS, Path: dir}.Room() }
+func (f *Folder) room(dir string) int64 { return blobdir.Dir{FS: f.FS, Path: dir}.FreeBytes() }

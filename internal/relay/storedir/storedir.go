@@ -182,6 +182,9 @@ func (f *Folder) Check() error {
 	if err := f.Blobs.Check(); errors.Is(err, durable.ErrGone) {
 		return err
 	}
+	if err := f.checkVault(); err != nil {
+		return err
+	}
 	away, _ := f.volumesAway() // a list that cannot be read for now is no reason to stop
 	if len(away) > 0 {
 		return fmt.Errorf("%s: %w", f.path(away[0]), durable.ErrGone)

@@ -57,6 +57,16 @@ func (f *Folder) openVault(given *roster.Bundle) (host.Vault, *roster.Bundle, er
 	return vault, held, err
 }
 
+// checkVault returns durable.ErrGone once the vault has no file left. It mends the loss of one by itself, but
+// takes the loss of both for a wipe, and would store no roster again.
+func (f *Folder) checkVault() error {
+	dir := f.path(dataDir, vaultDir)
+	if trust.FilesAreGone(vaultPath(f.path(dataDir))) {
+		return fmt.Errorf("%s: %w", dir, durable.ErrGone)
+	}
+	return nil
+}
+
 // TakeRoster advances the vault to a roster, if that is newer and not nil. It is only a head start, so it may fail.
 func (f *Folder) TakeRoster(newer *roster.Bundle) {
 	if newer != nil {

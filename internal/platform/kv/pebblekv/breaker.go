@@ -27,6 +27,7 @@ type breaker struct {
 	trip    context.CancelCauseFunc
 	misled  atomic.Bool // Pebble believes in a manifest that is not on the disk
 	opened  atomic.Bool
+	trial   trial
 	scratch *vfs.MemFS // the files created since, by their base names
 }
 
@@ -64,7 +65,8 @@ func (b *breaker) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	}
 	var file vfs.File
 	if b.change(func() (err error) { file, err = b.FS.Create(name, category); return err }) {
-		file = (&breakerFile{File: file, breaker: b, kind: filepath.Ext(name)})
+		b.trial.noteMade(name)
+		file = &breakerFile{File: file, breaker: b, kind: filepath.Ext(name)}
 		if filepath.Ext(name) == tableFile {
 			file = buffered(file)
 		}
@@ -115,11 +117,22 @@ func (b *breaker) OpenDir(name string) (vfs.File, error) {
 }
 
 func (b *breaker) Rename(old, name string) error {
-	b.change(func() error { return b.FS.Rename(old, name) })
+	if b.change(func() error { return b.FS.Rename(old, name) }) {
+		b.trial.noteMade(name)
+	}
 	return nil
 }
 
+// Link renames, since some file systems have no hard links. Pebble links only a checkpoint's drafts, which it then removes.
+func (b *breaker) Link(draft, table string) error {
+	b.change(func() error { return b.FS.Rename(draft, table) })
+	return b.err()
+}
+
 func (b *breaker) Remove(name string) error {
+	if b.trial.defers(name) {
+		return nil
+	}
 	b.scratch.Remove(b.PathBase(name))
 	if b.err() != nil && !b.misled.Load() && filepath.Ext(name) == tableFile {
 		b.FS.Remove(name) // what a failed compaction wrote may be what fills the disk

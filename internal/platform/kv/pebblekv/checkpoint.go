@@ -71,11 +71,13 @@ func (db *DB) resume() error {
 	if db.readOnly {
 		return nil
 	}
+	breaker := db.breaker.Load()
+	breaker.trial.pass(breaker)
 	// The next numbers may be in use: by a torn record, or in another copy of the log, which may yet be put over this one.
 	db.commits.last = (db.commits.last/leap + 2 + chance.Uint64N(mostLeaps)) * leap
 	db.startCheckpoint()
 	db.checkpointing.Wait()
-	if db.breaker.Load().change(func() error { return db.commits.open(db.fs, db.dir) }) && !db.hadEnd {
+	if breaker.change(func() error { return db.commits.open(db.fs, db.dir) }) && !db.hadEnd {
 		db.young.add(kv.Write{Key: endKey, Value: []byte{1}})
 		db.startCheckpoint()
 		db.checkpointing.Wait()
@@ -148,7 +150,7 @@ func (db *DB) startCheckpoint() {
 
 // ingest hands Pebble finished tables, which it takes all together or not at all.
 func (db *DB) ingest(breaker *breaker, rows []kv.Write) (err error) {
-	defer db.removeDrafts() // Pebble links them
+	defer db.removeDrafts()
 	var paths []string
 	for i, part := range splitDense(rows) {
 		path := db.fs.PathJoin(db.dir, strconv.Itoa(i)+draftName)

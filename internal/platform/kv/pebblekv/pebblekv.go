@@ -75,8 +75,8 @@ type DB struct {
 	breaker atomic.Pointer[breaker]
 }
 
-// Open opens the store in dir, or starts one. Damage is a kv.ErrDamaged. On a full disk the
-// store opens and can be read, and commits fail until there is room.
+// Open opens the store in dir, or starts one. Damage is a kv.ErrDamaged, and leaves the files as they are. On a full
+// disk the store opens and can be read, and commits fail until there is room.
 func Open(dir string, options Options) (*DB, error) {
 	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, readOnly: options.ReadOnly, trustLog: options.TrustLog || !options.ReadOnly, dueAt: 1}
 	if db.fs == nil {
@@ -92,6 +92,10 @@ func Open(dir string, options Options) (*DB, error) {
 	if err := db.open(); err != nil {
 		return nil, err
 	}
+	if err := db.breaker.Load().err(); isUnsupported(err) {
+		db.closePebble()
+		return nil, fmt.Errorf("the file system of %s cannot hold a store, so move it to another, such as ext4: %w", dir, err)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	db.stopUpkeep = cancel
 	if !db.readOnly {
@@ -99,6 +103,11 @@ func Open(dir string, options Options) (*DB, error) {
 		db.upkeep.Go(func() { db.keepUp(ctx) })
 	}
 	return db, nil
+}
+
+// isUnsupported reports the ways in which a file system refuses a call that it will never allow.
+func isUnsupported(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EPERM)
 }
 
 func (db *DB) open() (err error) {
@@ -109,6 +118,7 @@ func (db *DB) open() (err error) {
 		if err != nil {
 			err = db.classify(err)
 			db.closePebble()
+			db.breaker.Load().trial.undo(db.fs)
 		}
 	}()
 	breaker := newBreaker(db.fs)
@@ -126,6 +136,12 @@ func (db *DB) open() (err error) {
 		Logger:                logger{db.log},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { db.classify(info.Details) },
+			// A compaction that cannot read would be tried again for ever, in silence. A failed write has tripped the breaker.
+			BackgroundError: func(err error) {
+				if errors.Is(err, syscall.EIO) && breaker.err() == nil {
+					db.classify(err)
+				}
+			},
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
@@ -200,7 +216,7 @@ func (db *DB) reopenIfTripped() error {
 	if err := db.commits.checkAnchors(); err != nil {
 		return db.classify(err)
 	}
-	db.ballast.release()
+	db.ballast.release(cause)
 	if !db.ballast.diskWorks() {
 		return cause
 	}

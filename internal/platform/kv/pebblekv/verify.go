@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,10 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 )
 
-// Verify reads all of a closed store, so that a doubt about it can be settled before it is given up.
+// Verify reads all of a closed store, so that a doubt about it can be settled before it is given up. It changes nothing.
 func Verify(dir string, options Options) error {
+	options.ReadOnly, options.TrustLog = true, true
+	dropCaches(cmp.Or(options.FS, vfs.Default), dir)
 	db, err := Open(dir, options)
 	if err != nil {
 		return err
@@ -32,6 +35,17 @@ func Verify(dir string, options Options) error {
 		}
 		return err
 	})
+}
+
+// dropCaches keeps the system from giving the same wrong bytes again, or right ones that the disk has lost.
+func dropCaches(disk vfs.FS, dir string) {
+	names, _ := disk.List(dir)
+	for _, name := range names {
+		if file, err := disk.Open(disk.PathJoin(dir, name)); err == nil {
+			durable.DropCache(file)
+			file.Close()
+		}
+	}
 }
 
 func readThrough(disk vfs.FS, path string) error {

@@ -67,7 +67,7 @@ func TestNothingIsConfirmedIntoFilesThatAreGone(t *testing.T) {
 			checkpoint(db)
 			look()
 			kvtest.Must(t, db.Damage())
-			db.ballast.release()
+			db.ballast.release(nil)
 			kvtest.Must(t, fault.do(dir))
 			if !fault.atOnce {
 				look()
