@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -76,8 +77,16 @@ func JoinByInvitation(ctx context.Context, dir, invitation, fingerprint string) 
 
 // JoinByInvitationWith is JoinByInvitation with the Secret, the BridgeLink, the Proxy and the Dial of some options.
 func JoinByInvitationWith(ctx context.Context, dir, invitation, fingerprint string, o Options) error {
+	return JoinByInvitationOn(ctx, dir, invitation, fingerprint, o, seam.Seams{})
+}
+
+// JoinByInvitationOn is JoinByInvitationWith for this module's web app, which alone can name its last argument.
+func JoinByInvitationOn(ctx context.Context, dir, invitation, fingerprint string, o Options, s seam.Seams) error {
 	parsed, err := invite.Parse(invitation)
 	if err != nil {
+		return err
+	}
+	if err := parsed.CheckHost(s.Browser); err != nil {
 		return err
 	}
 	if err := checkFingerprint(parsed.Fingerprint, fingerprint); err != nil {

@@ -13,12 +13,16 @@ import (
 //go:embed page
 var files embed.FS
 
+// Page has the page's own files, which the web app shows too.
+func Page() fs.FS {
+	page, _ := fs.Sub(files, "page") // the name is a valid one
+	return page
+}
+
 // Handler serves the page and, while that is not locked, the local API.
 func Handler(d *device.Device) http.Handler {
-	page, _ := fs.Sub(files, "page")
-
 	mux := http.NewServeMux()
-	mux.Handle("/", http.FileServerFS(page))
+	mux.Handle("/", http.FileServerFS(Page()))
 	gate := newLock(d)
 	mux.Handle("/v1/", gate.guard(localapi.Handler(d)))
 	mux.HandleFunc("POST /lock", gate.lock)

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"tideline.example/driftwood/internal/platform/box"
@@ -74,6 +75,9 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 		return f.held.lost(trustFile, cmp.Or(err, fs.ErrNotExist))
 	}
 	small := map[string][]byte{keyFile: record.bytes(), markEntry: markOf(keys)}
+	if runtime.GOOS == "js" {
+		small[browserEntry] = nil
+	}
 	if small[lineageEntry], err = json.Marshal(lineage{ID: id, Covers: f.mail.Covers()}); err != nil {
 		return err
 	}

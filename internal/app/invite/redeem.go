@@ -29,6 +29,7 @@ const (
 var (
 	ErrNoDesk   = errors.New("no enroller is online: ask the operator to run driftwood-ops redeem, then try again")
 	ErrNoAnswer = errors.New("no enroller answered: try again, and if that fails, tell the operator")
+	ErrNoRelay  = errors.New("none of the invitation's relays can be used")
 )
 
 // Redeem gets the device its pass, and checks that the pass is for its keys and from the network
@@ -189,5 +190,5 @@ func explain(ctx context.Context, failures []error) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("no relay answered in time: check the network and try again: %w", ctx.Err())
 	}
-	return fmt.Errorf("none of the invitation's relays can be used (%w): check the network, or ask the operator for a new invitation", failures[0])
+	return fmt.Errorf("%w (%w): check the network, or ask the operator for a new invitation", ErrNoRelay, failures[0])
 }

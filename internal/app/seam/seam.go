@@ -25,6 +25,8 @@ type Seams struct {
 	Sockets egress.DialFunc
 	// Web asks mirrors, on a host that has no TCP.
 	Web http.RoundTripper
+	// Browser says that the web app's site could take the device over, so it joins only by an invitation that allows for that.
+	Browser bool
 
 	// Verifier lets the devices of one process share the work of reading a roster.
 	Verifier trust.Verifier

@@ -1,5 +1,7 @@
 // The local API, as the page uses it. docs/local-api.md describes the objects.
 
+import { host } from "./host.js";
+
 /**
  * @typedef {{lat: number, lon: number, accuracy_m?: number}} Place
  * @typedef {{name: string, type: string, size: number, preview?: string, bytes?: number, reason?: string,
@@ -98,7 +100,7 @@ export const isTeam = (id) => id.includes("@");
  * @returns {AsyncGenerator<any[]>}
  */
 export async function* batches(url, init) {
-  const response = await fetch(url, init);
+  const response = await host.fetch(url, init);
   if (!response.ok && response.headers.get("Content-Type") !== "application/x-ndjson") {
     throw new Error(await response.text());
   }
@@ -145,7 +147,7 @@ export const erase = (url) => call(url, { method: "DELETE" });
  * @param {string} url
  */
 export async function download(url) {
-  const response = await fetch(url);
+  const response = await host.fetch(url);
   if (!response.ok) throw new Refusal(await response.json());
   return response.blob();
 }

@@ -4,6 +4,7 @@ import { membersNear } from "./camp.js";
 import { arrange, box, button, element, iconButton, setChildren, text } from "./dom.js";
 import { follow } from "./feed.js";
 import { number } from "./format.js";
+import { host } from "./host.js";
 import { List } from "./list.js";
 import { isLocked, lockProgram, untilUnlocked } from "./lock.js";
 import { notify, offerNotifications } from "./notify.js";
@@ -134,7 +135,7 @@ function showBanner(warning, offerImport) {
   arrange(banner, [
     { key: [warning], make: () => text("", warning) },
     offerImport && { key: [], make: () => button(words.importRoster, importRoster) },
-    offerImport && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
+    offerImport && !host.isApp && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
     offerImport && !!status.bridges_cautious && (status.cut_off || !!status.bridges_blocked) && { key: ["direct"], make: () => button(words.allowDirect, allowDirect) },
   ]);
 }
@@ -147,7 +148,7 @@ function showUnread() {
 
 /**
  * Hides first, and asks the program afterwards. A reload then takes the mail out of the page's memory too, unless
- * this tab has the only copy of something.
+ * this tab has the only copy of something, or the device itself.
  * @param {boolean} isAsked by the padlock, so that the program is not locked yet
  */
 async function lock(isAsked) {
@@ -162,10 +163,10 @@ async function lock(isAsked) {
   history.replaceState(null, "", location.pathname);
   if (isAsked) await lockProgram(saving);
   hideMail(); // whatever was read meanwhile
-  if (dispatchEvent(new Event("beforeunload", { cancelable: true }))) return location.reload();
+  if (!host.isApp && dispatchEvent(new Event("beforeunload", { cancelable: true }))) return location.reload();
   await untilUnlocked();
   isShut = false;
-  document.body.replaceChildren(banner, rollCalls.view, main);
+  document.body.replaceChildren(banner, host.notices, rollCalls.view, main);
   open();
   refreshStatus();
 }
@@ -195,7 +196,7 @@ function searchWithin(conversation) {
 }
 
 guardTouches();
-document.body.replaceChildren(banner, rollCalls.view, main);
+document.body.replaceChildren(banner, host.notices, rollCalls.view, main);
 showStatus();
 sender.recover();
 open();

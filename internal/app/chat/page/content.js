@@ -3,6 +3,7 @@
 import { download, erase, post, textOf } from "./api.js";
 import { arrange, box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
 import { amount, boundary, coordinates, fill, size } from "./format.js";
+import { host } from "./host.js";
 import { drawPreview } from "./photo.js";
 import { attempt, closeWith, confirmSheet, sheet } from "./sheet.js";
 import { player } from "./voice.js";
@@ -106,11 +107,11 @@ export function fetchedBody(url) {
  * @param {HTMLCanvasElement} [preview] gives the picture's shape before it has loaded
  */
 function picture(url, name, bytes, preview) {
-  const image = element("img", { src: url, alt: name, loading: "lazy" });
+  const image = host.point(element("img", { alt: name, loading: "lazy" }), url);
   image.style.aspectRatio = preview?.style.aspectRatio ?? "";
   image.style.visibility = "hidden"; // so the browser reads only its size
   const enlarge = () => {
-    const { dialog } = sheet(name, element("img", { src: url, alt: name }), element("a", { className: "solid", href: url, download: name }, words.save));
+    const { dialog } = sheet(name, element("img", { src: image.src, alt: name }), host.point(element("a", { className: "solid", download: name }, words.save), url));
     dialog.classList.add("viewer");
     closeWith(dialog, made);
   };
@@ -133,7 +134,7 @@ function picture(url, name, bytes, preview) {
  * @param {number} bytes
  */
 function fileLink(url, name, bytes) {
-  return element("a", { className: "card", href: url, download: name }, icon("file"), box("lines", text("who", name), text("last", size(bytes))));
+  return host.point(element("a", { className: "card", download: name }, icon("file"), box("lines", text("who", name), text("last", size(bytes)))), url);
 }
 
 /** @param {Place} place */

@@ -3,6 +3,7 @@
 import { call, conversationPath } from "./api.js";
 import { box, button, element, text } from "./dom.js";
 import { count } from "./format.js";
+import { host } from "./host.js";
 import { avatar, nameOf, who } from "./names.js";
 import { paced, sleep } from "./pace.js";
 import { go, linkTo, route } from "./route.js";
@@ -43,12 +44,10 @@ export function offerNotifications() {
  */
 function alertUser(title, options, id) {
   if (permission() !== "granted") return;
-  const notice = new Notification(title, /** @type {NotificationOptions} */ ({ ...options, renotify: true }));
-  notice.onclick = () => {
-    notice.close();
+  host.notify(title, /** @type {NotificationOptions} */ ({ ...options, renotify: true }), () => {
     focus();
     if (id) go(id);
-  };
+  });
 }
 
 /**

@@ -6,6 +6,7 @@ import { openCourier } from "./courier.js";
 import { fact } from "./details.js";
 import { box, button, element, fileInput } from "./dom.js";
 import { fill, moment } from "./format.js";
+import { host } from "./host.js";
 import { openLending } from "./lending.js";
 import { offerNotifications, permission } from "./notify.js";
 import { attempt, confirmSheet, field, formSheet, sheet, toast } from "./sheet.js";
@@ -24,18 +25,23 @@ export function openSettings(changed) {
     fact(words.roster, fill(words.rosterState, { version: status.version, when: moment(Date.parse(status.expires)) })),
     box("buttons",
       button(words.importRoster, importRoster),
-      element("a", { className: "plain", href: "v1/roster", download: "newest.roster" }, words.exportRoster)),
-    fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
-    box("buttons", button(words.addBridges, addBridges), !!status.bridges_cautious && button(words.allowDirect, allowDirect)),
-    fact(words.camp, membersNear() ?? words.noCamp),
-    box("buttons",
-      button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp)),
-      status.camp && button(words.lend, () => attempt(openLending)),
-      status.camp && button(words.carry, () => attempt(openCourier))),
+      host.point(element("a", { className: "plain", download: "newest.roster" }, words.exportRoster), "v1/roster")),
+    ...(host.isApp ? [] : otherWays()),
     fact(words.lock, words.protection[protection]),
     protection !== "key" && box("buttons", button(protection === "none" ? words.setPassphrase : words.changePassphrase, () => setPassphrase(changed))),
+    ...host.settings(),
     offerNotifications() || element("p", { className: "hint" }, permission() === "granted" ? words.notifying : words.notifyBlocked));
 }
+
+const otherWays = () => [
+  fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
+  box("buttons", button(words.addBridges, addBridges), !!status.bridges_cautious && button(words.allowDirect, allowDirect)),
+  fact(words.camp, membersNear() ?? words.noCamp),
+  box("buttons",
+    button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp)),
+    status.camp && button(words.lend, () => attempt(openLending)),
+    status.camp && button(words.carry, () => attempt(openCourier))),
+];
 
 export function addBridges() {
   const pasted = element("textarea", { id: "bridge-link", rows: 4, required: true, dir: "ltr", spellcheck: false });

@@ -2,6 +2,7 @@
 
 import { box, element } from "./dom.js";
 import { amount } from "./format.js";
+import { host } from "./host.js";
 import { attempt, formSheet, sheet } from "./sheet.js";
 import { topDialog } from "./touch.js";
 import { words } from "./words.js";
@@ -71,7 +72,7 @@ players.onmessage = () => release();
  * @param {() => HTMLElement} asFile stands in for a sound that this browser cannot play
  */
 export function player(url, asFile) {
-  const audio = element("audio", { src: url, controls: true, preload: "metadata", ariaLabel: words.voiceNote });
+  const audio = host.point(element("audio", { controls: true, preload: "metadata", ariaLabel: words.voiceNote }), url);
   const made = box("voice", audio);
   audio.onerror = () => made.replaceChildren(asFile());
   let resumeAt = 0;
