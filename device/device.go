@@ -180,6 +180,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 		log.Flush(logTimeout)
 		return nil, err
 	}
+	d.Unsent().resume()
 	openDevices.Store(d, nil)
 	return d, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/unsent"
 	"tideline.example/driftwood/internal/protocol/lists"
 )
 
@@ -16,12 +17,14 @@ var errPassed = errors.New("your answer to a roll call left while this waited fo
 type startedSend struct {
 	id, key string // of its conversation, and its own
 	check   bool
+	turn    uint64
+	resumed bool               // an earlier run started it
 	stop    context.CancelFunc // ends its waits
 	over    bool               // it is in the outbox, or has been refused for good
 }
 
-// Start is Send for an app that must not wait. It returns once the message has its place among the device's sends, and the device
-// does the rest, even if it is locked meanwhile. The message shows as Started until it has left the list, or has its Refusal.
+// Start is Send for an app that must not wait. It returns once the message's place among the device's sends is on disk, and the device
+// does the rest, even if it is locked or restarted meanwhile. The message shows as Started until it has left the list, or has its Refusal.
 //
 // Set check unless the writer has been warned of a new key. After a Conversations.Check, the message is then refused with
 // ErrKeyChanged if its recipient's key is not confirmed, or if that of a team's member is not and the post would be unprotected.
@@ -30,20 +33,38 @@ func (u Unsent) Start(conversation, key string, check bool) error {
 	if err != nil {
 		return err
 	}
-	found, err := read(u.d, func() bool {
-		_, found := u.d.core.Unsent().Find(id, key)
-		if found && !u.isStarted(id, key) {
-			ctx, stop := context.WithCancel(context.Background())
-			s := &startedSend{id: id, key: key, check: check, stop: stop}
-			u.d.line.started = append(u.d.line.started, s)
-			go u.finish(ctx, s, u.join(id))
+	_, err = change(context.Background(), u.d, func() (any, error) {
+		if _, found := u.d.core.Unsent().Find(id, key); !found {
+			return nil, ErrNoUnsent
 		}
-		return found
+		if !u.isStarted(id, key) {
+			start := unsent.Start{Conversation: id, Key: key, Turn: 1, Check: check}
+			if ahead := u.d.line.started; len(ahead) > 0 {
+				start.Turn += ahead[len(ahead)-1].turn
+			}
+			u.d.core.Unsent().NoteStart(start)
+			u.begin(start, false)
+		}
+		return nil, nil
 	})
-	if err == nil && !found {
-		err = ErrNoUnsent
-	}
 	return err
+}
+
+// resume gives the sends that the last run had started their places, before any other call can take one.
+func (u Unsent) resume() {
+	u.d.turn(func() {
+		for _, start := range u.d.core.Unsent().Starts() {
+			u.begin(start, true)
+		}
+	})
+}
+
+// begin runs on the loop.
+func (u Unsent) begin(start unsent.Start, resumed bool) {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &startedSend{id: start.Conversation, key: start.Key, check: start.Check, turn: start.Turn, resumed: resumed, stop: stop}
+	u.d.line.started = append(u.d.line.started, s)
+	go u.finish(ctx, s, u.join(s.id))
 }
 
 func (u Unsent) isStarted(id, key string) bool {
@@ -61,6 +82,10 @@ func (u Unsent) finish(ctx context.Context, s *startedSend, p *place) {
 
 // end runs on the loop, and may be repeated.
 func (u Unsent) end(s *startedSend) {
+	if !s.over {
+		u.d.core.Unsent().NoteStart(unsent.Start{Conversation: s.id, Key: s.key})
+		u.d.core.Sync(func() {})
+	}
 	s.stop()
 	s.over, u.d.line.started = true, lists.Without(u.d.line.started, s)
 }

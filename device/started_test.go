@@ -1,34 +1,21 @@
 package device_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/device"
-	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/wire"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
-
-// A lookupDropper is a relay that says nothing of keys while it is silent.
-type lookupDropper struct {
-	host.Machine
-	silent *atomic.Bool
-}
-
-func (d lookupDropper) Received(link host.Link, f wire.Frame) {
-	if _, is := f.(*wire.Lookup); !is || !d.silent.Load() {
-		d.Machine.Received(link, f)
-	}
-}
 
 func TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys(t *testing.T) {
 	t.Parallel()
 	n, ctx, silent := dt.New(t, 1), dt.Context(t), new(atomic.Bool)
-	n.RelayLayer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-		return lookupDropper{start(h), silent}
-	}
+	n.RelayLayer = dt.DropLookupsWhile(silent)
 	n.StartRelays()
 	amina, bilal := n.Device("amina"), n.Device("bilal")
 	call := dt.Must(bilal.RollCalls().Start(ctx, device.Question{Text: "Safe?", To: []string{"amina"}}))
@@ -56,9 +43,7 @@ func TestAnAnswerDoesNotOvertakeTextsThatAwaitWordOfKeys(t *testing.T) {
 func TestAnAnswerDoesNotOvertakeAPostAtAManagerWhoIsNotListed(t *testing.T) {
 	t.Parallel()
 	n, ctx, silent := dt.New(t, 1), dt.Context(t), new(atomic.Bool)
-	n.RelayLayer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-		return lookupDropper{start(h), silent}
-	}
+	n.RelayLayer = dt.DropLookupsWhile(silent)
 	n.StartRelays()
 	amina, bilal := n.Device("amina"), n.Device("bilal")
 	n.Absent("chen")
@@ -88,9 +73,7 @@ func TestAnAnswerDoesNotOvertakeAPostAtAManagerWhoIsNotListed(t *testing.T) {
 func TestAPostThatWaitsForItsListDoesNotFollowAnAnswer(t *testing.T) {
 	t.Parallel()
 	n, ctx, silent := dt.New(t, 1), dt.Context(t), new(atomic.Bool)
-	n.RelayLayer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-		return lookupDropper{start(h), silent}
-	}
+	n.RelayLayer = dt.DropLookupsWhile(silent)
 	n.StartRelays()
 	amina, bilal := n.Device("amina"), n.Device("bilal")
 	n.Absent("chen")
@@ -141,5 +124,66 @@ func TestAnAnswerHurriesNoPostBeforeTheFirstLinkOfARun(t *testing.T) {
 	dt.Must(amina.RollCalls().Answer(ctx, call.ID, device.Answer{State: device.Help}))
 	if post, err := amina.Unsent().Find("north@bilal", "post"); err != nil || post.Started || post.Refusal == "" {
 		t.Fatalf("the post is %+v, %v", post, err)
+	}
+}
+
+// startThree leaves a folder in which three texts to bilal are started, and wait for word of his keys.
+func startThree(t *testing.T) (n *dt.Network, dir string, amina *device.Device, silent *atomic.Bool) {
+	n, silent = dt.New(t, 1), new(atomic.Bool)
+	n.RelayLayer = dt.DropLookupsWhile(silent)
+	n.StartRelays()
+	dir = n.Folder("amina")
+	amina = dt.Open(t, dir, device.Options{})
+	dt.Must(amina.WaitStatus(dt.Context(t), func(s device.Status) bool { return len(s.Connected) == 3 }))
+	silent.Store(true)
+	for _, text := range []string{"Kept", "Three", "Two", "One"} {
+		dt.Check(amina.Unsent().Keep(dt.Context(t), "bilal", device.UnsentMessage{Text: text, Terms: device.Terms{Key: text}}))
+	}
+	for _, text := range []string{"One", "Two", "Three"} {
+		dt.Check(amina.Unsent().Start("bilal", text, true))
+	}
+	return n, dir, amina, silent
+}
+
+func TestStartedSendsKeepTheirPlacesOverARestart(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]device.Options{"online": {}, "offline": {Offline: true}} {
+		t.Run(name, func(t *testing.T) {
+			n, dir, amina, silent := startThree(t)
+			dt.Check(amina.Close())
+			silent.Store(false)
+			bilal := n.Device("bilal")
+			amina = dt.Open(t, dir, options)
+			dt.Must(amina.Send(dt.Context(t), "bilal", []byte("Four"), ""))
+			dt.Check(amina.Close())
+			amina = dt.Open(t, dir, device.Options{})
+			var got device.Incoming
+			for _, want := range []string{"One", "Two", "Three", "Four"} {
+				if got = dt.Next(t, bilal, got.Pos); string(got.Body) != want {
+					t.Fatalf("%q came in place of %q", got.Body, want)
+				}
+			}
+			if left := all(amina.Unsent().List("bilal")); len(left) != 1 || left[0].Started {
+				t.Errorf("the unsent messages are %+v", left)
+			}
+		})
+	}
+}
+
+func TestARestoredDeviceResumesNoStartedSend(t *testing.T) {
+	t.Parallel()
+	_, _, amina, _ := startThree(t)
+	var backup bytes.Buffer
+	dt.Check(amina.Folder().Backup(&backup, device.Secret{}, device.Secret{}))
+	path, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored")
+	dt.Check(os.WriteFile(path, backup.Bytes(), 0o600))
+	dt.Check(device.WithBackup(path, func(b *device.Backup) error { return device.Restore(dir, b, device.Secret{}) }))
+
+	restored := dt.Open(t, dir, device.Options{Offline: true})
+	if sent := dt.Must(restored.Send(dt.Context(t), "bilal", []byte("Four"), "")); sent.Pos != 1 {
+		t.Errorf("%d messages went unasked", sent.Pos-1)
+	}
+	if m := dt.Must(restored.Unsent().Find("bilal", "One")); m.Started || m.Refusal == "" {
+		t.Errorf("it is shown as %+v", m)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
-	"tideline.example/driftwood/internal/protocol/host"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -15,9 +14,7 @@ import (
 func TestMailThatIsQueuedBeforeRelaysAnswerArrivesOrSaysWhyNot(t *testing.T) {
 	t.Parallel()
 	n, ctx, silent := dt.New(t, 1), dt.Context(t), new(atomic.Bool)
-	n.RelayLayer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-		return lookupDropper{start(h), silent}
-	}
+	n.RelayLayer = dt.DropLookupsWhile(silent)
 	n.StartRelays()
 	amina := n.Device("amina")
 	n.Device("bilal")

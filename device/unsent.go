@@ -156,6 +156,9 @@ func (u Unsent) move(s *startedSend, done func(Outgoing, error)) {
 	case !found || s.over:
 		u.d.core.Sync(func() { done(Outgoing{}, ErrNoUnsent) }) // an earlier try may not be on disk yet
 		return
+	case s.resumed && !m.Started: // the folder has proved to be an old copy
+		done(Outgoing{}, report.ErrMayHaveLeft)
+		return
 	case m.TextLost:
 		done(Outgoing{}, ErrTextLost)
 		return

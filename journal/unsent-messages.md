@@ -36,3 +36,12 @@ The limit on a draft rose from 64 KiB to 1 MiB. It is not the message's 8 MiB, b
 
 A page in Chromium sent 100 texts, four at a time, and the program was killed within 20 ms of each fourth. The tab then opened the new link.
 53 were delivered, in order, and 47 were shown as unsent. None was in both places or in neither, and after "Try again" each had arrived once.
+
+## A start that a restart forgot
+
+`start` gave a message its place in line, and then waited up to ten seconds for word of new keys. That place was only in memory. With the relays paused,
+three texts and a restart left three bubbles "Not sent", and a fourth text overtook them.
+
+The start is now stored in the message's row, with its turn and whether to check keys. `Open` gives those messages their places again before it returns, also
+for a command that does not connect. Moving them to the outbox at a clean stop was the simpler choice, but it misses a crash, and skips the check.
+A restored or copied folder takes the starts back, since its user may have sent, changed or deleted those messages since.

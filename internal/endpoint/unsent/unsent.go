@@ -3,6 +3,7 @@
 package unsent
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -39,6 +40,9 @@ type row struct {
 	unkept    int
 	refusal   string
 	hasText   bool
+
+	turn  uint64 // among all that the user has said to send; zero if she has not
+	check bool
 }
 
 func (r *row) Code(c *wire.Coder) {
@@ -50,7 +54,10 @@ func (r *row) Code(c *wire.Coder) {
 	wire.List(c, &r.files, label.MaxAttachments, codeFile)
 	wire.Int(c, &r.unkept, label.MaxAttachments)
 	c.String(&r.refusal, math.MaxInt32)
-	c.Flags(&r.hasText)
+	c.Flags(&r.hasText, &r.check)
+	if c.More() {
+		c.Uint(&r.turn)
+	}
 }
 
 func codeFile(f *report.File, c *wire.Coder) {
@@ -100,6 +107,7 @@ func (s Store) Find(conversation, key string) (report.Unsent, bool) {
 		Unkept:  r.unkept,
 		Written: time.UnixMilli(r.writtenMs),
 		Refusal: r.refusal,
+		Started: r.turn != 0,
 	}
 	if r.hasText && m.Text == "" {
 		m.TextLost, m.Refusal = true, report.ErrTextLost.Error()
@@ -220,6 +228,32 @@ func (s Store) NoteRefusal(conversation, key, refusal string) {
 	}
 }
 
+// A Start is a user's word that a message is to be sent.
+type Start struct {
+	Conversation, Key string
+	Turn              uint64 // orders the starts; zero takes the word back
+	Check             bool   // a new key should stop the message
+}
+
+// NoteStart stores that word, so that it outlasts a restart.
+func (s Store) NoteStart(start Start) {
+	if r, found := s.get(start.Conversation, start.Key); found && r.turn != start.Turn {
+		r.turn, r.check = start.Turn, start.Check
+		s.put(start.Conversation, start.Key, &r)
+	}
+}
+
+// Starts lists those that stand, in turn.
+func (s Store) Starts() (starts []Start) {
+	for name, r := range record.Values[row](s.env.Store, []byte{rows.UnsentTable}, nil) {
+		if conversation, key, _ := strings.Cut(string(name[1:]), "\x00"); r.turn != 0 {
+			starts = append(starts, Start{conversation, key, r.turn, r.check})
+		}
+	}
+	slices.SortFunc(starts, func(a, b Start) int { return cmp.Compare(a.Turn, b.Turn) })
+	return starts
+}
+
 // WentBack follows the news that the store was restored or copied. The folder that it came from may have sent any of these.
 func (s Store) WentBack() {
 	var names []string
@@ -227,6 +261,7 @@ func (s Store) WentBack() {
 	for _, name := range names {
 		conversation, key, _ := strings.Cut(name, "\x00")
 		s.NoteRefusal(conversation, key, report.ErrMayHaveLeft.Error())
+		s.NoteStart(Start{Conversation: conversation, Key: key})
 	}
 }
 
