@@ -94,6 +94,11 @@ func (c *bridgesAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The file that is given may be older than the site.
+	last, _ := c.seen().Last(b)
+	if c.ownOf(last, b).Roster.Web.SharesHost(host) {
+		return fmt.Errorf("nothing was added: %w", errSiteIsBridge)
+	}
 	if _, err := c.prober(b).Ask(ctx, g); err != nil {
 		return fmt.Errorf("nothing was added: %w. Check that it runs, and that its URL is whole and has its public address", err)
 	}

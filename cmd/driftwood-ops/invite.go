@@ -25,6 +25,7 @@ type inviteCommand struct {
 	ValidFor time.Duration `default:"14d" help:"How long the invitations last."`
 	Replace  bool          `help:"Invite enrolled and revoked names too, after listing them. An old device is cut off when its invitation is used."`
 	Yes      bool          `help:"With --replace, do not ask."`
+	Web      bool          `help:"Invite them to the web app, with links. Whoever holds its site can take their devices over."`
 	DryRun   bool          `help:"Only read the list, and print the names that it would invite."`
 	List     string        `arg:"" help:"The staff list, as CSV."`
 }
@@ -37,6 +38,7 @@ func (*inviteCommand) Help() string {
 type invitationLine struct {
 	Name       string    `json:"name"`
 	Invitation string    `json:"invitation,omitzero"`
+	Web        bool      `json:"web,omitzero"`
 	State      string    `json:"state,omitzero"`
 	Expires    time.Time `json:"expires,omitzero"`
 	Used       time.Time `json:"used,omitzero"`
@@ -87,13 +89,19 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := c.checkIDs(e.bundle, list); err != nil {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
+	inviteAll := e.Invite
+	if c.Web {
+		if inviteAll, err = e.webInviter(ctx, c.siteNotes(), names); err != nil {
+			return fmt.Errorf("nobody was invited: %w", err)
+		}
+	}
 	if err := durable.MkdirAll(c.Out); err != nil {
 		return err
 	}
 	if err := forEach("Checking the folder", len(names), func(i int) error { return invitationHandout(c.Out, names[i]).check() }); err != nil {
 		return fmt.Errorf("nobody was invited: %w", err)
 	}
-	invitations, err := e.Invite(ctx, e.bundle, names, c.ValidFor, func(taken desk.Taken) (bool, error) {
+	invitations, err := inviteAll(ctx, e.bundle, names, c.ValidFor, func(taken desk.Taken) (bool, error) {
 		if c.Replace {
 			e.remarkWaiting(ctx, slices.Concat(taken.Working, taken.Revoked, taken.Joining))
 		}
@@ -128,7 +136,7 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	}
 	for i := 0; err == nil && i < len(invitations); i++ {
 		inv := invitations[i]
-		err = cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Expires: inv.Expires})
+		err = cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Web: inv.Web, Expires: inv.Expires})
 	}
 	return err
 }
@@ -219,7 +227,7 @@ func (c *invitationsCommand) Run() error {
 	for _, r := range records {
 		state := r.State(now)
 		states[state]++
-		out.row(invitationLine{Name: r.Name, State: state, Expires: r.Expires, Used: r.Used}, r.Name, state, moment(r.Expires), moment(r.Used))
+		out.row(invitationLine{Name: r.Name, Web: r.Web, State: state, Expires: r.Expires, Used: r.Used}, r.Name, state, moment(r.Expires), moment(r.Used))
 	}
 	if unsure := states["maybe used"]; unsure > 0 {
 		defer cli.Remarkf("%d maybe used: a copy of this desk has given the name a device since.", unsure)

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -32,6 +33,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/deal"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
+	"tideline.example/driftwood/web/site"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"driftwood-ops": main}) }
@@ -81,7 +83,17 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 	}
 	var backup *roster.Bundle
 	var outage atomic.Bool // of the mirrors
+	siteDir := t.TempDir()
 	changes := map[string]func(*roster.Roster){
+		"site": func(r *roster.Roster) {
+			server := httptest.NewServer(http.FileServer(http.Dir(siteDir)))
+			t.Cleanup(server.Close)
+			r.Web.Site = server.URL
+			app := fstest.MapFS{"index.html": {}, site.Program: {}}
+			if err := site.Write(siteDir, app, site.Terms{Site: server.URL, Number: 1}, n.Authority.Root); err != nil {
+				t.Error(err)
+			}
+		},
 		"short-lived": func(r *roster.Roster) { r.Expires = r.Issued.Add(48 * time.Hour) },
 		"run-down": func(r *roster.Roster) {
 			r.Issued = r.Issued.Add(-5 * 24 * time.Hour)
@@ -103,8 +115,9 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			t.Cleanup(server.Close)
 			r.Mirrors = []string{server.URL + "/roster"}
 		},
-		"no-mirror": func(r *roster.Roster) { r.Mirrors = nil },
-		"add-desk2": func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
+		"https-site": func(r *roster.Roster) { r.Web.Site = "https://" + n.Relays["c01-a"].Addresses[0] },
+		"no-mirror":  func(r *roster.Roster) { r.Mirrors = nil },
+		"add-desk2":  func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
 		"add-stranger": func(r *roster.Roster) {
 			r.Enrollers = append(r.Enrollers, roster.KeyOf(rostertest.NewKey(rand.Reader)))
 		},
@@ -173,6 +186,10 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			for _, relay := range n.Relays {
 				relay.Skew.Store(int64(ahead))
 			}
+		},
+		// deface changes the site's service worker.
+		"deface": func(ts *testscript.TestScript, _ bool, _ []string) {
+			write(ts, filepath.Join(siteDir, site.Worker), nil)
 		},
 		// mirrors up|down
 		"mirrors": func(_ *testscript.TestScript, _ bool, args []string) { outage.Store(args[0] == "down") },

@@ -46,7 +46,7 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	fmt.Fprintf(cli.Stdout, "http://%s/metrics\n", listener.Addr())
 	ctx = cli.UntilStopped(ctx)
 	client := c.client()
-	client.Memory = c.memory()
+	client.Memory, client.SiteNotes = c.memory(), c.siteNotes()
 	view := new(outsideView)
 	go func() {
 		for newest := own; ctx.Err() == nil; time.Sleep(max(c.Every, time.Second)) {
@@ -97,10 +97,15 @@ func (v *outsideView) Collect(out chan<- prometheus.Metric) {
 	gauge("spares", "Servers that run without a seat.", float64(l.Spares()), nil)
 	for i, cell := range l.Cells {
 		gauge("cell_safe", "Whether the cell is safe to burn.", oneIf[cell.Safe], prometheus.Labels{"cell": cell.Name})
-		for _, relay := range l.Seats(i) {
+		for seat, relay := range l.Seats(i) {
 			gauge("relay_reachable", "Whether the relay answers at its public address.", oneIf[relay.Up], prometheus.Labels{"relay": relay.Name, "cell": cell.Name})
+			shown := l.outlook.Certificates.Of(l.Bundle.Roster.Cells[i].Relays[seat])
+			gauge("relay_uncertified", "Whether the relay answers browsers without a good certificate, where they need one.",
+				oneIf[shown != ops.Unreached && shown != ops.Trusted], prometheus.Labels{"relay": relay.Name, "cell": cell.Name})
 		}
 	}
+	gauge("site_alarm", "Whether the web app's site has served what the root has not signed.", oneIf[len(l.outlook.Site.Alarms) > 0], nil)
+	gauge("site_unusable", "Whether the web app's site is down or lacks files.", oneIf[len(l.outlook.Site.Warnings) > 0], nil)
 	for _, mirror := range l.outlook.Mirrors {
 		gauge("mirror_current", "Whether the mirror serves the live roster.", oneIf[mirror.Fault(l.Bundle) == ""], prometheus.Labels{"url": mirror.URL})
 	}

@@ -96,6 +96,9 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	if !p.Assured && len(c.Via) == 0 {
 		cli.Remarkf("Warning: no cell has two relays that took it, so it may have reached only liars. Publish it again when more relays answer.")
 	}
+	if len(c.Via) == 0 {
+		defer remarkOnCertificates(ctx, client, r, line.Missed)
+	}
 	if !c.JSON {
 		fmt.Printf("Roster %d is published: %s.\n", r.Version, reach(p))
 	}

@@ -32,8 +32,10 @@ func (a *namesArg) check() error {
 type revokeCommand struct {
 	deskFlags
 	jsonFlag
-	Wipe bool `help:"Also tell the device to erase its keys and its mail, when it next reaches a relay."`
-	namesArg
+	Wipe  bool     `help:"Also tell the device to erase its keys and its mail, when it next reaches a relay."`
+	Web   bool     `help:"Revoke every web device, after listing them, and withdraw every invitation for one. It is for a seized site."`
+	Yes   bool     `short:"y" help:"With --web, do not ask."`
+	Names []string `arg:"" optional:"" name:"name" help:"The devices' names."`
 }
 
 func (*revokeCommand) Help() string {
@@ -42,12 +44,18 @@ func (*revokeCommand) Help() string {
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
-	if err := c.check(); err != nil {
+	if c.Web == (len(c.Names) > 0) {
+		return cli.Usagef("give either the devices' names, or --web for every web device")
+	}
+	if err := (&namesArg{c.Names}).check(); err != nil {
 		return err
 	}
 	e, err := c.openToSign(ctx)
 	if err != nil {
 		return err
+	}
+	if c.Web {
+		return c.revokeWeb(ctx, e)
 	}
 	return e.revoke(ctx, c.jsonFlag, c.Names, c.Wipe)
 }

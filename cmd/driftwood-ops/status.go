@@ -106,7 +106,7 @@ func (f dirFlag) rosterWarnings(s *ops.Survey, own *roster.Bundle) []string {
 	return nil
 }
 
-// outsideWarnings are those of the ledger, the mirrors and the relays' several addresses.
+// outsideWarnings are those of the ledger, the mirrors, the site and the relays' several addresses.
 func (f dirFlag) outsideWarnings(ctx context.Context, client ops.Client, s *ops.Survey) (warnings []string) {
 	if folder := desk.Dir(f.Dir); folder.HasLedger() {
 		live := s.Bundle
@@ -118,6 +118,7 @@ func (f dirFlag) outsideWarnings(ctx context.Context, client ops.Client, s *ops.
 			warnings = append(warnings, "the ledger cannot say what is left to revoke: "+err.Error())
 		}
 	}
+	client.SiteNotes = f.siteNotes()
 	for _, warning := range client.LookOut(ctx, s).Warnings {
 		warnings = append(warnings, text.Safe(warning))
 	}

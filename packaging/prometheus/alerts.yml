@@ -146,6 +146,29 @@ groups:
           summary: 'Devices cannot get the live roster from {{ $labels.url }}.'
           action: Start the mirror, or copy the roster there.
 
+      - alert: DriftwoodRelayUncertified
+        expr: driftwood_outside_relay_uncertified == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.relay }} shows browsers no good certificate, or is late to renew it.'
+          action: Read the relay's log. Its certificate authority must be able to reach it on port 443.
+
+      - alert: DriftwoodSiteChanged
+        expr: driftwood_outside_site_alarm == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The web app's site has served files that the root has not signed."
+          action: Follow "Seized site" in web-site.md.
+
+      - alert: DriftwoodSiteUnusable
+        expr: driftwood_outside_site_unusable == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The web app's site is down or lacks files, so nobody can install or update the app."
+          action: driftwood-ops status says what is wrong.
+
       - alert: DriftwoodRosterUnseen
         expr: driftwood_outside_roster_unseen == 1
         labels: { severity: critical }

@@ -96,6 +96,9 @@ tests:
       - { series: 'driftwood_outside_relay_reachable{relay="c02-a", cell="c02"}', values: 1+0x10 }
       - { series: 'driftwood_outside_mirror_current{url="https://mirror.test/"}', values: 0+0x10 }
       - { series: 'driftwood_outside_roster_unseen', values: 1+0x10 }
+      - { series: 'driftwood_outside_relay_uncertified{relay="c02-a", cell="c02"}', values: 1+0x10 }
+      - { series: 'driftwood_outside_site_alarm', values: 1+0x10 }
+      - { series: 'driftwood_outside_site_unusable', values: 1+0x10 }
       - { series: 'driftwood_outside_roster_dated_ahead', values: 1+0x10 }
     promql_expr_test:
       - expr: sum by (alertname, relay, url) (ALERTS{alertstate="firing"})
@@ -105,6 +108,8 @@ tests:
           - { labels: '{alertname="DriftwoodRelayCutOff", relay="c02-a"}', value: 1 }
           - { labels: '{alertname="DriftwoodMirrorUnusable", url="https://mirror.test/"}', value: 1 }
           - { labels: '{alertname="DriftwoodRosterUnseen"}', value: 1 }
+          - { labels: '{alertname="DriftwoodRelayUncertified", relay="c02-a"}', value: 1 }
+          - { labels: '{alertname="DriftwoodSiteChanged"}', value: 1 }
           - { labels: '{alertname="DriftwoodRosterDatedAhead"}', value: 1 }
 
   - name: a blocked bridge, a full gate and a dead one are named

@@ -91,7 +91,14 @@ func newView(known findings, now time.Time) *view {
 	v.Expiring, v.Expiry = v.Left < ops.ExpiryMargin, ops.ExpiryWarning(v.Roster.Version, v.Roster.Expires, s.Taken)
 	v.addCells()
 	v.Alarms = slices.Concat(v.Alarms, s.Alarms(), s.Losses())
-	v.Warnings = slices.Concat(v.Warnings, known.warnings, s.Cautions())
+	for _, warning := range known.warnings {
+		if strings.HasPrefix(warning, ops.AlarmPrefix) {
+			v.Alarms = append(v.Alarms, warning)
+		} else {
+			v.Warnings = append(v.Warnings, warning)
+		}
+	}
+	v.Warnings = append(v.Warnings, s.Cautions()...)
 	if s.SparesInWords() == "0" {
 		v.Warnings = append(v.Warnings, "No spare is running, so the next burn must wait for a new server.")
 	}

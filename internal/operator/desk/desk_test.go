@@ -304,7 +304,7 @@ func TestRacingDevicesGetOneCard(t *testing.T) {
 func TestAnInvitationNamesRelaysOfSeveralCells(t *testing.T) {
 	cells := make(map[string]bool)
 	seated, _ := rostertest.Cells(rand.Reader, 5)
-	for _, address := range someAddresses(&roster.Roster{Cells: seated}, "amina") {
+	for _, address := range someAddresses(&roster.Roster{Cells: seated}, "amina", nil) {
 		cells[address[:len("c01")]] = true
 	}
 	if len(cells) != invite.MaxAddresses {

@@ -25,6 +25,7 @@ type Invited struct {
 	Expires   time.Time
 	Used      time.Time // zero if it has not been
 	Withdrawn bool
+	Web       bool // it is for the web app
 
 	overtaken bool // something has been signed for its name since, at some desk
 	enrolled  bool // this ledger has given the name to a request since
@@ -42,7 +43,7 @@ func (i *Invited) Code(c *wire.Coder) {
 	c.Name(&i.Name)
 	c.Time(&i.Expires)
 	c.Time(&i.Used)
-	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated, &i.enrolled, &i.passOwed)
+	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated, &i.enrolled, &i.passOwed, &i.Web)
 	c.Fixed(i.salt[:])
 	c.Fixed(i.replaces[:])
 	c.Fixed(i.usedBy[:])
@@ -126,7 +127,11 @@ func (l *ledger) noteEnrolled(name string) {
 func idKey(id invite.ID) string { return idPrefix + string(id[:]) }
 
 func (d *Desk) secret(record *Invited) invite.Secret {
-	sum := d.derive("driftwood invitation secret 1", record.salt[:])
+	purpose := "driftwood invitation secret 1"
+	if record.Web {
+		purpose = "driftwood web invitation secret 1" // so 4.0.0, which would leave no mark, cannot redeem it
+	}
+	sum := d.derive(purpose, record.salt[:])
 	return invite.Secret(sum[:])
 }
 
@@ -148,6 +153,17 @@ type Taken struct {
 // those too, and otherwise returns nil for them. An invitation that is still open or unfinished keeps its secret,
 // so a list can be run twice.
 func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, life time.Duration, replace func(Taken) (bool, error)) ([]*invite.Invitation, error) {
+	return d.inviteAll(ctx, b, names, offer{life: life}, replace)
+}
+
+// An offer is what the invitations of one list have in common.
+type offer struct {
+	life   time.Duration
+	web    bool
+	usable func(address string) bool // nil for all
+}
+
+func (d *Desk) inviteAll(ctx context.Context, b *roster.Bundle, names []string, o offer, replace func(Taken) (bool, error)) ([]*invite.Invitation, error) {
 	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, err
@@ -191,6 +207,11 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 			} else if notice := views[name].Notice(); notice != nil {
 				notices = append(notices, notice)
 			}
+			if o.web && views[name].BridgesOnly() {
+				wrong.add(name, ErrOnlyBridges)
+			} else if o.web {
+				notices = append(notices, views[name].MarkWebInvitation()...)
+			}
 		}
 		c.signAll(notices)
 		return wrong.err()
@@ -215,28 +236,31 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 		for i, name := range names {
 			record := joining[name]
 			if n := views[name]; replacing || !n.Taken() {
-				record = d.invite(l, name, n, life)
+				record = d.invite(l, name, n, o)
 			}
 			if record != nil {
 				invitations[i] = &invite.Invitation{Name: name, Secret: d.secret(record), Fingerprint: fingerprint,
-					Expires: record.Expires, Addresses: someAddresses(b.Roster, name)}
+					Expires: record.Expires, Addresses: someAddresses(b.Roster, name, o.usable), Web: record.Web}
+				if record.Web {
+					invitations[i].Site = b.Roster.Web.Site
+				}
 			}
 		}
 		return nil
 	})
 }
 
-func (d *Desk) invite(l *ledger, name string, n *holder.Name, life time.Duration) *Invited {
+func (d *Desk) invite(l *ledger, name string, n *holder.Name, o offer) *Invited {
 	record, now := l.invitation(name), d.Now()
 	if record != nil {
 		record.follow(n)
 	}
-	if record == nil || record.State(now) != "open" {
-		record = &Invited{Name: name}
+	if record == nil || record.State(now) != "open" || record.Web != o.web {
+		record = &Invited{Name: name, Web: o.web}
 		rand.Read(record.salt[:])
 	}
 	record.dated, record.made = true, n.Moment()
-	if expires := now.Add(life).UTC().Truncate(time.Second); expires.After(record.Expires) {
+	if expires := now.Add(o.life).UTC().Truncate(time.Second); expires.After(record.Expires) {
 		record.Expires = expires
 	}
 	l.putInvitation(record)
@@ -246,14 +270,16 @@ func (d *Desk) invite(l *ledger, name string, n *holder.Name, life time.Duration
 
 // someAddresses picks relays of as many cells as it can, so that no burn or seized cell strands
 // an invitation, and different ones for each name, so that a lost one reveals few.
-func someAddresses(r *roster.Roster, name string) (addresses []string) {
+func someAddresses(r *roster.Roster, name string, usable func(address string) bool) (addresses []string) {
 	sum := sha256.Sum256([]byte(name))
 	cells := len(r.Cells)
 	start := int(binary.BigEndian.Uint32(sum[:]) % uint32(3*cells))
-	for n := range min(invite.MaxAddresses, 3*cells) {
+	for n := 0; n < 3*cells && len(addresses) < invite.MaxAddresses; n++ {
 		i := (start + n) % (3 * cells)
-		relay := r.Cells[i%cells].Relays[i/cells]
-		addresses = append(addresses, relay.Addresses[n%len(relay.Addresses)])
+		own := slices.Clone(r.Cells[i%cells].Relays[i/cells].Addresses)
+		if own = slices.DeleteFunc(own, func(address string) bool { return usable != nil && !usable(address) }); len(own) > 0 {
+			addresses = append(addresses, own[n%len(own)])
+		}
 	}
 	return addresses
 }

@@ -41,11 +41,18 @@ func (d *Desk) SetBridgesOnly(ctx context.Context, b *roster.Bundle, names []str
 	}
 	err = c.transact(func(*ledger) error {
 		var drafts []*card.Card
+		var wrong problems
 		for _, name := range c.names {
-			drafts = append(drafts, c.entries[name].read(c.roster).SetBridgesOnly(only)...)
+			n := c.entries[name].read(c.roster)
+			if only && n.UsesWeb() {
+				wrong.add(name, ErrUsesWeb)
+			}
+			drafts = append(drafts, n.SetBridgesOnly(only)...)
 		}
-		c.signAll(drafts)
-		return nil
+		if wrong.count == 0 {
+			c.signAll(drafts)
+		}
+		return wrong.err()
 	})
 	if err == nil {
 		err = c.finish(nil)

@@ -43,7 +43,9 @@ func (d *Desk) caller(l *ledger, payload []byte) *caller {
 	if c.invited == nil {
 		return nil
 	}
-	c.secret = d.secret(c.invited)
+	if c.secret = d.secret(c.invited); c.secret.ID() != call.ID { // of one that is overtaken, the ledger has only the salt
+		c.secret = d.secret(&Invited{Web: true, salt: c.invited.salt})
+	}
 	if c.text, err = call.Open(c.secret); err != nil {
 		return nil
 	}
@@ -246,7 +248,7 @@ func (c *command) redeem(l *ledger, from *caller) (_ invite.Refusal, again bool)
 	switch {
 	case used && id != record.usedBy:
 		return invite.Used, false
-	case record.Withdrawn:
+	case record.Withdrawn, record.Web && n.BridgesOnly():
 		return invite.Withdrawn, false
 	case !used && !now.Before(record.Expires):
 		return invite.Expired, false
@@ -265,6 +267,9 @@ func (c *command) redeem(l *ledger, from *caller) (_ invite.Refusal, again bool)
 		return invite.OldKeys, false
 	} else if err != nil {
 		return invite.Withdrawn, false
+	}
+	if record.Web {
+		drafts = append(drafts, n.MarkWebDevice(id)...)
 	}
 	c.signAll(drafts)
 	if !again {

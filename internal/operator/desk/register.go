@@ -16,6 +16,7 @@ type Register struct {
 	Holders []string // the names that have a device, in order
 	Unsure  []string // the others that may have one or an invitation, or whose revocation is not done
 	Endings []Ending // by name, and then as they were signed
+	Web     WebUsers
 	// Unconfirmed has the revoked names, by each owner that has not shown their end and so may serve them.
 	Unconfirmed map[string][]string
 }
@@ -64,10 +65,12 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 		shown := slices.DeleteFunc(slices.Clone(e.records), c.unshown)
 		n := holder.Read(name, shown, c.roster)
 		stored := slices.DeleteFunc(slices.Clone(e.records), func(record *card.Card) bool { return !c.shownAtHome(record).quorate() })
+		atTwo := holder.Read(name, stored, c.roster)
+		register.Web.note(name, e.read(c.roster), n, atTwo)
 		switch {
 		case n.Holder != nil:
 			register.Holders = append(register.Holders, name)
-		case e.open() && len(e.records) > 0, n.MayBeInvited(), holder.Read(name, shown, restored).MayBeInvited(), len(n.Live()) > 0, len(holder.Read(name, stored, c.roster).Live()) > 0:
+		case e.open() && len(e.records) > 0, n.MayBeInvited(), holder.Read(name, shown, restored).MayBeInvited(), len(n.Live()) > 0, len(atTwo.Live()) > 0:
 			register.Unsure = append(register.Unsure, name)
 		default:
 			if cell, ends := c.roster.Home(name), onlyEnds(n.Records()); len(ends) > 0 {

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"sync"
 	"time"
@@ -39,6 +40,9 @@ type Client struct {
 
 	// Published, if set, returns the operator's newest published roster, or nil. An open desk follows it.
 	Published func() *roster.Bundle
+
+	SiteNotes SiteNotes      // needed to look at the web app's site
+	Roots     *x509.CertPool // for relays' and the site's certificates; nil is the system's
 
 	MostListed    int      // zero means DefaultMostListed
 	FormerMirrors []string // that earlier rosters name; Publish hands the next one to them too

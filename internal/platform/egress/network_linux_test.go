@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tideline.example/driftwood/internal/testkit/ownnet"
 )
 
 func TestTheSegmentSizeHoldsForThePeerToo(t *testing.T) {
@@ -29,24 +29,12 @@ func TestTheSegmentSizeHoldsForThePeerToo(t *testing.T) {
 	}
 }
 
-// inOwnNetwork runs the test again in an empty network namespace, and reports whether this is that run.
+// inOwnNetwork is ownnet.Enter for a test that calls runIP.
 func inOwnNetwork(t *testing.T) bool {
-	if os.Getenv("IN_OWN_NETWORK") != "" {
-		return true
-	}
 	if _, err := exec.LookPath("ip"); err != nil {
 		t.Skip(err)
 	}
-	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), "IN_OWN_NETWORK=1")
-	child.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNET, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}}
-	out, err := child.CombinedOutput()
-	if child.Process == nil {
-		t.Skip("this machine allows no user namespace:", err)
-	} else if err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return false
+	return ownnet.Enter(t)
 }
 
 func runIP(t *testing.T, commands ...string) {

@@ -62,6 +62,9 @@ func (n *Name) Adopt(backup Backup, trust Trust, now time.Time) Adoption {
 	}
 	if len(given) > 0 {
 		a.Claim = given[0]
+		if id := a.Claim.KeyID(); n.IsWebDevice(id) {
+			given = append(given, n.MarkWebDevice(id)...)
+		}
 	}
 	if n.onOperatorsWord() && slices.Contains(backup.Ended, n.holds) {
 		a.Overruled, named = len(named) == 0, append(named, n.Holder)

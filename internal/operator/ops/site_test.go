@@ -1,0 +1,163 @@
+package ops_test
+
+import (
+	"crypto/rand"
+	"crypto/x509"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/operator/ops/opstest"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
+	"tideline.example/driftwood/web/site"
+)
+
+// A watchedSite is a web server, and a desk that watches it.
+type watchedSite struct {
+	t         *testing.T
+	dir       string
+	server    *httptest.Server
+	authority *rostertest.Authority
+	bundle    *roster.Bundle
+	client    ops.Client
+	erases    atomic.Bool
+	sent      atomic.Int64 // of the app's files
+}
+
+func newWatchedSite(t *testing.T) *watchedSite {
+	w := &watchedSite{t: t, dir: t.TempDir(), authority: rostertest.New(rand.Reader, "tideline")}
+	w.server = httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if w.erases.Load() {
+			out.Header().Set("Clear-Site-Data", `"storage"`)
+		}
+		if strings.HasPrefix(r.URL.Path, "/files/") && r.Header.Get("If-Modified-Since") == "" {
+			w.sent.Add(1)
+		}
+		http.FileServer(http.Dir(w.dir)).ServeHTTP(out, r)
+	}))
+	w.server.Config.ErrorLog = log.New(io.Discard, "", 0) // a client drops the dials that it turns out not to need
+	w.server.StartTLS()
+	t.Cleanup(w.server.Close)
+	cells, _ := rostertest.Cells(rand.Reader, 1)
+	w.bundle = w.authority.Sign(roster.Roster{Cells: cells, Web: roster.Web{Site: w.server.URL}})
+	w.client = ops.Client{Patience: opstest.Patience, SiteNotes: ops.SiteNotes(t.TempDir()), Roots: x509.NewCertPool()}
+	w.client.Roots.AddCert(w.server.Certificate())
+	return w
+}
+
+func appWith(program string) fstest.MapFS {
+	return fstest.MapFS{"index.html": {Data: []byte("page")}, site.Program: {Data: []byte(program)}}
+}
+
+func (w *watchedSite) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *watchedSite) publish(number uint64, program string) {
+	w.must(site.Write(w.dir, appWith(program), site.Terms{Site: w.server.URL, Number: number}, w.authority.Root))
+}
+
+func (w *watchedSite) overwrite(pattern string) {
+	paths, _ := filepath.Glob(filepath.Join(w.dir, pattern))
+	w.must(os.WriteFile(paths[0], []byte("changed"), 0o644))
+}
+
+// says checks for one alarm or warning, or for none.
+func (w *watchedSite) says(alarm, warning string) ops.SiteState {
+	w.t.Helper()
+	s := w.client.Site(w.t.Context(), w.bundle)
+	for want, got := range map[*string][]string{&alarm: s.Alarms, &warning: s.Warnings} {
+		if (*want == "") != (got == nil) || !strings.Contains(strings.Join(got, "\n"), *want) {
+			w.t.Errorf("want %q, got %q", *want, got)
+		}
+	}
+	return s
+}
+
+func TestAnyChangeToTheSiteButANewReleaseIsAnAlarm(t *testing.T) {
+	for want, change := range map[string]func(*watchedSite){
+		"a file sw.js that the root has not":      func(w *watchedSite) { w.overwrite("sw.js") },
+		"a file index.html that the root has not": func(w *watchedSite) { w.overwrite("index.html") },
+		"that the app refuses: device.wasm":       func(w *watchedSite) { w.overwrite("files/*.wasm") },
+		"is not signed by the network's root":     func(w *watchedSite) { w.overwrite("release") },
+		"no longer has release 3":                 func(w *watchedSite) { os.Remove(filepath.Join(w.dir, "release")) },
+		"from release 3 to another numbered 2":    func(w *watchedSite) { w.publish(2, "two") },
+		"from release 3 to another numbered 3":    func(w *watchedSite) { w.publish(3, "twin") },
+		"Clear-Site-Data":                         func(w *watchedSite) { w.erases.Store(true) },
+		"is signed for https://old.example.org": func(w *watchedSite) {
+			w.must(site.Write(w.dir, appWith("four"), site.Terms{Site: "https://old.example.org", Number: 4}, w.authority.Root))
+		},
+	} {
+		w := newWatchedSite(t)
+		w.says("", "has no release")
+		w.publish(2, "two")
+		w.says("", "")
+		w.publish(3, "three")
+		w.says("", "")
+		change(w)
+		w.says(want, "")
+	}
+}
+
+func TestTheAlarmOutlastsABriefChangeOfTheServiceWorker(t *testing.T) {
+	w := newWatchedSite(t)
+	w.publish(1, "one")
+	w.overwrite("sw.js")
+	w.says("sw.js", "")
+	w.publish(2, "two")
+	_, note, _ := strings.Cut(w.says("sw.js", "").Alarms[0], "until you delete ")
+	w.must(os.Remove(note))
+	w.says("", "")
+	w.server.Close()
+	w.says("", "cannot be checked")
+}
+
+func TestANewRootsSiteRaisesNoLastingAlarm(t *testing.T) {
+	w := newWatchedSite(t)
+	w.publish(1, "one")
+	w.says("", "")
+	old, err := os.ReadFile(filepath.Join(w.dir, "release"))
+	w.must(err)
+	next := w.bundle.Roster.Clone()
+	w.authority.Succeed()
+	next.Version = roster.Window + 1
+	w.bundle = w.authority.Sign(next)
+	w.publish(roster.Window+1, "one")
+	w.must(os.WriteFile(filepath.Join(w.dir, "release"), old, 0o644))
+	w.says("a root that has been replaced", "")
+	w.publish(roster.Window+1, "one")
+	w.says("", "")
+}
+
+func TestTheAppsFilesAreFetchedOnlyWhenTheyChange(t *testing.T) {
+	w := newWatchedSite(t)
+	w.publish(1, "one")
+	paths, _ := filepath.Glob(filepath.Join(w.dir, "files/*"))
+	for _, path := range paths {
+		w.must(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	w.says("", "")
+	w.says("", "")
+	if sent := w.sent.Load(); sent != int64(len(paths)) {
+		t.Errorf("two looks fetched %d files of %d", sent, len(paths))
+	}
+	w.overwrite("files/*.wasm")
+	w.says("device.wasm", "")
+	w.must(os.Remove(paths[0]))
+	w.publish(1, "one")
+	w.must(os.Remove(paths[0]))
+	w.says("", "lacks files")
+}

@@ -1,0 +1,72 @@
+package webcert
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tideline.example/driftwood/internal/platform/durable"
+)
+
+// A folder keeps a restart from costing an order. All in it can be had again, so a file that is lost or damaged is just replaced.
+type folder string
+
+const accountFile = "account.pem"
+
+func (f folder) write(name string, data []byte) error {
+	os.Mkdir(string(f), 0o700) // but not the relay's folder, if that has gone
+	return durable.WriteFile(filepath.Join(string(f), name), data, 0o600)
+}
+
+func certificateFile(authority, host string) string {
+	sum := sha256.Sum256([]byte(authority + " " + host))
+	return fmt.Sprintf("%x.pem", sum[:8])
+}
+
+func (f folder) certificate(authority, host string) (*tls.Certificate, error) {
+	file, err := os.ReadFile(filepath.Join(string(f), certificateFile(authority, host)))
+	if err != nil {
+		return nil, err
+	}
+	return parseCertificate(file, host)
+}
+
+func (f folder) keepCertificate(authority, host string, file []byte) error {
+	return f.write(certificateFile(authority, host), file)
+}
+
+// parseCertificate reads a key and its chain, which share a file so that they change together.
+func parseCertificate(file []byte, host string) (*tls.Certificate, error) {
+	certificate, err := tls.X509KeyPair(file, file)
+	if err != nil {
+		return nil, err
+	}
+	return &certificate, certificate.Leaf.VerifyHostname(host)
+}
+
+// accountKey makes one if there is none. If that cannot be stored, the next order only has another account.
+func (f folder) accountKey() crypto.Signer {
+	file, _ := os.ReadFile(filepath.Join(string(f), accountFile))
+	if block, _ := pem.Decode(file); block != nil {
+		if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
+			return key
+		}
+	}
+	key, file := newKey()
+	f.write(accountFile, file)
+	return key
+}
+
+func newKey() (key *ecdsa.PrivateKey, file []byte) {
+	key, _ = ecdsa.GenerateKey(elliptic.P256(), rand.Reader) // neither fails for this curve
+	der, _ := x509.MarshalECPrivateKey(key)
+	return key, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: der})
+}
