@@ -90,7 +90,8 @@ func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, er
 
 // Update changes a team that this device manages, and returns once the change is queued for every member. Those
 // who were removed are told so. If another manager removes someone at the same time, the removal stands.
-// It first waits a little for the changes that the relays hold. After a restore, Replace needs the present list, as Post does.
+// It first waits a little for the changes that the relays hold. If it would undo one of those, it names each, changes nothing and
+// fails with ErrTeamChanged. After a restore, Replace needs the present list, as Post does.
 // A device that has lately lost a store makes a team only by its id, or once some members have said that it manages none of that name.
 func (t Teams) Update(ctx context.Context, name string, u TeamUpdate) (Team, error) {
 	shown, _ := read(t.d, t.d.core.Teams().Shown)
@@ -126,11 +127,18 @@ func (t Teams) update(ctx context.Context, name string, write func() (Team, erro
 func (t Teams) UpdateAll(ctx context.Context, updates map[string]TeamUpdate) (updated []Team, err error) {
 	names := slices.Sorted(maps.Keys(updates))
 	shown, _ := read(t.d, t.d.core.Teams().Shown)
+	t.catchUpWithAll(ctx, names)
 	for _, name := range names {
-		refusal, stopped := read(t.d, func() error { return t.d.core.Teams().Check(name, updates[name]) })
-		if err := errors.Join(refusal, stopped); err != nil {
-			return nil, fmt.Errorf("%q: %w", name, err)
+		refusal, stopped := read(t.d, func() error { return t.d.core.Teams().Check(shown, name, updates[name]) })
+		switch problem := errors.Join(refusal, stopped); {
+		case errors.Is(problem, ErrTeamChanged): // a repeat of the call undoes them all, so all are named
+			err = errors.Join(err, problem)
+		case problem != nil:
+			return nil, errors.Join(fmt.Errorf("%q: %w", name, problem), err)
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	for _, name := range names {
 		one, err := t.updateFrom(ctx, shown, name, updates[name])
@@ -140,6 +148,30 @@ func (t Teams) UpdateAll(ctx context.Context, updates map[string]TeamUpdate) (up
 		updated = append(updated, one)
 	}
 	return updated, nil
+}
+
+// catchUpWithAll waits a little for the changes that the relays hold for those of some teams that exist.
+func (t Teams) catchUpWithAll(ctx context.Context, names []string) {
+	var waits []func() bool
+	for _, name := range slices.DeleteFunc(slices.Clone(names), t.isNew) {
+		waits = append(waits, t.d.core.Teams().CatchUp(name, true))
+	}
+	if waits == nil {
+		return
+	}
+	t.d.awaitWord(ctx)
+	t.d.awaitHome(ctx)
+	patient, cancel := context.WithTimeout(ctx, listWait)
+	defer cancel()
+	t.awaitRelays(patient, func() bool {
+		waits = slices.DeleteFunc(waits, func(done func() bool) bool { return done() })
+		return len(waits) == 0
+	})
+}
+
+func (t Teams) isNew(name string) bool {
+	isNew, _ := read(t.d, func() bool { _, err := t.d.core.Teams().Find(name); return errors.Is(err, ErrNoTeam) })
+	return isNew
 }
 
 // Edit is Set for members that were chosen from a version of the team's list. If the team has another
@@ -198,8 +230,7 @@ func (t Teams) withList(ctx context.Context, name string, toChange bool, try fun
 
 func (t Teams) withListAt(ctx context.Context, p *place, name string, toChange bool, try func(done func(Outgoing, error))) (Outgoing, error) {
 	t.d.awaitWord(ctx)
-	isNew, _ := read(t.d, func() bool { _, err := t.d.core.Teams().Find(name); return errors.Is(err, ErrNoTeam) })
-	if !isNew || !toChange {
+	if !toChange || !t.isNew(name) {
 		t.d.awaitHome(ctx)
 	}
 	patient, cancel := context.WithTimeout(ctx, listWait)

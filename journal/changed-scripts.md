@@ -261,3 +261,8 @@ In `TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage` the owner
 
 `TestAnAnswerOfAWrongDayDeletesAndIsKeptOnlyIfALetterNamesIt` required an ack that is dated three days ahead to be dropped, which is [the bug](bugs/a-fast-clocks-acks-last-an-hour.md).
 It now requires that one to be kept, and one of 40 days to be dropped. Nobody else has checked this.
+
+## A team command does all or nothing
+
+- `TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee` and `TestAnUpdateNamesNoRemovalThatItOnlyFetched` let such an update succeed in part. They now [require its refusal](bugs/a-team-command-did-less-than-it-was-asked.md), and the same list as before.
+- `TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsAskedAbout` required [the bug](bugs/a-late-removal-loses-to-an-appointment.md). Its successor requires the removal.

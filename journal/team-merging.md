@@ -44,3 +44,19 @@ cutoff that only cancels the same manager's unseen additions, so it cannot bring
 **Cost.** Removing one of 1,000 at 256 kbit/s takes 522 kB up and 201 kB down, and 19 s. The whole list as one blob took 477 and 442 kB, and 28 s. The guess that a small change would
 spare the manager's uplink was wrong, since each letter has the signature and the card. The gain is each member's, who gets one small letter and not 15 kB.
 Leaving the card out would save about 140 kB, but the sender's present card does not prove a change that waited through a disowning.
+
+## Cuts stay, and no team gets a successor
+
+Cuts had about a dozen bugs, three of them still open in 4.0.0. The proposal was to stop cutting: at the limit, a manager founds a successor with the same list, and ends the old team.
+It was played by hand on the programs of 4.0.0, which must keep working beside any later release. No code was written for it.
+
+| Successor | What a member's phone of 4.0.0 did |
+| --- | --- |
+| `south 2@hq` for `south@hq` | It took the new team. `send --team south` exited with 1, so every script and habit that names the team breaks. |
+| `north@amina` for `north@hq` | It showed an invitation. `send --team north` exited with 1 as ambiguous, and `--team north@hq` as removed. |
+
+A team of 1,000 that is renamed from a staff list reaches 2 MiB within 140 changes, so this would not be rare. The manual tells scripts to check `team_id`, and they would then ignore true posts.
+A successor also needs every other manager's answer first, so one lost phone would stop all additions. And it would delete little: managers on 4.0.0 go on cutting, so every phone must still read a cut, and repeat what it has missed.
+
+So the three bugs were mended in place: [a late removal](bugs/a-late-removal-loses-to-an-appointment.md), [a farewell](bugs/a-cut-dropped-a-farewell.md) and [an old manager's addition](bugs/old-phones-miss-an-old-managers-addition-after-a-cut.md).
+The random tests had reached cuts only with constants changed by hand. `team.Hastened` now lets one of them cut after every few changes.

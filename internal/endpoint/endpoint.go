@@ -257,12 +257,19 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		},
 	})
 	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Wrote: e.index.Wrote, Joined: e.index.Raise, Inbox: func() teams.Inbox {
-		return teams.Inbox{Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy()}
+		return teams.Inbox{
+			Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy(),
+			Greeted: e.inbox.History().Greeted(),
+		}
 	}})
 	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants}
 	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {
-			e.outbox.WentBack()
+			if e.inbox.History().Greeted() {
+				e.outbox.WasCopied()
+			} else {
+				e.outbox.WentBack()
+			}
 			e.grants.WentBack()
 			e.pouches.WentBack()
 			e.teams.WentBack()

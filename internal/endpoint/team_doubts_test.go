@@ -3,12 +3,12 @@ package endpoint_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -286,11 +286,14 @@ func TestADoubtShowsWhomItWouldAddOnceItsParentHasCome(t *testing.T) {
 	}
 }
 
-func TestKnownTwoManagersWhoDeclineTwoRemovalsKeepTheMember(t *testing.T) {
-	known.Bug(t, "Two managers who decline at the same time can remove a member", "she is out")
-	w := startCrewOfTwoManagers(t)
-	w.save(w.manager, team.Update{Add: membersOf(w.outsider), Appoint: just(w.b)})
-	w.awaitList(w.manager, w.a, w.b, w.c)
+// declineAtOnce has both managers decline another forged removal of c, neither having heard of the other's. It returns the cut that keeps them apart.
+func (w *crew) declineAtOnce(appointed ...*sim.Device) *sim.Cut {
+	u := team.Update{Add: membersOf(w.outsider), Appoint: just(w.b)}
+	for _, d := range appointed {
+		u.Appoint = append(u.Appoint, d.Identity.Name)
+	}
+	w.save(w.manager, u)
+	w.awaitList(w.manager, w.a, w.b, w.c, w.outsider)
 	heads := w.list(w.b).Heads()
 	forged := []*team.Change{w.signAfter(heads, w.b, team.Remove, w.c), w.signAfter(heads, w.b, team.Remove, w.c, w.c)}
 	w.b.Destroy()
@@ -305,10 +308,35 @@ func TestKnownTwoManagersWhoDeclineTwoRemovalsKeepTheMember(t *testing.T) {
 	for _, d := range managers {
 		w.settleDoubt(d, w.awaitDoubt(d), false)
 	}
-	away.Heal()
-	if w.Run(spread); !w.lists(w.manager, w.c) {
-		w.Failf("she is out")
+	return away
+}
+
+func TestTwoManagersWhoDeclineTwoRemovalsKeepTheMember(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.declineAtOnce().Heal()
+	w.Never("her to be out", spread, func() bool { return !w.lists(w.manager, w.c) || !w.lists(w.outsider, w.c) || !w.lists(w.c, w.c) })
+	w.awaitList(w.manager, w.a, w.c, w.outsider)
+
+	// Release 4.0.0 merges as if no change named a decline.
+	var plain []*team.Change
+	for _, c := range w.list(w.outsider).Changes {
+		unmarked := *c // it keeps its hash
+		unmarked.Edits = slices.DeleteFunc(slices.Clone(c.Edits), func(e team.Edit) bool { return strings.HasPrefix(e.Name, "no-") })
+		plain = append(plain, &unmarked)
 	}
+	if !team.Merge(plain[0].Team, plain...).Has(w.c.Identity.Name) {
+		t.Error("a phone of release 4.0.0 leaves her out")
+	}
+}
+
+func TestTwoManagersWhoDeclineTwoRemovalsOfAThirdKeepHerInOffice(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.declineAtOnce(w.c).Heal()
+	w.Run(spread)
+	w.post(w.manager, "Hello")
+	w.awaitList(w.manager, w.a, w.c, w.outsider)
+	w.Must(w.update(w.c, team.Update{Add: membersOf(w.Devices[5])}))
+	w.Await("her change", spread, func() bool { return w.lists(w.outsider, w.Devices[5]) })
 }
 
 func TestAManagersDeclineUndoesARemovalThatAMemberHasConfirmed(t *testing.T) {

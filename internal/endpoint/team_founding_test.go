@@ -12,10 +12,11 @@ import (
 
 // setAsAUser does what package device does.
 func (w *crew) setAsAUser(d *sim.Device, typed string, members ...*sim.Device) (err error) {
+	shown := d.Endpoint.Teams().Shown()
 	for range 20 {
 		w.On(d, func() {
 			if err = d.Endpoint.Teams().MayFound(typed, only(members...)); err == nil {
-				_, err = d.Endpoint.Teams().Update(typed, only(members...))
+				_, err = d.Endpoint.Teams().UpdateFrom(shown, typed, only(members...))
 			}
 		})
 		if w.Run(second); !errors.Is(err, report.ErrOldList) {

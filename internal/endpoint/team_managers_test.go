@@ -160,6 +160,91 @@ func TestRandomChangesToATeamBringNobodyBackAndEndInAgreement(t *testing.T) {
 	})
 }
 
+// Managers also end the team, and set it again with most of the same people.
+func TestRandomEndsOfATeamBringBackWhomTheNextSetNames(t *testing.T) {
+	eachTeamRun(t, func(r *teamRun) {
+		r.run(r.endAndSet, r.cameBack)
+		r.expectAgreement(func(_, _ *sim.Device) bool { return true })
+	})
+}
+
+// The history is also cut after every few changes.
+func TestRandomCutsOfATeamBringNobodyBackAndEndInAgreement(t *testing.T) {
+	cuts := 0
+	eachTeamRun(t, func(r *teamRun) {
+		r.hastens = true
+		r.run(func() {}, r.cameBack)
+		r.expectAgreement(func(_, _ *sim.Device) bool { return true })
+		if slices.ContainsFunc(r.people, func(d *sim.Device) bool { return team.IsCutVersion(r.team(d).Version) }) {
+			cuts++
+		}
+	})
+	if cuts == 0 && !t.Failed() {
+		t.Error("no history was cut")
+	}
+}
+
+func (r *teamRun) endAndSet() {
+	d := r.people[r.chance.IntN(len(r.people))]
+	if r.chance.IntN(4) > 0 || !r.includes(d, d) || r.update(d, only()) != nil {
+		return
+	}
+	r.Never("someone who comes back", time.Duration(r.chance.IntN(3))*4*second, r.cameBack)
+	var kept []*sim.Device
+	for j, whom := range r.people {
+		if r.removed[j] = true; r.chance.IntN(4) > 0 || whom == d {
+			kept = append(kept, whom)
+		}
+	}
+	if r.update(d, only(kept...)) == nil {
+		for j, whom := range r.people {
+			r.readded[j] = r.readded[j] || slices.Contains(kept, whom)
+		}
+	}
+}
+
+// update also requires that a change does all that was asked and nothing else, and that one which is refused does none of it.
+func (r *teamRun) update(d *sim.Device, u team.Update) error {
+	if r.hastens && r.chance.IntN(2) == 0 {
+		u = team.Hastened(u)
+	}
+	var before, after report.Team
+	var err error
+	r.On(d, func() {
+		teams := d.Endpoint.Teams()
+		shown := teams.Shown()
+		teams.Check(shown, r.id, u) // it takes the changes that have come, as the update is about to
+		before = r.team(d)
+		_, err = teams.UpdateFrom(shown, r.id, u)
+		after = r.team(d)
+		d.Endpoint.Sync(func() {})
+	})
+	if err != nil {
+		if after.Version != before.Version {
+			r.t.Fatalf("%s refused %+v with %v, and went from %+v to %+v", d, u, err, before, after)
+		}
+		return err
+	}
+	for _, whom := range r.people {
+		name := whom.Identity.Name
+		manages := slices.Contains(before.Managers, name) || (name == d.Identity.Name && before.Managers == nil)
+		in := manages || slices.Contains(u.Added(), name) || (!u.Replace && slices.Contains(before.Everyone(), name))
+		switch {
+		case slices.Contains(u.Remove, name) || (u.Replace && u.Add == nil && u.Appoint == nil):
+			in, manages = false, false
+		case slices.Contains(u.Appoint, name):
+			in, manages = true, true
+		case slices.Contains(u.Demote, name):
+			manages = false
+		}
+		isOut := slices.Contains(u.Remove, d.Identity.Name) // she then keeps no list
+		if !isOut && (slices.Contains(after.Everyone(), name) != in || slices.Contains(after.Managers, name) != manages) {
+			r.t.Fatalf("%s was asked for %+v, and went from %+v to %+v", d, u, before, after)
+		}
+	}
+	return nil
+}
+
 func eachTeamRun(t *testing.T, test func(*teamRun)) {
 	for i := range uint64(20) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
@@ -189,6 +274,7 @@ type teamRun struct {
 	people  []*sim.Device
 	backups []sim.Backup
 	heals   []func()
+	hastens bool // cuts come after a few changes
 
 	removed, readded [5]bool         // readded is by a manager who showed that person as out
 	seenOut          map[[2]int]bool // by device and person: it has listed her, and then ceased to

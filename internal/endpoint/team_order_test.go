@@ -262,10 +262,17 @@ func TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee(t *testing.T) {
 	w.save(w.a, team.Update{Remove: just(w.c), Add: membersOf(w.outsider)})
 	w.manager.Start()
 	w.Await("the change to come", minute, func() bool { return w.manager.Endpoint.Teams().Busy() })
-	w.Must(w.update(w.manager, only(w.a, w.b, w.c)))
-	if w.Run(spread); w.includes(w.b, w.c) || !w.includes(w.b, w.outsider) {
+	had := w.team(w.a).Version
+	unseen, _ := errors.AsType[report.UnseenChanges](w.update(w.manager, only(w.a, w.b, w.c)))
+	if want := []string{w.c.Identity.Name + " has been removed", w.outsider.Identity.Name + " has been added"}; !slices.Equal(unseen.Changes, want) {
+		t.Errorf("she is told of %q", unseen.Changes)
+	}
+	if w.Run(spread); w.includes(w.b, w.c) || !w.includes(w.b, w.outsider) || w.team(w.manager).Version != had {
 		t.Errorf("the members are %v", w.team(w.b).Members)
 	}
+	w.save(w.manager, only(w.a, w.b, w.c))
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	w.expectOut(w.outsider, w.b)
 }
 
 func TestChangesThatThreeManagersMadeInTurnRaiseNoDoubt(t *testing.T) {
@@ -290,14 +297,14 @@ func TestAnUpdateNamesNoRemovalThatItOnlyFetched(t *testing.T) {
 	shown := w.manager.Endpoint.Teams().Shown()
 	w.save(w.a, team.Update{Remove: just(w.c)})
 	w.awaitList(w.a, w.manager)
-	expect := func(u team.Update, want []string) {
+	expect := func(u team.Update, want []string, wantErr error) {
 		w.On(w.manager, func() {
-			if got, err := w.manager.Endpoint.Teams().UpdateFrom(shown, w.id, u); err != nil || !slices.Equal(got.Dropped, want) {
+			if got, err := w.manager.Endpoint.Teams().UpdateFrom(shown, w.id, u); !errors.Is(err, wantErr) || !slices.Equal(got.Dropped, want) {
 				t.Errorf("%+v names %v, with %v", u, got.Dropped, err)
 			}
 		})
 	}
-	expect(team.Update{Add: membersOf(w.outsider)}, nil)
-	expect(team.Update{Add: membersOf(w.c)}, just(w.c)) // nothing else would say that she stays out
-	expect(team.Update{Remove: just(w.b)}, just(w.b))
+	expect(team.Update{Add: membersOf(w.outsider)}, nil, nil)
+	expect(team.Update{Add: membersOf(w.c)}, nil, report.ErrTeamChanged)
+	expect(team.Update{Remove: just(w.b)}, just(w.b), nil)
 }

@@ -12,5 +12,10 @@
 
 **Test.** `TestARemovalThatComesWithARestatementHoldsOnACutList`.
 
-**Open.** A list from another cut still drops the farewell, and `isKnownTo` in `endpoint/teams/take.go` takes any cut list (`TestKnownAListFromAnEarlierCutBringsNoRemovedPhoneBack`).
-Refusing every list that has not seen the farewell would keep her out for good, if its signer was lost before anyone else had it. The other members' lists are right.
+**A list from another cut** still dropped the farewell, since a removed phone took any cut list. It now takes one only if that holds each of her removals, or names it as seen or declined (`Knows` in `protocol/team/seen.go`).
+The objection was that she would stay out for good if the signer was lost before anyone else had the change. So a manager who is shown such a farewell treats it as any late removal: her phone repeats it, or asks her.
+A decline of a late removal is now signed too, where it used to stay on one phone. The same check stops an uncut list from between two removals, if the second had a signer whom that list does not know.
+
+**Cost.** While all its managers run 4.0.0, a team cannot take back someone whose phone alone has her removal, once the history is cut. Her phone shows `removed`, and still gets the posts.
+
+**Tests.** `TestAListFromAnEarlierCutBringsNoRemovedPhoneBack`, `TestAFarewellThatOnlyItsSubjectHasIsSettledByAManagerAfterACut`, `TestAListFromBeforeHerLastRemovalBringsNoPhoneBack`.

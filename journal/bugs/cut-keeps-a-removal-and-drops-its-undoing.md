@@ -19,7 +19,7 @@ repeats. That replaces the guesses by a change's date, by the time of a restore 
 | A display name was lost in a cut, or to a restatement that crossed it. | `TestACutLosesNoDisplayName`, `TestARestatementReplacesNoDisplayNameThatItHasNotSeen` |
 | A removal that had been delivered and undone was repeated, by its signer's phone or when 3.0.0's `team set` sent it again. | `TestWhatARestatementHasSeenIsNeverRepeated`, `TestALateRemovalIsRepeatedOnceThoughItComesAgain` |
 | A restored manager's true removal was only a doubt. | None of its own: no rule asks about a restore any more. |
-| A late addition whose signer repeats nothing, and a late removal of someone who had been appointed meanwhile, were dropped in silence. Each is now a doubt. | `TestTheUndoingOfARepeatedRemovalIsMissedToo`, `TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsAskedAbout` |
+| A late addition whose signer repeats nothing, and a late removal of someone who had been appointed meanwhile, were dropped in silence. The first is now a doubt, and the second [is repeated](a-late-removal-loses-to-an-appointment.md). | `TestTheUndoingOfARepeatedRemovalIsMissedToo`, `TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsRepeated` |
 
 **Test.** `TestARemovalAndItsUndoingBothOutlastACut`, and `TestLateChangesEndAsTheyWouldWithoutACut`, which passed 600 seeds.
 

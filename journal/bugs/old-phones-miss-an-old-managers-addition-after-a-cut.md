@@ -12,5 +12,6 @@ His post exited with 0, and she did not get it. In a longer run, amina's own pho
 
 **Script.** `cases/bug-team-old-phones-miss-an-old-managers-addition-after-a-cut`.
 
-**Open.** `TestKnownOldPhonesListWhomAnOldManagerAddsAgainAfterACut` shows it, and passes if her change is not `Gapped`.
-A manager on 4.0.0 could add that person once more. But after a cut it cannot tell whom an old phone still keeps out, so it would have to repeat every such addition. That has not been tried.
+**Fix.** A manager's phone that has the whole cut list adds that person once more (`protocol/team/reaffirm.go`). It need not repeat every `Gapped` addition, as was feared: a restatement removes again those who are out, so the list shows whom an old phone may keep out.
+
+**Test.** `TestOldPhonesListWhomAnOldManagerAddsAgainAfterACut`.

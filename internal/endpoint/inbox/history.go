@@ -294,6 +294,9 @@ func (h *History) mayRepeat(l *wire.Letter) bool {
 	return l.Again || l.Date < h.waryBefore || l.Date > h.in.now().Add(timers.DateMargin)
 }
 
+// Greeted reports whether two owners have answered this run's greeting.
+func (h *History) Greeted() bool { return len(h.greeted) >= 2 }
+
 // Greeting is for the Hello to an owner.
 func (h *History) Greeting(owner roster.Key) *wire.Greeting { return h.in.serials.greeting(owner) }
 

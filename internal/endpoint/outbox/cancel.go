@@ -122,11 +122,18 @@ func (o *Outbox) unsealUnsent() {
 
 // WentBack follows the news that the store was restored or copied. What it held at the start may have left since, or been cancelled. What
 // has yet to leave is sealed again, so that it tells its recipient of the break.
-func (o *Outbox) WentBack() {
+func (o *Outbox) WentBack() { o.doubtUpTo(o.loaded) }
+
+// WasCopied is WentBack for news that comes later in a run. The copy may be of a backup from this run, and so may have any message.
+func (o *Outbox) WasCopied() { o.doubtUpTo(max(o.loaded, o.synced)) }
+
+func (o *Outbox) doubtUpTo(last uint64) {
 	o.unsealUnsent()
 	for _, s := range o.active {
-		for _, m := range s.between(0, o.loaded) {
-			m.doubtWriting(o.env.Store)
+		for _, m := range s.between(0, last) {
+			if m.pos <= o.loaded {
+				m.doubtWriting(o.env.Store)
+			}
 			if !m.left || (s.via == nil && m.stage < vouchedFor && !m.saved && m.where.Place == report.NotCarried) {
 				m.left, m.mayBeCancelled = true, true
 				m.save(o.env.Store)

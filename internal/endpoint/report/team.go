@@ -3,6 +3,7 @@ package report
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/protocol/team"
 )
@@ -38,6 +39,19 @@ func (id UnaskedTeam) Error() string {
 }
 
 func (UnaskedTeam) Unwrap() error { return ErrOldList }
+
+// UnseenChanges is the ErrTeamChanged of an update that would have undone changes which its user had not been shown.
+type UnseenChanges struct {
+	Team    string
+	Changes []string // in words
+}
+
+func (e UnseenChanges) Error() string {
+	return "nothing was changed, since that would undo what this device has only now heard of " + e.Team + ": " + strings.Join(e.Changes, "; ") +
+		". Look at the team ('team list'), and repeat the command if you still mean it"
+}
+
+func (UnseenChanges) Unwrap() error { return ErrTeamChanged }
 
 // TeamState is how a device stands to a team.
 type TeamState uint8

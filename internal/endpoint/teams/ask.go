@@ -61,14 +61,16 @@ func (w *want) key() []byte {
 // WentBack follows a restore. Any list may be old by now, so the managers and a few members are asked.
 func (s *Set) WentBack() {
 	s.noteLoss(loss(s.nowMs()))
+	// News that comes later is of another copy that has run since. What the user did before that was not done by an old list.
+	atStart := !s.hooks.Inbox().Greeted
 	for _, h := range s.all() {
 		if h.list.Changes == nil {
 			continue
 		}
-		h.unsure, h.question, h.dismissedBlind = !h.justSet, 0, h.hasDismissed
-		if h.justSet { // the user set it before the device knew, and it is to stand
-			s.publishOrLog(h, h.list, team.Update{}, s.cutoff(true))
+		if atStart && h.setUngreeted != 0 && h.open() && s.manages(h) { // her list is to stand, but not against what was added after it
+			s.publishOrLog(h, h.list, team.Update{}, h.setUngreeted)
 		}
+		h.unsure, h.question, h.setUngreeted, h.dismissedBlind = true, 0, 0, h.dismissedBlind || (atStart && h.hasDismissed)
 		s.store(h)
 		others := h.list.Others(s.self())
 		for i := range min(len(others), len(h.list.Managers)+hinters) {

@@ -207,7 +207,7 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 	case take:
 		s.believe(h, same[0], merged)
 	case manages && merged.Manages(s.self()): // others may have taken it, so she undoes it
-		err = s.publish(before, merged, merged.Restoring(before), 0)
+		err = s.publish(before, merged, merged.Overturning(before), 0)
 	case manages: // it would void her undoing, so she signs only that she declines it
 		err = s.publish(before, before, merged.Declining(before), 0)
 	default:
@@ -220,7 +220,7 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 			n.judgedBy = 0
 		}
 	}
-	s.repeatMissed(h)
+	s.mend(h)
 	s.review()
 	return s.describe(h), err
 }
@@ -252,7 +252,7 @@ func (s *Set) stopWaiting(h *held) {
 			s.believe(h, n, h.list.With(n.changes()...))
 		}
 	}
-	s.repeatMissed(h)
+	s.mend(h)
 	s.review()
 }
 

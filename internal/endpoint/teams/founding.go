@@ -1,7 +1,9 @@
 package teams
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -13,7 +15,7 @@ import (
 
 // A name means the team of that name which this device manages, or else a new one. A device that has lately lost a store may manage one
 // that it has not heard of. So before it founds a team, it asks a few of those whom it would list. Each must say that she
-// knows of none, since any one may be a newcomer.
+// knows of none, since any one may be a newcomer. If the team has ended, they show their farewells, which the new list must follow.
 
 // canvassFor is how long after the loss it does so.
 const canvassFor = 30 * 24 * time.Hour
@@ -53,7 +55,7 @@ func (s *Set) MayFound(typed string, u team.Update) error {
 		return nil
 	}
 	h, err := s.findToUpdate(typed, u)
-	if err != nil || h.list.Changes != nil || s.Check(typed, u) != nil || s.outbox.MayAccept(0, 1) != nil {
+	if err != nil || h.list.Changes != nil || s.Check(s.Shown(), typed, u) != nil || s.outbox.MayAccept(0, 1) != nil {
 		return nil // the update itself says what is wrong
 	}
 	id := h.ref.ID
@@ -66,9 +68,11 @@ func (s *Set) MayFound(typed string, u team.Update) error {
 		for i := range min(len(listed), most) {
 			c.awaited = append(c.awaited, listed[i*len(listed)/min(len(listed), most)])
 		}
+		// The first question is for whatever a member holds, which may be her farewell. Her answer to the second comes behind that.
+		s.tell(team.Ref{ID: id, Serial: anyList}, nil, c.awaited...)
 		s.tell(team.Ref{ID: id}, nil, c.awaited...)
 	}
-	if len(c.awaited) > 0 {
+	if len(c.awaited) > 0 || s.Judging(id.String()) {
 		return report.UnaskedTeam(id.String())
 	}
 	return nil
@@ -90,4 +94,42 @@ func (s *Set) takeDenial(id team.ID, from string) {
 		c.awaited = slices.DeleteFunc(c.awaited, func(name string) bool { return name == from })
 		s.notify(id)
 	}
+}
+
+// farewellsFor returns the news by which members have shown a device with no list that they are out of its team.
+func (s *Set) farewellsFor(h *held) []*news {
+	return slices.DeleteFunc(s.newsOf(h.ref.ID), func(n *news) bool { return h.list.Changes != nil || n.standing != early || n.ref.Version != 0 })
+}
+
+// knownOf returns a team's list or, without one, the removals in those farewells. They would win over a list that had not seen them.
+func (s *Set) knownOf(h *held) *team.List {
+	var removals []*team.Change
+	isUnproven := s.unproven(h)
+	for _, n := range s.farewellsFor(h) {
+		removals = append(removals, slices.DeleteFunc(h.list.Unknown(n.changes()), func(c *team.Change) bool {
+			return c.Gives() || !c.Signed(s.env.Roster().Network) || isUnproven(c)
+		})...)
+	}
+	if known := h.list.With(removals...); known.Fits() {
+		return known
+	}
+	return h.list
+}
+
+// checkFarewells refuses a first list that its members' phones would not take, since it cannot follow their removal.
+func (s *Set) checkFarewells(h *held, base *team.List, u team.Update) error {
+	if !base.Manages(s.self()) {
+		return fmt.Errorf("%w, and this device does not manage %s", report.ErrNotManager, h.ref.ID)
+	}
+	var out []string
+	for _, n := range s.farewellsFor(h) {
+		isUnknown := func(c *team.Change) bool { return c.Removes(n.from) && !base.Holds(c.Hash()) }
+		if slices.Contains(slices.Concat(u.Added(), u.Appoint), n.from) && !slices.Contains(out, n.from) && slices.ContainsFunc(n.changes(), isUnknown) {
+			out = append(out, n.from)
+		}
+	}
+	if out != nil {
+		return fmt.Errorf("%w: a manager whom this device does not know has removed %s from %s: choose another name for the team", report.ErrBadTeam, strings.Join(out, ", "), h.ref.ID)
+	}
+	return nil
 }

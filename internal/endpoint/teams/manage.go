@@ -22,72 +22,79 @@ func (s *Set) Update(typed string, u team.Update) (report.Team, error) {
 // Shown is the lists that the user could see at some moment.
 type Shown map[team.ID]*team.List
 
-// Shown returns them as they are now.
+// Shown returns them as they are now. That includes a team that the user has ended.
 func (s *Set) Shown() Shown {
 	shown := make(Shown)
 	for id, h := range s.load() {
-		if h.open() {
-			shown[id] = h.list
+		shown[id] = h.list
+	}
+	for _, n := range s.kept {
+		if id := n.ref.ID; id.Founder == s.self() && (shown[id] == nil || shown[id].Changes == nil) {
+			shown[id] = s.knownOf(s.get(id))
 		}
 	}
 	return shown
 }
 
-// UpdateFrom is Update for one that was asked for at an earlier moment. It undoes nothing that other managers have done since.
+// UpdateFrom is Update for one that was asked for at an earlier moment. It does all that was asked or, if that would undo a change
+// that the user could not see then, nothing.
 func (s *Set) UpdateFrom(shown Shown, typed string, u team.Update) (report.Team, error) {
-	s.hurry(typed)
-	h, err := s.findToUpdate(typed, u)
+	h, base, u, err := s.prepare(shown, typed, u)
 	if err != nil {
 		return report.Team{}, err
-	}
-	seen, isEnd := cmp.Or(shown[h.ref.ID], h.list), ends(u)
-	// Those whom another manager has removed meanwhile are named only if this update is about them.
-	concerned := slices.DeleteFunc(seen.Others(s.self()), func(name string) bool { return !concerns(u, name) })
-	if isEnd {
-		u.Remove = h.list.Others(s.self())
-	} else {
-		u = h.list.Sparing(u, seen, s.self())
-	}
-	if shown[h.ref.ID] == nil {
-		u = h.list.SparingAllRemovals(u)
 	}
 	var cutoff uint64
 	if restored := h.unsure || h.forgetful; u.Replace && (restored || h.list.Changes == nil) {
 		cutoff = s.cutoff(restored)
 	}
 	before := h.list
-	if err := s.publish(before, before, u, cutoff); err != nil {
+	if err := s.publish(before, base, u, cutoff); err != nil {
 		return report.Team{}, err
 	}
 	h = s.get(h.ref.ID)
 	switch {
-	case isEnd:
+	case ends(u):
 		s.save(report.Removed, h.list)
 	case u.Replace && h.open():
-		h.unsure, h.forgetful, h.justSet = false, false, true
+		h.unsure, h.forgetful = false, false
+		if !s.hooks.Inbox().Greeted {
+			h.setUngreeted = s.cutoff(false)
+		}
 		s.store(h)
 	}
 	updated := s.describe(h)
-	listed := slices.Concat(before.Others(s.self()), concerned)
-	slices.Sort(listed)
-	updated.Dropped = slices.DeleteFunc(slices.Compact(listed), func(name string) bool {
+	updated.Dropped = slices.DeleteFunc(before.Others(s.self()), func(name string) bool {
 		return h.list.Has(name) || (h.list.Changes == nil && !slices.Contains(u.Remove, name))
 	})
+	if slices.Sort(updated.Dropped); len(updated.Dropped) == 0 {
+		updated.Dropped = nil
+	}
 	return updated, nil
 }
 
-func concerns(u team.Update, name string) bool {
-	isHer := func(m team.Member) bool { return m.Name == name }
-	return u.Replace || slices.ContainsFunc(u.Add, isHer) || slices.Contains(u.Appoint, name) || slices.Contains(u.Remove, name)
+// prepare finds an update's team and the list that it will follow, and names the members if it ends the team.
+func (s *Set) prepare(shown Shown, typed string, u team.Update) (h *held, base *team.List, _ team.Update, err error) {
+	s.hurry(typed)
+	if h, err = s.findToUpdate(typed, u); err != nil {
+		return nil, nil, u, err
+	}
+	id := h.ref.ID
+	if base = s.knownOf(h); ends(u) {
+		u.Remove = base.Others(s.self())
+	}
+	if unseen := base.Unseen(u, cmp.Or(shown[id], team.Merge(id)), s.self()); unseen != nil {
+		return nil, nil, u, report.UnseenChanges{Team: id.String(), Changes: unseen}
+	}
+	return h, base, u, s.checkFarewells(h, base, u)
 }
 
 func ends(u team.Update) bool { return u.Replace && len(u.Add)+len(u.Appoint) == 0 }
 
-// Check says why Update would refuse, and changes nothing.
-func (s *Set) Check(typed string, u team.Update) error {
-	h, err := s.findToUpdate(typed, u)
+// Check says why UpdateFrom would refuse, and changes nothing.
+func (s *Set) Check(shown Shown, typed string, u team.Update) error {
+	_, base, u, err := s.prepare(shown, typed, u)
 	if err == nil {
-		_, err = s.plan(h.list, u, 0)
+		_, err = s.plan(base, u, 0)
 	}
 	return err
 }

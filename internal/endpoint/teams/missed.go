@@ -54,9 +54,23 @@ func (s *Set) followMisses(h *held, list *team.List) {
 	h.missed.add(list.Missed(h.list, s.cards.Own()))
 }
 
-// noteLate is for changes that a manager has sent, and may have made without having heard of a cut.
-func (s *Set) noteLate(h *held, from string, sent []*team.Change) {
-	if late := h.list.With(sent...).MissedOf(from, sent); late != nil {
+// noteLate is for changes that a manager has sent, and may have made without having heard of a cut. A member's farewell may be
+// such a change too, of which no other copy is left. Managers settle that.
+func (s *Set) noteLate(h *held, n *news, sent []*team.Change) {
+	merged := h.list.With(sent...)
+	late := merged.MissedOf(n.from, sent)
+	shown := 0
+	for _, c := range sent {
+		if n.ref.Version != 0 || !s.manages(h) || !h.has(n.from) || c.Signer() == n.from || !c.Removes(n.from) || shown == team.MostRemovals {
+			continue
+		}
+		shown++
+		for _, m := range merged.MissedOf(c.Signer(), []*team.Change{c}) {
+			m.Sure = m.Sure && !s.hasEndedKey(c)
+			late = append(late, m)
+		}
+	}
+	if late != nil {
 		h.missed.add(late)
 		s.store(h)
 		s.notify(h.ref.ID)
@@ -65,10 +79,23 @@ func (s *Set) noteLate(h *held, from string, sent []*team.Change) {
 
 func (s *Set) manages(h *held) bool { return h.state == report.Accepted && h.list.Manages(s.self()) }
 
+// mend has a manager's device sign what a list needs, and what takes nobody's choice.
+func (s *Set) mend(h *held) {
+	s.repeatMissed(h)
+	if !s.manages(h) || h.unsure || h.forgetful || len(h.missed) > 0 {
+		return
+	}
+	if u, needed := h.list.Reaffirming(); needed {
+		if err := s.publish(h.list, h.list, u, 0); err != nil {
+			s.env.Log.Warn("could not repeat a change to a team", "error", err)
+		}
+	}
+}
+
 // repeatMissed signs the sure ones again. If it cannot, removals wait for the next news or the next start, and the user is asked about the rest.
 func (s *Set) repeatMissed(h *held) {
 	sure := h.missed.that(true)
-	if len(sure) == 0 || !s.manages(h) {
+	if len(sure) == 0 || !s.manages(h) || sure.removes(s.self()) { // the others take no word of a manager whom they have just removed
 		return
 	}
 	if err := s.publish(h.list, h.list, team.Repeating(sure), 0); err != nil {
@@ -106,6 +133,9 @@ func (s *Set) missesInDoubt(h *held) (doubt report.Doubt, found bool) {
 func (s *Set) settleMisses(h *held, take bool) error {
 	if take {
 		return s.publish(h.list, h.list, team.Repeating(h.missed.that(false)), 0)
+	}
+	if err := s.publish(h.list, h.list, h.list.Refusing(h.missed.that(false)), 0); err != nil {
+		return err
 	}
 	h.missed = h.missed.that(true)
 	s.store(h)

@@ -40,7 +40,7 @@ func (s *Set) judge(n *news) (work int) {
 	}
 	fresh = slices.DeleteFunc(fresh, s.unproven(h))
 	if n.standing == unjudged && team.IsCutVersion(h.ref.Version) && !s.isContested(h, n, fresh) {
-		s.noteLate(h, n.from, fresh)
+		s.noteLate(h, n, fresh)
 	}
 	// A farewell may come ahead of its signer's appointment.
 	byUnknownManager := func(c *team.Change) bool { return !h.list.Holds(c.Hash()) && c.Takes() }
@@ -62,7 +62,7 @@ func (s *Set) judge(n *news) (work int) {
 	default:
 		work += s.merge(h, n, fresh)
 	}
-	s.repeatMissed(h)
+	s.mend(h)
 	if len(fresh) > 0 {
 		work += h.list.Work()
 	}
@@ -154,6 +154,9 @@ func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) 
 	} else {
 		s.drop(n)
 	}
+	if s.canvasses[n.ref.ID] != nil {
+		s.notify(n.ref.ID)
+	}
 	return work
 }
 
@@ -162,7 +165,7 @@ func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) 
 func (s *Set) join(h *held, from string, list *team.List) {
 	switch {
 	case list.Changes == nil || !list.Has(s.self()) || !list.Has(from):
-	case h.hasFarewell() && !h.isKnownTo(list): // the list is from before its signer was appointed
+	case h.hasFarewell() && !h.isKnownTo(list, s.self()): // as when it is from before the farewell's signer was appointed
 	case h.state == report.Removed && !h.hasFarewell() && !list.Manages(from): // release 2 left nothing to tell an old list by
 	case !list.Fits() || !s.mayCarry(list, report.Accepted) || (h.state != report.Accepted && !s.hasRoom(list)):
 		s.env.Log.Warn("ignored a new team, as this device has no room for it", "from", from)
@@ -175,10 +178,13 @@ func (s *Set) join(h *held, from string, list *team.List) {
 	}
 }
 
-// isKnownTo reports whether a list has the start of the farewell that is held, or may have cut it.
-func (h *held) isKnownTo(list *team.List) bool {
+// isKnownTo reports whether a list takes account of the farewell that is held. One that does not is older, or its managers have yet to be shown that.
+func (h *held) isKnownTo(list *team.List, self string) bool {
 	farewell := h.changes()
-	return farewell == nil || list.Holds(farewell[0].Hash()) || team.IsCutVersion(list.Version)
+	if slices.ContainsFunc(farewell, func(c *team.Change) bool { return c.Removes(self) && !list.Knows(c) }) {
+		return false
+	}
+	return farewell == nil || list.Knows(farewell[0]) || team.IsCutVersion(list.Version)
 }
 
 // trusts reports whether a new team needs no accepting: the user already deals with a manager of it, and it
@@ -219,6 +225,10 @@ func (s *Set) merge(h *held, n *news, fresh []*team.Change) (work int) {
 		s.env.Log.Warn("ignored changes to a team, as they are too large", "from", n.from)
 		s.drop(n)
 	case n.ref.Version == 0 && !isShownOut && slices.ContainsFunc(fresh, dismissesEarly):
+		if s.isStranded(h, n, merged, fresh) {
+			s.doubt(h, n, merged, false)
+			break
+		}
 		s.setAside(h, n, early)
 		s.askManagers(before, merged.Ref)
 	case n.inTime && !merged.Exceeds(before) && !slices.ContainsFunc(fresh, takenByAnother):
@@ -230,6 +240,13 @@ func (s *Set) merge(h *held, n *news, fresh []*team.Change) (work int) {
 		s.follow(h, n, merged, before.Judge(merged, s.self(), from, s.hasEndedKey), from)
 	}
 	return 4 * merged.Work()
+}
+
+// isStranded reports whether a manager's device is shown, by someone on its list, a farewell whose parents may never come: its signer
+// had lost her place or her phone. The sender's phone stays out of the team until a manager has settled that.
+func (s *Set) isStranded(h *held, n *news, merged *team.List, fresh []*team.Change) bool {
+	hers := slices.DeleteFunc(slices.Clone(fresh), func(c *team.Change) bool { return !c.Removes(n.from) })
+	return s.manages(h) && h.has(n.from) && (slices.ContainsFunc(hers, s.hasEndedKey) || merged.Crosses(h.list.Changes, hers))
 }
 
 // follow acts on the verdict of the list that is held.

@@ -35,6 +35,7 @@ type Inbox struct {
 	Last     uint64 // position
 	Holding  bool   // a letter that has come waits for its turn
 	Fetching bool   // a large body or a file is on its way
+	Greeted  bool   // two owners have answered this run's greeting, and so have had the chance to say that the folder has gone back
 }
 
 // A Set is a device's teams.
@@ -69,8 +70,8 @@ type held struct {
 	question uint64
 	// forgetful marks such a list once the user has said so. It may lack members whom she had added.
 	forgetful bool
-	// justSet marks a list that the user has set since this start, perhaps before the device knew that it was restored.
-	justSet bool
+	// setUngreeted is when the user set the list, in milliseconds, if that was before this run's relays could say that the folder has gone back.
+	setUngreeted uint64
 
 	hearing
 	guides      []string // whom to ask for the list of a team that was left
@@ -130,6 +131,7 @@ func (s *Set) describe(h *held) report.Team {
 		t.AddedBy, t.Doubts = h.list.AddedBy(s.self()), s.describeDoubts(h)
 		if len(h.unwitnessed.shunned)+len(h.missed) > 0 {
 			t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m team.Member) bool { return h.leavesOut(m.Name) })
+			t.Managers = slices.DeleteFunc(slices.Clone(t.Managers), h.missed.that(true).removes)
 		}
 	}
 	return t
@@ -152,7 +154,7 @@ func (s *Set) Start() {
 	s.askIfDue()
 	s.review()
 	for _, h := range s.all() {
-		s.repeatMissed(h)
+		s.mend(h)
 	}
 }
 
@@ -225,7 +227,7 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	h.ref, h.state, h.list, h.packed = list.Ref, state, list, team.Batch{Changes: kept}.Bytes()
 	h.weights = weightsOf(list)
 	if !h.open() {
-		h.unsure, h.forgetful, h.justSet, h.suspects, h.unwitnessed, h.missed = false, false, false, nil, unwitnessed{}, nil
+		h.unsure, h.forgetful, h.setUngreeted, h.suspects, h.unwitnessed, h.missed = false, false, 0, nil, unwitnessed{}, nil
 	} else {
 		h.guides = nil
 	}

@@ -187,19 +187,19 @@ func (l *List) landmarks(c *Change, planned []*Change) (parents []*Change) {
 }
 
 // upkeep returns the edits of the changes that take a long history a step towards its next cut, if one is due.
-func (l *List) upkeep() [][]Edit {
+func (l *List) upkeep(hastened bool) [][]Edit {
 	const (
 		cutFrom  = 1.0 / 2  // of the bounds
 		crossing = 1.0 / 16 // so much comes between a restatement and its cut
 	)
-	if l.fullness() <= cutFrom {
+	if l.fullness() <= cutFrom && !hastened {
 		return nil
 	}
 	generation := 1
 	if all := slices.DeleteFunc(l.restatements(), func(at int) bool { return !l.gives[at] }); len(all) > 0 {
 		latest := l.Changes[all[0]]
 		since := slices.DeleteFunc(slices.Clone(l.Changes[all[0]+1:]), func(c *Change) bool { return !l.follows(l.places[c.Hash()], all[0]) })
-		if fullness(since) < crossing {
+		if fullness(since) < crossing && !hastened {
 			return nil
 		}
 		l.steps = 0
@@ -216,7 +216,7 @@ func (l *List) upkeep() [][]Edit {
 }
 
 // restatement first removes again those who are out, and whom a change that outlasts the cut has added. The rest of those who are
-// out get a change too, which the next cut drops. Release 3.0.0 cuts nothing, and would otherwise keep them from an old list.
+// out get a change too, which the next cut drops. Without it, a manager could not tell one of them who comes with an old list that she is out.
 func (l *List) restatement(generation int) [][]Edit {
 	l.steps = 0
 	var given []Edit

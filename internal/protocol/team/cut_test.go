@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -367,13 +368,21 @@ func TestARestatementReplacesNoDisplayNameThatItHasNotSeen(t *testing.T) {
 	}
 }
 
-func TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsAskedAbout(t *testing.T) {
+func TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsRepeated(t *testing.T) {
 	c := newChronicle(t)
 	late := c.plan("bilal", removing("dara"))
 	c.do("amina", Update{Appoint: []string{"dara"}})
 	c.renameUntil("amina", c.isCut)
-	if missed := c.list.MissedOf("bilal", late); len(missed) != 1 || missed[0].Sure {
-		t.Errorf("what was missed is %v", missed)
+	amina, bilal := c.phoneOf("amina"), c.phoneOf("bilal")
+	if amina.hear("bilal", late...); amina.list.Has("dara") || len(amina.missed) > 0 {
+		t.Fatalf("she is still in, and what was missed is %v", amina.missed)
+	}
+
+	// A second repeat of it undoes no appointment that had seen the first.
+	amina.act(Update{Appoint: []string{"dara"}})
+	bilal.hear("bilal", late...)
+	if meet(t, amina, bilal); !amina.list.Manages("dara") {
+		t.Errorf("the managers are %v", amina.list.Managers)
 	}
 }
 
@@ -401,5 +410,30 @@ func TestALateRemovalByADismissedManagerIsOnlyAskedAbout(t *testing.T) {
 		if missed := append(l.Missed(hers, cardOf("bilal")), l.MissedOf("bilal", late)...); len(missed) != 2 || missed[0].Sure || missed[1].Sure {
 			t.Errorf("with the managers %v, what was missed is %v", l.Managers, missed)
 		}
+	}
+}
+
+// The code of release 4.0.0 made this list. Over two cuts, managers changed, d3 was removed, and 500 people were renamed 67 times.
+func TestAListThatRelease4HasCutOpensAndGoesOn(t *testing.T) {
+	packed, err := os.ReadFile("testdata/cut-by-4.0.0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	id := ID{"north", "d0"}
+	batch, err := Parse(id, packed)
+	if err != nil || slices.ContainsFunc(batch.Changes, func(c *Change) bool { return !c.Signed("sim") }) {
+		t.Fatalf("reading it gave %v, or a false signature", err)
+	}
+	c := &chronicle{t, Merge(id, batch.Changes...), batch.Changes}
+	if l := c.list; l.Version != 8797467636128068 || len(l.Members) != 502 || l.Has("d3") || l.Has("staff0") || !slices.Equal(l.Managers, []string{"d0", "d2"}) || !l.Announcements {
+		t.Fatalf("it has version %d, %d members and the managers %v", l.Version, len(l.Members), l.Managers)
+	}
+	if _, needed := c.list.Reaffirming(); needed {
+		t.Error("an upgrade would change it")
+	}
+	c.do("d2", Hastened(adding("d3", "")))
+	c.do("d0", Hastened(removing("d1")))
+	if l := c.list; l.base.generation() != 3 || len(l.Members) != 502 || !l.Has("d3") || l.Has("d1") {
+		t.Errorf("after cut %d it has %d members", l.base.generation(), len(l.Members))
 	}
 }

@@ -3,14 +3,17 @@ package team
 import (
 	"encoding/hex"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/protocol/card"
 )
 
 // A manager cannot undo a change that dismisses her, since it would void whatever she gave. So she keeps it out of the history, and signs
-// a change that names it as declined. That is a demotion of a name which no device has, and so means nothing to release 3.0.0.
+// a change that names it as declined. That is a demotion of a name which no device has, and so changes nobody's place.
 
-func declineOf(c *Change) action { return mention("no-", c) }
+const declined = "no-"
+
+func declineOf(c *Change) action { return mention(declined, c) }
 
 // mention is how one change says something of another.
 func mention(what string, c *Change) action {
@@ -26,6 +29,31 @@ func (l *List) Declining(other *List) (u Update) {
 		u.undo = append(u.undo, declineOf(c).edit())
 	}
 	return u
+}
+
+// Overturning returns the update by which a manager of another list takes what this one has beyond it, and undoes that. What it gives
+// back names the changes that it declines, since another manager may be giving the same person back from other forgeries.
+func (l *List) Overturning(other *List) Update {
+	u := l.Restoring(other)
+	for _, c := range slices.DeleteFunc(l.Beyond(other), func(c *Change) bool { return !c.Takes() }) {
+		u.declined = append(u.declined, declineOf(c).edit())
+	}
+	return u
+}
+
+// overturns reports whether a change was made by Overturning. Release 4.0.0 made none, so its lists keep their meaning.
+func (c *Change) overturns() bool {
+	return len(c.Edits) > 0 && c.Edits[0].Verb == Demote && strings.HasPrefix(c.Edits[0].Name, declined) && c.Gives()
+}
+
+// outlasts reports whether a change that overturns has seen all that took away what one of its edits gives, but for what others have overturned.
+func (l *List) outlasts(at int, e Edit) bool {
+	return !slices.ContainsFunc(l.against(e), func(taken int) bool {
+		givesBack := func(by int) bool {
+			return l.isSpent() || l.gives[by] && l.does(by, action{e.Verb, e.Name}) && l.saw(by, taken)
+		}
+		return !l.saw(at, taken) && !slices.ContainsFunc(l.did[declineOf(l.Changes[taken])], givesBack)
+	})
 }
 
 // Declines reports whether managers in office have declined all that a merged list has beyond this one.

@@ -14,7 +14,8 @@ import (
 // same changes agree, in whatever order those came. The rule is:
 //
 //   - What a manager, past or present, has taken away always counts.
-//   - A right is held only through a change that gave it after seeing every change that took it away.
+//   - A right is held only through a change that gave it after seeing every change that took it away. But
+//     managers who decline different removals of one member need not have seen each other's.
 //   - What a manager gave counts only if whoever dismissed her had seen it.
 //
 // So changes that are made at the same time bring nobody back. Package testkit/model/teams checks that.
@@ -120,21 +121,24 @@ func (l *List) giveRights() bool {
 	for _, cutoff := range l.cutoffs {
 		spares[cutoff] = l.firstListOf(cutoff)
 	}
-	for at, c := range l.Changes {
+	for at := range l.Changes {
 		if l.isSpent() {
 			return false
 		}
 		l.gives = append(l.gives, !l.isLate(at) && l.inOffice(at))
+	}
+	for at, c := range l.Changes {
 		if !l.gives[at] || !c.Gives() {
 			continue
 		}
 		against, restates := slices.DeleteFunc(slices.Clone(l.cutoffs), func(by int) bool { return !l.cancels(by, at) }), c.restates()
+		overturns := c.overturns()
 		for _, e := range c.Edits {
 			leavesOut := func(by int) bool { return !l.does(spares[by], action{Add, e.Name}) }
 			switch {
 			case l.isSpent():
 				return false
-			case e.Verb == Add && !slices.ContainsFunc(against, leavesOut) && l.sawAll(at, l.did[action{Remove, e.Name}]):
+			case e.Verb == Add && !slices.ContainsFunc(against, leavesOut) && (l.sawAll(at, l.against(e)) || (overturns && l.outlasts(at, e))):
 				// A cutoff spares her place, and not her old display name. A restatement replaces only a display name that it has seen.
 				if l.namedBy[e.Name] == "" || (len(against) == 0 && (!restates || l.follows(at, namedAt[e.Name]))) {
 					listed[e.Name], l.namedBy[e.Name], namedAt[e.Name] = e.DisplayName, c.Signer(), at

@@ -40,6 +40,21 @@ func Repeating(missed []Miss) (u Update) {
 	return u
 }
 
+// Refusing returns the update by which a manager declines some misses. It adds again those whom they would remove, and says that
+// those removals have been dealt with. The phone of such a person may hold one, and takes no list that has not seen it.
+func (l *List) Refusing(missed []Miss) Update {
+	var kept []Miss
+	var members []Member
+	for _, m := range missed {
+		if member, listed := l.Find(m.Name); m.Verb == Remove && listed {
+			kept, members = append(kept, Miss{Edit: Edit{Add, member}, Removals: m.Removals}), append(members, member)
+		}
+	}
+	u := Repeating(kept)
+	u.Add = members
+	return u
+}
+
 // Missed is for a phone that has gone from an earlier list to this one.
 func (l *List) Missed(earlier *List, phone *card.Card) []Miss {
 	return append(l.dropped(earlier, phone), l.crossed(earlier, phone)...)
@@ -101,10 +116,8 @@ func (l *List) undoneBy(at int, name string, isLate func(*Change) bool) (tags []
 	return tags
 }
 
-// missedRemoval is for an edit that takes something away. A cut keeps all that it knows to concern a manager, so one whom it leaves
-// in office was appointed unseen, and the user decides.
+// missedRemoval is for an edit that takes something away. It also wins over an appointment that had not seen it.
 func (l *List) missedRemoval(c *Change, e Edit, isSure bool) []Miss {
-	isSure = isSure && !l.Manages(e.Name)
 	if e.Verb != Remove || l.Holds(c.Hash()) || (!isSure && !l.Has(e.Name)) {
 		return nil
 	}
@@ -211,7 +224,7 @@ func (l *List) against(e Edit) []int {
 	return nil
 }
 
-// crossed returns the additions that nothing but repeats have undone: those of a restatement, or the second repeat of a removal
+// crossed returns the additions and appointments that nothing but repeats have undone: those of a restatement, or the second repeat of a removal
 // whose first the addition had seen. The phones that have signed the addition and the last repeat put that right by themselves.
 func (l *List) crossed(earlier *List, phone *card.Card) (missed []Miss) {
 	if l.did[action{Demote, restated}] == nil || earlier.Changes == nil {
@@ -225,16 +238,17 @@ func (l *List) crossed(earlier *List, phone *card.Card) (missed []Miss) {
 			continue
 		}
 		for _, e := range c.Edits {
-			if e.Verb != Add || l.Has(e.Name) || (earlier.Holds(c.Hash()) && !earlier.shows(e)) || l.isSpent() {
+			isLost := (e.Verb == Add && !l.Has(e.Name)) || (e.Verb == Appoint && !l.Manages(e.Name))
+			if !isLost || (earlier.Holds(c.Hash()) && !earlier.shows(e)) || l.isSpent() {
 				continue
 			}
-			removals := l.against(e)
+			removals := l.did[action{Remove, e.Name}]
 			known := l.answered(e.Name, slices.DeleteFunc(slices.Clone(l.did[action{Demote, repeatedChanges}]), func(by int) bool { return !l.saw(at, by) })...)
 			known = append(known, l.undoneBy(at, e.Name, func(c *Change) bool { return repeated[c.Hash()] })...)
 			overrules := func(removal int) bool {
 				return !l.saw(at, removal) && (l.follows(removal, at) || !(repeated[l.Changes[removal].Hash()] || l.repeatsOnly(removal, e.Name, known)))
 			}
-			if removals != nil && !slices.ContainsFunc(removals, overrules) {
+			if removals != nil && !slices.ContainsFunc(l.against(e), overrules) {
 				isOwn := c.Card.Key == phone.Key || l.Changes[removals[len(removals)-1]].Card.Key == phone.Key
 				missed = append(missed, Miss{e, c.Signer(), isOwn && l.Manages(c.Signer()) && !slices.Contains(l.whole, false), known[:min(len(known), MostRemovals)]})
 			}
@@ -247,9 +261,11 @@ func (l *List) crossed(earlier *List, phone *card.Card) (missed []Miss) {
 func (l *List) Settles(m Miss, earlier *List) bool {
 	isNew := func(at int) bool { return !earlier.Holds(l.Changes[at].Hash()) && !l.Changes[at].restates() }
 	switch {
+	case m.Verb == Remove && slices.ContainsFunc(m.Removals, func(late Tag) bool { return l.account().has[late] }):
+		return true
 	case m.Verb == Remove && m.Sure:
 		isChosen := func(at int) bool { return isNew(at) && l.answered(m.Name, at) == nil }
-		return slices.ContainsFunc(m.Removals, func(late Tag) bool { return l.account().has[late] }) || slices.ContainsFunc(l.did[action{Remove, m.Name}], isChosen)
+		return slices.ContainsFunc(l.did[action{Remove, m.Name}], isChosen)
 	case m.Verb == Add && l.Has(m.Name) && slices.ContainsFunc(l.did[action{Add, m.Name}], isNew):
 		return true
 	}

@@ -29,8 +29,17 @@ type Update struct {
 	Demote  []string // they stay as members
 	Posters Posters
 
-	undo  []Edit // made even if they change nothing yet
-	after []Hash // further parents, which a cut has dropped
+	undo     []Edit // made even if they change nothing yet
+	declined []Edit // these go with what it gives; see Overturning
+	after    []Hash // further parents, which a cut has dropped
+	hastened bool
+}
+
+// Hastened returns an update that also takes the history a step towards its next cut, however short it is. Searches and random
+// tests use it, since a true cut takes megabytes of changes.
+func Hastened(u Update) Update {
+	u.hastened = true
+	return u
 }
 
 // Added returns the names in Add.
@@ -81,11 +90,14 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 			taken = append(taken, e)
 		}
 	}
+	if given != nil {
+		given = slices.Concat(u.declined, given)
+	}
 	var changes []*Change
 	parents, gapped := l.Heads(), slices.Contains(l.whole, false)
 	parts := [][]Edit{taken, given, resigned}
 	if edits != nil && u.undo == nil && cutoff == 0 { // a list that is being put right must not be restated
-		parts = append(l.upkeep(), parts...)
+		parts = append(l.upkeep(u.hastened), parts...)
 	}
 	for _, part := range parts {
 		if len(part) == 0 && cutoff == 0 {
@@ -122,29 +134,30 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 	return changes, nil
 }
 
-// Sparing fits to this list an update that a manager chose from an earlier one. What has been taken away since stays so, and those whom others
-// have added stay, just as if she had signed it then. Otherwise it would undo changes that she has never seen.
-func (l *List) Sparing(u Update, earlier *List, manager string) Update {
-	isGone := func(name string) bool { return earlier.Has(name) && !l.Has(name) }
-	u.Add = slices.DeleteFunc(slices.Clone(u.Add), func(m Member) bool { return isGone(m.Name) })
-	u.Appoint = slices.DeleteFunc(slices.Clone(u.Appoint), func(name string) bool { return isGone(name) || (earlier.Manages(name) && !l.Manages(name)) })
-	if u.Posters == AllMembers && !earlier.Announcements {
-		u.Posters = SamePosters
+// Unseen says, in words, which changes an update would undo that the manager could not see when she chose it from an earlier list.
+// That list is empty if she had none.
+func (l *List) Unseen(u Update, earlier *List, manager string) (changes []string) {
+	edits, _ := l.edits(u) // Plan says what is wrong with it
+	repeated := repeatedRemovals(l.Changes)
+	isNew := func(at int) bool {
+		hash := l.Changes[at].Hash()
+		return !earlier.Holds(hash) && (earlier.Changes == nil || !repeated[hash])
 	}
-	for _, m := range l.Members {
-		if u.Replace && !earlier.Has(m.Name) && l.AddedBy(m.Name) != manager && !slices.Contains(u.Remove, m.Name) {
-			u.Add = append(u.Add, m)
+	for _, e := range edits {
+		switch {
+		case e.Verb == Add && !l.Has(e.Name) && (earlier.Has(e.Name) || slices.ContainsFunc(l.against(e), isNew)):
+			changes = append(changes, e.Name+" has been removed")
+		case e.Verb == Add && l.NamedBy(e.Name) != "" && earlier.NamedBy(e.Name) != "" && earlier.shows(e):
+			changes = append(changes, e.Name+" has been given another display name")
+		case e.Verb == Appoint && l.Has(e.Name) && (earlier.Manages(e.Name) || slices.ContainsFunc(l.did[action{Demote, e.Name}], isNew)):
+			changes = append(changes, e.Name+" is no longer a manager")
+		case e.Verb == Open && !earlier.Announcements:
+			changes = append(changes, "it has become a team for announcements")
+		case e.Verb == Remove && !slices.Contains(u.Remove, e.Name) && earlier.Changes != nil && !earlier.Has(e.Name) && l.AddedBy(e.Name) != manager:
+			changes = append(changes, e.Name+" has been added")
 		}
 	}
-	return u
-}
-
-// SparingAllRemovals is Sparing for a manager who had no list at all when she chose.
-func (l *List) SparingAllRemovals(u Update) Update {
-	isGone := func(name string) bool { return !l.Has(name) && l.did[action{Remove, name}] != nil }
-	u.Add = slices.DeleteFunc(slices.Clone(u.Add), func(m Member) bool { return isGone(m.Name) })
-	u.Appoint = slices.DeleteFunc(slices.Clone(u.Appoint), isGone)
-	return u
+	return changes
 }
 
 // bearingOn returns the changes of which it matters whether a new one has seen them: what was taken from those

@@ -153,6 +153,15 @@ func (l *List) isSurelyUnseen(c *Change) bool {
 	return !a.forgetful || slices.ContainsFunc(c.Parents, func(parent Hash) bool { return a.has[parent.tag()] })
 }
 
+// Knows reports whether the list takes account of a change: it holds it, its managers have declined it, or its cut has dealt with it.
+// Where the cut may have forgotten it, only the dates can say.
+func (l *List) Knows(c *Change) bool {
+	if l.Holds(c.Hash()) || l.HasDeclined(c) {
+		return true
+	}
+	return l.base != nil && (l.account().has[c.Hash().tag()] || (!l.isSurelyUnseen(c) && c.Made < l.base.Made))
+}
+
 // answered returns the late removals of someone with which some changes have dealt. A removal that a user has chosen deals with none.
 func (l *List) answered(name string, changes ...int) (tags []Tag) {
 	for _, at := range changes {
