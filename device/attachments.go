@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -17,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/platform/photo"
 	"tideline.example/driftwood/internal/platform/savefile"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -59,6 +61,7 @@ var (
 	ErrIncomplete         = report.ErrIncomplete
 	ErrDeclined           = report.ErrDeclined
 	ErrBadAttachment      = errors.New("the attachment cannot be described so")
+	ErrPlace              = photo.ErrPlace
 )
 
 // Attachments is the files of a device's messages, which are named by a position and an index from 0.
@@ -72,6 +75,9 @@ type About struct {
 	Name    string // without a folder
 	Type    string // a media type; the default follows from the name or the contents
 	Preview []byte // such as a BlurHash or a ThumbHash
+
+	// Original sends a photo or a video byte for byte, with the place where it was taken.
+	Original bool
 }
 
 // A StoredFile is a file that has been copied into the device, encrypted. Give its File to any number of sends,
@@ -109,7 +115,8 @@ func (a About) check() error {
 	return nil
 }
 
-// Store reads a file to its end, holding little of it in memory, and readies it for sending.
+// Store reads a file to its end, and readies it for sending. A photo or a video loses the place where it was taken, or is refused
+// with ErrPlace, unless it is to go as the Original. Only such a file is held in memory whole.
 func (a Attachments) Store(ctx context.Context, about About, contents io.Reader) (*StoredFile, error) {
 	return a.StoreFor(ctx, "", about, contents)
 }
@@ -119,6 +126,12 @@ func (a Attachments) Store(ctx context.Context, about About, contents io.Reader)
 func (a Attachments) StoreFor(ctx context.Context, sendKey string, about About, contents io.Reader) (*StoredFile, error) {
 	if err := about.check(); err != nil {
 		return nil, err
+	}
+	if !about.Original {
+		var err error
+		if contents, err = withoutPlace(contents); err != nil {
+			return nil, err
+		}
 	}
 	repeat, _ := read(a.d, func() bool { return a.d.core.KeyUsed(sendKey) })
 	stored, err := read(a.d, func() *shelf.Draft { return a.d.core.Attachments().Shelf().NewDraft() })
@@ -143,6 +156,22 @@ func (a Attachments) StoreFor(ctx context.Context, sendKey string, about About, 
 	described := label.Attachment{Name: about.Name, Type: cmp.Or(about.Type, sniffed), Preview: slices.Clone(about.Preview), Secret: sealed.Secret}
 	draft.File = File{Attachment: described, Sum: sealed.Sum}
 	return draft, nil
+}
+
+// withoutPlace goes by what a file holds, whatever its name and type say.
+func withoutPlace(contents io.Reader) (io.Reader, error) {
+	head, err := io.ReadAll(io.LimitReader(contents, photo.Head))
+	if contents = io.MultiReader(bytes.NewReader(head), contents); err != nil || !photo.Is(head) {
+		return contents, err
+	}
+	file, err := io.ReadAll(io.LimitReader(contents, MaxAttachment+1))
+	if err != nil {
+		return nil, err
+	} else if len(file) > MaxAttachment {
+		return nil, ErrAttachmentTooLarge
+	}
+	file, err = photo.Strip(file)
+	return bytes.NewReader(file), err
 }
 
 func (a Attachments) seal(contents io.Reader, keep func(page []byte) error) (sealed blob.Sealed, sniffed string, err error) {

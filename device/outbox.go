@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/platform/photo"
 	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/roster"
 )
@@ -87,6 +88,9 @@ func prepare(to string, body []byte) ([]byte, error) {
 func ownCopy(body []byte) ([]byte, error) {
 	if len(body) > MaxBody {
 		return nil, ErrTooLarge
+	}
+	if photo.HasPlace(body) { // a body arrives byte for byte
+		return nil, fmt.Errorf("%w: attach it instead, which removes that", ErrPlace)
 	}
 	return slices.Clone(body), nil
 }

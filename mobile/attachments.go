@@ -50,16 +50,26 @@ type Files struct {
 func (d *Device) NewFiles() *Files { return &Files{device: d.device} }
 
 // Add copies in the file at a path. The name and the media type may be empty, and the preview nil.
+// A photo or a video loses the place where it was taken, or is refused with the code has_place.
 func (f *Files) Add(path, name, mediaType string, preview []byte) error {
+	return f.add(path, device.About{Name: name, Type: mediaType, Preview: preview})
+}
+
+// AddOriginal is Add for a file that must go byte for byte, with any place that it holds.
+func (f *Files) AddOriginal(path, name, mediaType string, preview []byte) error {
+	return f.add(path, device.About{Name: name, Type: mediaType, Preview: preview, Original: true})
+}
+
+func (f *Files) add(path string, about device.About) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if name == "" {
-		name = filepath.Base(path)
+	if about.Name == "" {
+		about.Name = filepath.Base(path)
 	}
-	draft, err := f.device.Attachments().Store(context.Background(), device.About{Name: name, Type: mediaType, Preview: preview}, file)
+	draft, err := f.device.Attachments().Store(context.Background(), about, file)
 	if err == nil {
 		f.drafts = append(f.drafts, draft)
 	}

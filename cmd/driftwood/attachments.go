@@ -41,14 +41,17 @@ func checkAttachments(paths []string) error {
 }
 
 // attachAll gives the device some files, and returns the value of the parameter that sends them.
-func attachAll(ctx context.Context, client *localapi.Client, key string, paths []string) (tokens []string, err error) {
+func attachAll(ctx context.Context, client *localapi.Client, key string, paths []string, original bool) (tokens []string, err error) {
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
 			return tokens, err
 		}
-		draft, err := client.Attach(ctx, key, strings.ToValidUTF8(filepath.Base(path), "_"), file)
+		draft, err := client.Attach(ctx, key, strings.ToValidUTF8(filepath.Base(path), "_"), original, file)
 		file.Close()
+		if err != nil && localapi.CodeOf(err) == localapi.CodeHasPlace {
+			err = fmt.Errorf("%w. Nothing was sent; --original sends it as it is", err)
+		}
 		if err != nil {
 			return tokens, fmt.Errorf("%s: %w", text.Safe(path), err)
 		}

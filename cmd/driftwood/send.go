@@ -37,7 +37,8 @@ type sendCommand struct {
 
 	ExpiresIn *time.Duration `placeholder:"DURATION" help:"Have both devices erase the message this long after its delivery, such as 24h or 7d."`
 
-	Attach   []string `type:"path" sep:"none" placeholder:"FILE" help:"Attach a file of up to 100 MiB. Repeatable. The text may then be left out."`
+	Attach   []string `type:"path" sep:"none" placeholder:"FILE" help:"Attach a file of up to 100 MiB. Repeatable. The text may then be left out. A photo or a video loses the place where it was taken."`
+	Original bool     `help:"Send photos and videos byte for byte, with the place where each was taken."`
 	ReplyTo  string   `placeholder:"ID" help:"The id of the message that this one answers, as 'driftwood read' prints it."`
 	Location string   `placeholder:"LAT,LON" help:"A place, in degrees north and east, and perhaps ,METRES of accuracy. The text may then be left out."`
 
@@ -124,7 +125,7 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 		if c.ToFile != "" {
 			key = "" // a repeat may have new names, who need the files
 		}
-		c.drafts, err = attachAll(ctx, client, key, c.Attach)
+		c.drafts, err = attachAll(ctx, client, key, c.Attach, c.Original)
 		defer client.Detach(context.WithoutCancel(ctx), c.drafts)
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -72,7 +73,7 @@ func (d *drafts) drop(token string) {
 }
 
 func (s *server) routeAttachments(mux *http.ServeMux) {
-	mux.Handle("POST /v1/attachments", route(s.attach, "name", "type", "preview"))
+	mux.Handle("POST /v1/attachments", route(s.attach, "name", "type", "preview", "original"))
 	mux.Handle("DELETE /v1/attachments/{token}", route(s.detach))
 	mux.Handle("GET /v1/inbox/{pos}/attachments/{index}", route(s.receivedAttachment))
 	mux.Handle("GET /v1/outbox/{pos}/attachments/{index}", route(s.sentAttachment))
@@ -93,7 +94,12 @@ func (s *server) attach(c *call) error {
 	if err != nil {
 		return badRequest("%s: percent-encode the id", sendIDHeader)
 	}
-	stored, err := s.device.Attachments().StoreFor(c.Context(), key, device.About{Name: c.query.Get("name"), Type: c.query.Get("type"), Preview: preview}, c.Body)
+	original, err := c.flag("original")
+	if err != nil {
+		return err
+	}
+	about := device.About{Name: c.query.Get("name"), Type: c.query.Get("type"), Preview: preview, Original: original}
+	stored, err := s.device.Attachments().StoreFor(c.Context(), key, about, c.Body)
 	if err != nil {
 		io.CopyN(io.Discard, c.Body, device.MaxAttachment) // a client that is still writing would miss the reason
 		return err
@@ -256,9 +262,9 @@ func transfer(e device.Event) Event {
 }
 
 // Attach gives the device a file, for the next send. The key is that send's id, or empty for a send to a list.
-func (c *Client) Attach(ctx context.Context, key, name string, contents io.Reader) (draft StoredFile, err error) {
+func (c *Client) Attach(ctx context.Context, key, name string, original bool, contents io.Reader) (draft StoredFile, err error) {
 	source := &watchedReader{Reader: contents}
-	response, err := c.callWith(ctx, http.MethodPost, "/v1/attachments?name="+url.QueryEscape(name), http.Header{sendIDHeader: {url.PathEscape(key)}}, source)
+	response, err := c.callWith(ctx, http.MethodPost, fmt.Sprintf("/v1/attachments?name=%s&original=%t", url.QueryEscape(name), original), http.Header{sendIDHeader: {url.PathEscape(key)}}, source)
 	if unread := source.failure.Load(); err != nil && unread != nil {
 		return draft, *unread // the device has not stopped, and another try would fail as well
 	} else if err != nil {

@@ -23,6 +23,7 @@ const (
 	CodeNoMessage    = "no_message"
 	CodeVoidPosition = "void_position"
 	CodeUndelivered  = "undelivered"
+	CodeHasPlace     = "has_place"
 	CodeNoCamp       = "no_camp"
 	CodeNoDraft      = "no_draft"
 	CodeNoRollCall   = "no_rollcall"
@@ -53,6 +54,7 @@ var knownErrors = []struct {
 	{device.ErrAttachmentTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrTooManyAttachments, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrBadAttachment, "bad_request", http.StatusBadRequest},
+	{device.ErrPlace, CodeHasPlace, http.StatusUnprocessableEntity},
 	{device.ErrNoAttachment, "no_attachment", http.StatusNotFound},
 	{device.ErrIncomplete, "incomplete", http.StatusConflict},
 	{device.ErrDeclined, "declined", http.StatusConflict},

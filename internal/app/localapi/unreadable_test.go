@@ -21,7 +21,7 @@ func TestAFileThatCannotBeReadIsNotTakenForAStoppedDevice(t *testing.T) {
 	listener := dt.Must(net.Listen("unix", socket))
 	defer listener.Close()
 	go http.Serve(listener, localapi.Handler(d))
-	_, err := localapi.NewClient(socket).Attach(dt.Context(t), "", "bad.jpg", iotest.ErrReader(syscall.EIO))
+	_, err := localapi.NewClient(socket).Attach(dt.Context(t), "", "bad.jpg", false, iotest.ErrReader(syscall.EIO))
 	if !errors.Is(err, syscall.EIO) || localapi.Stopped(err) {
 		t.Errorf("it gave %v", err)
 	}
