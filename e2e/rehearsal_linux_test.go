@@ -53,7 +53,7 @@ var (
 	blockHeader = regexp.MustCompile(`^sh\n# On (?:the |each of )?([a-z0-9 -]+)(, .*)?\n`)
 	exampleHost = regexp.MustCompile(`[a-z0-9-]+\.example\.org(:\d+)?`)
 	anyAddress  = regexp.MustCompile(`(--listen |LISTEN=):\d+`)
-	systemPath  = regexp.MustCompile(`/etc/(driftwood|nginx|letsencrypt|ssl)|/var/lib/driftwood-[a-z]+`)
+	systemPath  = regexp.MustCompile(`/etc/(driftwood|nginx|letsencrypt|ssl|caddy)|/var/www/app|/var/lib/driftwood-[a-z]+`)
 	folderFlag  = regexp.MustCompile(` --dir \S+`)
 	execStart   = regexp.MustCompile(`(?m)^ExecStart=/usr/bin/(.*)$`)
 )
@@ -63,6 +63,7 @@ const standIns = `
 sudo() { [[ $1 != -u ]] || shift 2; "$@"; }
 install() { [[ $1 != -o ]] || shift 2; command install "$@"; }
 apt() {
+	[[ $* != "install caddy" ]] || { mkdir -p /etc/caddy; return; }
 	[[ $* == "install "*"./driftwood_"*.deb ]]
 	mkdir -p /etc/driftwood /var/lib/driftwood-relay
 	touch /etc/driftwood/relay.env
@@ -74,7 +75,7 @@ sh() ( export TMPDIR=$HOME; source <(sed -E "s#/(etc|var/lib)/driftwood#$HOME&#"
 systemctl() {
 	case $* in
 	"enable --now driftwood-"* | "start driftwood-"*) echo "${@: -1}" > ~/enabled; touch ~/restart ;;
-	"restart nginx") echo nginx > ~/enabled; touch ~/restart ;;
+	"restart nginx" | "restart caddy") echo "$2" > ~/enabled; touch ~/restart ;;
 	"stop driftwood-relay") touch ~/stop ;;
 	*) false ;;
 	esac
@@ -166,6 +167,8 @@ func (r *rehearsal) restartService(machine string) {
 	service := strings.TrimSpace(strings.TrimPrefix(r.read("machines/"+machine+"/enabled"), "driftwood-"))
 	if service == "nginx" {
 		r.services[machine] = r.startNginx(machine)
+	} else if service == "caddy" {
+		r.services[machine] = r.startCaddy(machine)
 	} else {
 		settings := r.contents(filepath.Join(filepath.Dir(r.settings), service+".env"))
 		r.write(machine+".sh", r.localise(machine, settings+"exec "+r.commandOf(service)))

@@ -31,5 +31,5 @@ type folder struct {
 func main() {
 	description := "Signs the rosters of a Driftwood network. Run it on a machine that is offline.\n\n" +
 		cli.Example("driftwood-root burn --dir root c01-b --out v48.roster")
-	cli.Main("driftwood-root", description, new(commands), kong.Vars{"dir": cli.DefaultDir("driftwood-root"), "app": packagedApp})
+	cli.Main("driftwood-root", description, new(commands), kong.Vars{"dir": cli.DefaultDir("driftwood-root"), "app": packagedApp()})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"tideline.example/driftwood/internal/operator/signer"
 	"tideline.example/driftwood/internal/platform/cli"
@@ -11,8 +12,11 @@ import (
 	"tideline.example/driftwood/web/site"
 )
 
-// packagedApp is where the Debian package puts the web app's files.
-const packagedApp = "/usr/share/driftwood/web"
+// packagedApp is where the Debian package puts the web app's files, which is /usr/share/driftwood/web once it is installed.
+func packagedApp() string {
+	program, _ := os.Executable()
+	return filepath.Join(filepath.Dir(program), "..", "share", "driftwood", "web")
+}
 
 type siteCommand struct {
 	folder

@@ -258,3 +258,8 @@ worker.addEventListener("fetch", (event) => {
   const url = new URL(event.request.url);
   if (url.origin === location.origin) event.respondWith(serve(event, url));
 });
+// A phone shows a page's notifications only through its service worker.
+worker.addEventListener("notificationclick", (event) => {
+  event.notification.close();
+  event.waitUntil(otherPages("").then(([page]) => (page ? page.focus() : worker.clients.openWindow("/"))));
+});

@@ -18,7 +18,8 @@ const mark = "IN_OWN_NETWORK"
 func Inside() bool { return os.Getenv(mark) != "" }
 
 // Enter runs a top-level test again in a namespace that has only loopback, and reports whether this is that run.
-func Enter(t *testing.T) bool {
+// That run also has the given variables in its environment.
+func Enter(t *testing.T, variables ...string) bool {
 	if Inside() {
 		loopback, err := netlink.LinkByName("lo")
 		if err == nil {
@@ -36,7 +37,7 @@ func Enter(t *testing.T) bool {
 			child.Env = append(child.Env, variable)
 		}
 	}
-	child.Env = append(child.Env, mark+"=1")
+	child.Env = append(append(child.Env, variables...), mark+"=1")
 	child.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNET, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}}
 	out, err := child.CombinedOutput()
 	switch {

@@ -62,7 +62,7 @@ func New(t *testing.T, life time.Duration) *Authority {
 	} {
 		a.must(os.WriteFile(filepath.Join(a.dir, name), data, 0o600))
 	}
-	t.Setenv("SSL_CERT_FILE", filepath.Join(a.dir, "server.pem"))
+	a.must(os.Setenv("SSL_CERT_FILE", filepath.Join(a.dir, "server.pem"))) // the process runs only this test
 	t.Cleanup(a.Stop)
 	return a
 }
