@@ -229,3 +229,33 @@ func TestASenderWhoseEnrollerIsRetiredLearnsThatItsFileHasCome(t *testing.T) {
 		})
 	}
 }
+
+// Neither lost phone fetched the file, and the second had the message only from the first one's backup, with no letter.
+func TestAFileThatCameAfterTwoRecoveriesIsNotCalledMissed(t *testing.T) {
+	n, from, phone := sim.Script(t, sim.Config{Cells: 1})
+	phone.SetFetchLimit(10_000)
+	m := from.SendFile(phone, sim.PhotoSize)
+	n.AwaitSaved(minute, m)
+	n.AwaitReceived(minute, m)
+	n.Run(minute)
+	from.Kill()
+	for _, limit := range []int64{10_000, 0} {
+		phone.Kill()
+		former, backup := phone, phone.Backup()
+		phone = replaced(n, former)
+		phone.Start()
+		phone.SetFetchLimit(limit)
+		if limit > 0 { // some of it must come for the message to be taken
+			phone.Rate = 5000
+		}
+		if got, err := phone.Recover(former, backup); got.Taken != 1 || err != nil {
+			t.Fatal(got, err)
+		}
+	}
+	sim.AwaitFiles(n, minute, m)
+	from.Start()
+	n.Await("its delivery", 10*minute, func() bool { return m.Delivered })
+	if file := m.Outgoing().Attachments[0]; file.State != report.Complete {
+		t.Errorf("its sender shows the file as %v", file.State)
+	}
+}

@@ -1,6 +1,6 @@
-# The simulation forbids a marked repeat behind a recovered message that was also sent again
+# The simulation forbade a marked repeat behind a recovered message that was also sent again
 
-**Who found it.** `Random` 53001684 at 486c5939. It is outside the suite's seeds, and still fails.
+**Who found it.** `Random` 53001684 at 486c5939.
 
 **How it shows.** A new phone shows m2, marked `may_repeat` and `order_unknown`, and then m1, marked `may_repeat` and `late`. Its former phone had taken both, in order.
 The check says "P2: d1-21 received m1(d2>d1) after m2(d2>d1)". No mail is lost, and each mark is true.
@@ -22,10 +22,11 @@ The seed passes if m2 is taken for recovered.
 **No recent change caused it.** The seed passes at e9c15817 and at 3b067dbd, but draws other messages there. Since e9c15817, neither the counting of acks nor the moment at which `recover` takes such a message has changed.
 With the product's part of 02afb489 taken out, the order is the same, and m1 lacks its `late` mark.
 
-**Fix.** None yet: the check is unchanged, and so is the product. The check should learn from the recovery which messages it took, and not guess that from the letters.
+**Fix.** The recovery tells the check of each message that it takes (`Backup.Took`), and the check guesses nothing from the letters. It forgets one that a crash or a restore has undone.
+That is also stricter: a message that came by letter is never taken for recovered. All three seeds fail at 9c0ff8c4, and pass with this check.
 The threat model's cases in which old mail comes again do not name an ack that reaches the owners after its phone's enroller was retired.
 
-**Test.** `go test ./internal/testkit/sim -run 'TestRandom$' -seed 53001684 -seeds 1 -story -v`. There is no expected failure, since the product is not at fault.
+**Test.** The seeds replay only at those commits. `TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail` holds the product's side.
 
 ## Two more seeds
 
@@ -42,5 +43,3 @@ Both seeds pass to their end if `read` takes every message of a phone that has r
 
 Both pass at e9c15817, but draw other messages there. Since then, neither `endpoint/recovery` nor `Leftover.Take` has changed.
 Nobody has traced why m60, which was saved for the new phone at 33.3 s, took five seconds to come. One of its owners was down, and the new phone was restored at 38.3 s.
-
-Replay them with `go test ./internal/testkit/sim -run 'TestHarsh$' -seed 53010670 -seeds 1 -story -v`, and likewise with `TestRandom$` and 53011550.

@@ -49,8 +49,8 @@ func ReadAwaited(store host.Store) (all []*Awaited) {
 	return all
 }
 
-// id is padded for a message from before release 3.
-func (a *Awaited) id() (id wire.ID) {
+// ID is padded for a message from before release 3.
+func (a *Awaited) ID() (id wire.ID) {
 	id = a.message.LongID
 	copy(id[:], a.message.ID[:])
 	return id
@@ -61,7 +61,7 @@ func (a *Awaited) claimOn(b wire.Blob) wire.ID {
 	if id, stored := a.claims[b]; stored {
 		return id
 	}
-	return letter.ClaimID(a.sender, a.id(), b)
+	return letter.ClaimID(a.sender, a.ID(), b)
 }
 
 // Claims lists those on the files that had yet to come, and names their sender.
@@ -85,10 +85,10 @@ func (a *Awaited) Fetched(came func(claim wire.ID) bool) {
 
 // TakeAwaited is Leftover.Take for such a message. Its file stands for a body.
 func (in *Inbox) TakeAwaited(a *Awaited) Taking {
-	for len(a.files) > 0 && !in.Knows(a.message.Peer, a.id()) && !in.hasShownOld(&a.message) {
+	for len(a.files) > 0 && !in.Knows(a.message.Peer, a.ID()) && !in.hasShownOld(&a.message) {
 		file, downloads := a.files[0], in.files.Downloads()
 		if !a.asked {
-			in.files.Body(roster.KeyOf(in.env.Identity.Key), a.id(), file)
+			in.files.Body(roster.KeyOf(in.env.Identity.Key), a.ID(), file)
 			a.asked = true
 		}
 		switch {
@@ -114,19 +114,27 @@ func (in *Inbox) TakeAwaited(a *Awaited) Taking {
 	return HadAlready
 }
 
+// namedBy stands for the sender of a message that came with no letter, in the traces of its blobs. A backup has only the key of
+// that name's latest phone, or none if it too had the message from a backup.
+func namedBy(message wire.ID) (key roster.Key) {
+	copy(key[:], message[:])
+	return key
+}
+
 // addAwaited marks the message as a possible repeat, since the owners may keep its file for another recipient.
 func (in *Inbox) addAwaited(a *Awaited) {
 	m := &a.message
 	m.Late = m.Late || in.ledger.correspondent(m.Peer).last != wire.ID{} // the lost phone had it before anything that came here
 	m.MayRepeat, m.OrderUnknown, m.Order, m.ExpiresMs = true, !m.Late, 0, 0
-	in.noteKnown(m.Peer, a.id())
+	in.noteKnown(m.Peer, a.ID())
 	in.moveTipToBackup(a)
 	for _, b := range m.Fields.Blobs() {
 		in.files.Named(a.sender, b)
+		in.files.Named(namedBy(a.ID()), b)
 	}
 	in.Add(m)
 	for _, b := range a.fetched {
-		in.files.AnsweredByFormer(b, a.id())
+		in.files.AnsweredByFormer(b, a.ID())
 	}
 	in.Review(m.Peer)
 }

@@ -180,7 +180,7 @@ func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
 	}
 	// The id is worked out here, or a liar could name one message, and have another's file given up.
 	claim := fetch.Claim{From: n.From, Message: n.Message, ID: letter.ClaimID(n.Sender, n.Message, n.Blob)}
-	named := f.WasNamed(n.Sender, n.Blob)
+	named := f.WasNamed(n.Sender, n.Blob) || f.WasNamed(namedBy(n.Message), n.Blob)
 	if named && in.allows(item{way: way, id: claim.ID, notice: true}) {
 		way.Account(n, links.Needed)
 	}

@@ -16,7 +16,7 @@ func ReadFinished(store host.Store, former *card.Identity, awaited []*Awaited) f
 		known[string(key)] = true
 	}
 	for _, a := range awaited {
-		delete(known, string(l.knownKey(a.message.Peer, a.id())))
+		delete(known, string(l.knownKey(a.message.Peer, a.ID())))
 	}
 	return func(from string, id wire.ID) bool { return known[string(l.knownKey(from, id))] }
 }

@@ -193,7 +193,7 @@ func (in *Inbox) moveTipToBackup(a *Awaited) {
 	if backup.joinedOnGuess {
 		from.joinedAt = in.history.timeStamp()
 	}
-	if backup.tip == a.id() {
+	if backup.tip == a.ID() {
 		from.highest, from.highestTimed = backup.highest, backup.highestTimed
 	}
 	if from.last != (wire.ID{}) { // a letter that names that one proves nothing now

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -54,8 +55,27 @@ func (in *Inbox) awaitsMending(q *queue, waiter, earlier *held) bool {
 // hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
 // the next is short, unless it is for a body. Otherwise a liar could make each of a name's letters wait in turn.
 func (in *Inbox) hasRunOut(q *queue, waiter *held, forBody bool) bool {
+	return in.hasRunOutSince(in.overruledAt, q, waiter, forBody)
+}
+
+// awaitsNewSealing counts a moment of the wait of a letter that names a refused one. A letter is refused only in its turn, so
+// its sender could do nothing during earlier waits. Only other waits for a sealing cut this one short.
+func (in *Inbox) awaitsNewSealing(q *queue, waiter *held) bool {
+	if waiter.vainSealings >= mostVainWaits {
+		return false
+	}
+	if !in.hasRunOutSince(in.unsealedAt, q, waiter, false) {
+		return true
+	}
+	for _, h := range q.letters {
+		h.vainSealings++
+	}
+	return false
+}
+
+func (in *Inbox) hasRunOutSince(ranOutAt *recent.Map[string, time.Duration], q *queue, waiter *held, forBody bool) bool {
 	limit := timers.LongestHold
-	if at, lately := in.overruledAt.Get(q.name); lately && !forBody && in.env.Now() < at+timers.LongestHold {
+	if at, lately := ranOutAt.Get(q.name); lately && !forBody && in.env.Now() < at+timers.LongestHold {
 		limit = timers.AwayAfter
 	}
 	stuck := in.stopwatchOf(q)
@@ -64,6 +84,7 @@ func (in *Inbox) hasRunOut(q *queue, waiter *held, forBody bool) bool {
 		return false
 	}
 	if limit == timers.LongestHold {
+		ranOutAt.Put(q.name, in.env.Now())
 		in.overruledAt.Put(q.name, in.env.Now())
 	}
 	stuck.reset()
@@ -76,7 +97,9 @@ func (in *Inbox) hasRunOut(q *queue, waiter *held, forBody bool) bool {
 
 // hasWaitedEnough reports whether a letter no longer waits for mail that may never come. A stolen key can put any number
 // of such waits in a row. After only one, the mail behind it still keeps its order, which covers any single fault.
-func (h *held) hasWaitedEnough() bool { return h.vainWaits >= 2 }
+func (h *held) hasWaitedEnough() bool { return h.vainWaits >= mostVainWaits }
+
+const mostVainWaits = 2
 
 // noteAnswered follows a letter that leaves its queue. The lag ends with the last letter that has waited.
 func (in *Inbox) noteAnswered(q *queue, h *held) {

@@ -22,8 +22,8 @@ type waiting struct {
 	queues map[string]*queue // by sender's name
 	count  int
 	shed   []*shedLetters
-	// overruledAt is when a name's wait for earlier mail last ran out.
-	overruledAt *recent.Map[string, time.Duration]
+	// overruledAt is when a name's wait for earlier mail last ran out, and unsealedAt the same of its wait for a new sealing.
+	overruledAt, unsealedAt *recent.Map[string, time.Duration]
 	// unbroken has the stretches of letters after a break that have had their turn.
 	unbroken   *recent.Map[stretch, standIn]
 	watchWaits func(from string, waits bool)
@@ -32,7 +32,10 @@ type waiting struct {
 }
 
 func newWaiting() waiting {
-	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[stretch, standIn](1024)}
+	return waiting{
+		queues: make(map[string]*queue), unbroken: recent.New[stretch, standIn](1024),
+		overruledAt: recent.New[string, time.Duration](64), unsealedAt: recent.New[string, time.Duration](64),
+	}
 }
 
 // A queue is the held letters of one name.
@@ -81,6 +84,8 @@ type held struct {
 	retry     retry // of whatever its state asks for
 	fetched   int64 // how much of its large body has been counted by noteBrought
 	vainWaits int   // how many of its name's waits have run out while it was held
+	// vainSealings is how many of those were for a new sealing.
+	vainSealings int
 }
 
 // contents is what was found in a letter.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -103,6 +104,24 @@ func TestARefusedLetterIsPassedOverAfterAWaitThatAddsUpOverWakes(t *testing.T) {
 	r.has("two")
 	r.a.says(one)
 	r.has("two", "one*")
+}
+
+// The first two letters follow a break, and each waits for the owners in vain. Only then is the second refused.
+func TestWaitsForSilentOwnersTakeNothingOffTheWaitForANewSealing(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.writes("one", broken)
+	two := bilal.writes("two", broken, after(one))
+	spoilt := bilal.spoils(two)
+	r.a.says(one, spoilt, bilal.writes("three", broken, after(spoilt)))
+	for r.a.answers(two.Letter.ID) == nil && r.Now() < time.Hour {
+		r.wait(second)
+	}
+	r.wait(timers.LongestHold - 5*second)
+	r.has("one")
+	r.a.says(two)
+	r.wait(10*second, r.owners()...)
+	r.has("one", "two", "three")
 }
 
 func TestALetterOfAnUnknownFormWaits(t *testing.T) {

@@ -131,7 +131,7 @@ func (in *Inbox) checkAfter(q *queue, h *held) state {
 	case in.ledger.passed(q.name, after.ID):
 		return ready
 	}
-	if !h.hasWaitedEnough() && !in.hasRunOut(q, h, false) {
+	if in.awaitsNewSealing(q, h) {
 		return awaitsSealing
 	}
 	in.ledger.pass(q.name, after.ID)

@@ -25,7 +25,10 @@ import (
 
 // A Backup is what a recovery needs of a former phone's store.
 type Backup struct {
-	Keys     *grants.FormerKeys
+	Keys *grants.FormerKeys
+	// Took, if it is set, is told of each message that the recovery puts into the inbox, before that is on disk.
+	Took func(wire.ID)
+
 	awaited  []*inbox.Awaited
 	finished func(from string, id wire.ID) bool
 }
@@ -33,7 +36,7 @@ type Backup struct {
 // ReadBackup reads that. It serves for one recovery.
 func ReadBackup(store host.Store, id *card.Identity) *Backup {
 	awaited := inbox.ReadAwaited(store)
-	return &Backup{grants.ReadFormerKeys(store, id), awaited, inbox.ReadFinished(store, id, awaited)}
+	return &Backup{Keys: grants.ReadFormerKeys(store, id), awaited: awaited, finished: inbox.ReadFinished(store, id, awaited)}
 }
 
 // A Run is one recovery.
@@ -43,6 +46,7 @@ type Run struct {
 	inbox *inbox.Inbox
 	keys  *grants.FormerKeys // nil once it has ended
 	done  func(report.Recovered, error)
+	took  func(wire.ID) // or nil
 
 	finished func(from string, id wire.ID) bool // by the former phone, before its backup
 
@@ -82,7 +86,7 @@ const mostMissed, mostBodiless = 1 << 16, 1 << 10
 
 // Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
 func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, backup *Backup, done func(report.Recovered, error)) *Run {
-	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, finished: backup.finished, done: done, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
+	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, finished: backup.finished, done: done, took: backup.Took, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
 	for _, a := range backup.awaited {
 		r.awaited = append(r.awaited, &inquiry{Awaited: a})
 	}
@@ -240,6 +244,13 @@ func (r *Run) listAgainLater() {
 // had reports whether this phone or the former one has taken a message.
 func (r *Run) had(m message) bool { return r.inbox.Knows(m.from, m.id) || r.finished(m.from, m.id) }
 
+func (r *Run) noteTaken(id wire.ID) {
+	r.taken++
+	if r.took != nil {
+		r.took(id)
+	}
+}
+
 func (r *Run) miss(why miss) { r.missOne(r.subject, why) }
 
 func (r *Run) missOne(m message, why miss) {
@@ -269,7 +280,7 @@ func (r *Run) takeAwaited() {
 		case inbox.DoesNotFit:
 			r.cramped = report.ErrNoRoom
 		case inbox.Taken:
-			r.taken++
+			r.noteTaken(q.ID())
 		}
 		r.movedAt = r.env.Now()
 		return true
@@ -296,7 +307,7 @@ func (r *Run) finishTaking() bool {
 			r.bodiless[r.subject] = r.taking
 		}
 	case inbox.Taken:
-		r.taken++
+		r.noteTaken(r.subject.id)
 	}
 	r.taking, r.movedAt = nil, r.env.Now()
 	return true

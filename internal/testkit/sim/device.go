@@ -60,6 +60,7 @@ type Device struct {
 	greetedBy      []roster.Key  // the relays that have answered its greeting in this run
 	greeters       []roster.Key  // and those whose answers do not count yet
 	recoveredFrom  []*Device     // the former phones whose mail it has asked for
+	justRecovered  []*Message    // that a recovery has taken in this run
 	firstGreetedAt time.Duration // when two first had, in any run
 
 	lives      lifeWatch

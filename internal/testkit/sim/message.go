@@ -42,7 +42,7 @@ type Message struct {
 	writtenUngreeted   bool     // likewise for its sender
 	sentUnder          uint64   // the version that its sender held
 	AfterBreak         bool     // its sender marked it
-	recoveredBy        *Device  // that took it with a former phone's backup, before it was sealed anew
+	recoveredBy        *Device  // that took it with a former phone's backup
 	savedIn, finalIn   *keeping // when it was seen saved, and when its recipient was replaced after having it
 	finalAt            *Device
 	filesHad           []fileAt // that were shown complete, or declined
@@ -147,6 +147,7 @@ func (d *Device) reread() {
 			d.checkFiles(d.Inbox[i], in)
 		}
 	}
+	d.justRecovered = nil // the rest never reached the disk
 	for i, m := range d.outbox {
 		if !outbox[i].Automatic {
 			d.progressed(m, outbox[i])
@@ -198,8 +199,10 @@ func (d *Device) read(in report.Incoming) {
 	d.checkPositionByName(m, in.Pos)
 	d.checkOnceAcrossRestore(m, in.Pos)
 	d.checkFiles(m, in)
-	if !slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == d }) && len(d.recoveredFrom) > 0 {
+	if slices.Contains(d.justRecovered, m) {
 		m.recoveredBy = d
+	} else if m.recoveredBy == d { // that was in a store which has since been lost
+		m.recoveredBy = nil
 	}
 	n.Logf("%s is received", m)
 	script := n.cursorOf(m.To)

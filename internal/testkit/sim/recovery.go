@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/recovery"
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
@@ -22,6 +23,11 @@ func (d *Device) startRecovery(former *Device, b Backup, done func(report.Recove
 	d.recoveredFrom = append(d.recoveredFrom, former)
 	var keys *recovery.Backup
 	b.Disk.Clone().Edit(func(store *world.Store) { keys = recovery.ReadBackup(store, former.Identity) })
+	keys.Took = func(id wire.ID) {
+		if letters := d.Net.byID[id]; len(letters) > 0 {
+			d.justRecovered = append(d.justRecovered, letters[0].Message)
+		}
+	}
 	d.Do(func() { d.Endpoint.Recover(keys, done) })
 }
 
