@@ -13,8 +13,6 @@ Independent tests of 4.0.0 left these. Those that were only read may be no bugs.
 | Lead | Evidence |
 | --- | --- |
 | While both managers get mail without pause, a restored phone waited 100 s to post, where it had waited 60. | Seen twice |
-| After both of its ends were restored, all 100 texts with ids that followed had a mark. | Seen once, and not traced |
 | The 20 s wait for marks of cancels, and the 30 s wait for a third owner in `outbox/inquiry.go`, do not add up over short wakes. | Read. One try at the first did not show it. |
-| `answersync/recount.go` skips an ack that has one witness. Dropping an uncounted ack also starts a recount. | Read. Two tries at the first did not show it. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
 | A camp's member with no link may vouch for an old list, and a new phone may take an accepted old list as its first. | Read |

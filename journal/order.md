@@ -19,18 +19,46 @@ It found two faults in the first version. A guess that was too high made the nex
 
 **What the rule takes on trust.** A sender of 3.0.0 does not say which of its times are guesses. And for a sender that knows of no break, its own clock and one relay that agrees with it count as the relays' time.
 
+## No clock earns `late`
+
+A new phone writes a message offline, and is backed up and restored. The message says 10:00 by that phone's clock, and the recipient has shown one that relays timed at 10:30.
+In one run the clock was right, and the lost store cancelled the message and wrote the other. In the second the clock was an hour slow, and the former phone wrote the other. The two look the same to the recipient.
+
+Release 4.0.0 said `late` in both, which was false in the second. Now it is `order_unknown` in both: a message's time earns it `late` only if relays gave that time.
+The price is a weaker mark on a cancelled text that a backup sends, if it was written after a reboot with no relay in reach. A phone's clock is still reason enough to ask the owners whether a letter is a replay (`wouldBeLate`).
+
+The model then showed the mirror image: a backup's offline text is shown first, and its clock's time makes the lost store's later message `late`. So such a time counts for nothing on that side either (`highestSure`).
+I first required the relays' time of the shown message too. That took a true `late` from a lost store's saved mail behind its successor's nearby mail, the common case in a camp (`TestNearbyMailAfterABreakWaitsForSavedMail`).
+A message that says it was written after a break still counts, since it follows all that the lost store wrote.
+
 ## What no recipient can tell
 
 Two excuses remain in the checks. Each covers two runs that look the same to the recipient.
 
-**A needless `late`** (`lateByAClock` in the model). A new phone writes a message offline, and is backed up and restored. The message says 10:00 by that phone's clock, and the recipient has shown one that relays timed at 10:30.
-In one run the clock was right, and the lost store cancelled the message and wrote the other. In the second the clock was an hour slow, and the former phone wrote the other. The manual promises `late` in the first run, so the second gets it too.
-Only `order_unknown` in both would avoid that, and it would weaken that promise. The model's other excuse, `lateNeedlessly`, is for a model that has dates and no times of writing. The model of places has those, and lacks the excuse.
+**A needless `late`** (`lateByAClock` in the model). A letter that knows of no break is taken for the older one, if its time is lower. But its sender may be an old copy that has never found that out, and writes after a lost store whose clock was fast.
+Or such a copy gives its offline mail the time at which it reaches relays, so that the lost store's later message looks older. The model used to excuse any run with offline mail, and now only those that also have such a copy. Its other excuse, `lateNeedlessly`, is for a model that has dates and no times of writing. The model of places has those, and lacks the excuse.
 
 **A late repeat inside a gap** (T7, `fillsUnprovenGap`). A restored phone is brought an old letter, and no relay that runs has an ack of it. In one run its lost store took the message, and the ack is on relays that are burned or down.
 In the other no store ever took it, and those relays never come back. To drop it, or to wait, loses saved mail in the second run. So it is shown, marked.
 
 Two reports about release 3.0.0 end only with its upgrade. Its letters carry no `--id`, so a standby's repeat looks like a second message. And a restored phone that still runs it reports no gap for refused mail.
+
+## Two runs of marks that were traced
+
+Both were seen once on the real programs, and their records are gone. The simulation gives the same pictures, and each mark is the rule at work, so nothing was changed.
+
+**New mail after a whole cell has restarted.** A sender wrote 50 texts under keys, 2 s apart, while the recipient's three relays came back 0, 8 or 40 s apart. Of 36 runs, with each end plain, restarted, restored or replaced, 31 had no mark.
+
+| Ends | Relays apart | Marked `may_repeat` | Why |
+| --- | ---: | ---: | --- |
+| The recipient restarts during the outage | 8 s | 4 | They came before a second owner had answered its greeting. |
+| Both have lost a store within 30 days | 8 s | 1 or 12 | Until its last cellmate is back, or for a minute, an owner may lack the mark of a key that has been used. |
+| The same | 40 s | 44 | The same |
+
+Waiting instead would hold a dispatcher's mail for a minute after each such outage.
+
+**Every keyed text after both ends were restored.** That happens if the recipient's lost store had put off some keys' marks, and was lost before it had given them. With a burst of 50 keyed texts 2 or 20 s before the loss, all 40 that followed were marked.
+With the burst 45 s before, or a burst of three, none was. Nobody can say which keys those were, and the manual states it.
 
 ## A test that failed once
 

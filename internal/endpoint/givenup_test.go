@@ -8,7 +8,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -91,9 +90,8 @@ func TestGivingUpRecallsNoTextThatTheRelaysHave(t *testing.T) {
 	v.AwaitReceived(60*minute, long)
 }
 
-// The relays have all of the text, but its body takes a second trip. The wait for that runs out between the two.
-func TestKnownATextThatWasGivenUpKeepsItsPlaceIfTheRelaysHaveIt(t *testing.T) {
-	known.Bug(t, "In a camp, a text that was given up can be overtaken", "P2: .* received .* after")
+// The relays have all of the text, but its body takes a second trip. No wait may run out between the two.
+func TestATextThatWasGivenUpKeepsItsPlaceIfTheRelaysHaveIt(t *testing.T) {
 	v := newValley(t, sim.Config{Cells: 1})
 	n, from, to := v.Network, v.town, v.member
 	long := from.Send(to, 600_000)
@@ -119,6 +117,37 @@ func TestKnownATextThatWasGivenUpKeepsItsPlaceIfTheRelaysHaveIt(t *testing.T) {
 		trip()
 	}
 	n.AwaitReceived(minute, later, long)
+}
+
+// The same holds for a saved text that a restored sender's later mail cannot name.
+func TestASavedTextKeepsItsPlaceOverTripsThoughItsSenderIsRestored(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	v.ByCommand = true
+	from, to := v.town, v.member
+	backup := sim.BackUpAndRestart(from)
+	long := from.Send(to, 3<<20)
+	v.AwaitSaved(minute, long)
+	from.Restore(backup)
+	later := from.Send(to, 100)
+	v.AwaitSaved(minute, later)
+	for range 8 {
+		to.Swap(v.stick)
+		v.Run(10 * minute)
+		from.Swap(v.stick)
+	}
+	sim.WantInbox(t, to, long, later)
+}
+
+// A text that the relays lack costs later mail no trip.
+func TestATextThatWasGivenUpHoldsNoMailForATrip(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	giveUpOnALink(v.town, v.member, 1<<20)
+	later := v.town.Send(v.member, 100)
+	v.AwaitSaved(minute, later)
+	v.member.Swap(v.stick)
+	v.town.Swap(v.stick)
+	v.member.Swap(v.stick)
+	v.AwaitReceived(2*minute, later)
 }
 
 func TestGivingUpStopsANearbyText(t *testing.T) {

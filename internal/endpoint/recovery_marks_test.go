@@ -75,24 +75,3 @@ func TestARecoveredRepeatOfAStandbyIsMarked(t *testing.T) {
 		t.Error("the repeat is not marked")
 	}
 }
-
-// The pages stand for those of new owners, who are handed the mail only once a burned relay has come back.
-func TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate(t *testing.T) {
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	to.Destroy()
-	sim.SaveAndVanish(n, from, to, 1)
-	handedOver := false
-	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if page, is := f.(*wire.Senders); is && !handedOver {
-			page.Items, page.Partial = nil, false
-		}
-		return 0
-	})
-	next := to.Replace()
-	n.PublishCards(next.Card)
-	n.Run(minute)
-	sim.ReplaceHome(n, next)
-	n.Run(minute)
-	handedOver = true
-	n.Await("the gap", 2*minute, func() bool { return len(next.Gaps()) > 0 })
-}

@@ -38,15 +38,21 @@ func TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate(t *testing.T) {
 				from.Restore(backup)
 				fresh := from.Send(to, 100)
 				n.Run(3 * minute)
-				var got, late []*sim.Message
+				var got, late, unplaced []*sim.Message
 				for _, m := range to.Endpoint.Inbox(1, 999) {
 					got = append(got, n.Marked(m.Body))
 					if m.Late {
 						late = append(late, n.Marked(m.Body))
+					} else if m.OrderUnknown {
+						unplaced = append(unplaced, n.Marked(m.Body))
 					}
 				}
-				if !slices.Equal(got, []*sim.Message{texts[2], texts[0], texts[1], texts[3], fresh}) || !slices.Equal(late, texts[:2]) {
-					t.Errorf("the inbox has %v, of which %v are marked late", got, late)
+				isMarked := slices.Equal(late, texts[:2])
+				if rebooted { // only the phone's own clock says when the backup's texts were written
+					isMarked = late == nil && len(unplaced) >= 3 && slices.Equal(unplaced[:3], []*sim.Message{texts[0], texts[1], texts[3]})
+				}
+				if !slices.Equal(got, []*sim.Message{texts[2], texts[0], texts[1], texts[3], fresh}) || !isMarked {
+					t.Errorf("the inbox has %v, of which %v are marked late, and %v as of unknown order", got, late, unplaced)
 				}
 			})
 		}

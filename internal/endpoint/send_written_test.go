@@ -10,18 +10,18 @@ import (
 )
 
 // A text is written offline, backed up and cancelled. Its correction is delivered, and the backup then sends the text after all.
-func TestABackupsTextIsLateThoughTheRelaysNeverTimedIt(t *testing.T) {
+func TestABackupsTextIsMarkedThoughTheRelaysNeverTimedIt(t *testing.T) {
 	for name, lose := range map[string]func(*sim.Device){
 		"the clock was fast":        func(d *sim.Device) { boot(d, time.Hour) },
 		"it was just restored then": func(d *sim.Device) { d.Restore(sim.BackUpAndRestart(d)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			sendCancelledTextFromBackup(t, lose, (*sim.Device).Restore, false)
+			sendCancelledTextFromBackup(t, lose, (*sim.Device).Restore)
 		})
 	}
 }
 
-func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack func(*sim.Device, sim.Backup), mayBeUnknown bool) {
+func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack func(*sim.Device, sim.Backup)) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	n.ByCommand = true
 	acquainted(n, from, to)
@@ -41,7 +41,7 @@ func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack fu
 	goBack(from, backup)
 	n.Run(3 * minute)
 	for _, m := range to.Endpoint.Inbox(0, 9) {
-		if n.Marked(m.Body) == order && !m.Late && !(mayBeUnknown && m.OrderUnknown) {
+		if n.Marked(m.Body) == order && !m.Late && !m.OrderUnknown {
 			t.Error("the text follows its correction with no mark")
 		}
 	}
@@ -102,7 +102,7 @@ func TestATextInAFolderThatIsPutBackByHandIsMarked(t *testing.T) {
 	sendCancelledTextFromBackup(t, func(d *sim.Device) { boot(d, time.Hour) }, func(d *sim.Device, b sim.Backup) {
 		d.Destroy()
 		d.Copy(b).Unwatched = true
-	}, true)
+	})
 }
 
 func TestAStandbysOfflineTextIsLateBehindTheFirstLaptopsNext(t *testing.T) {

@@ -133,7 +133,10 @@ func New(config Config) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.mail = mailbox.New(mailbox.Config{Node: r.node, Cards: r.cards, Limits: config.Limits, Ready: func() bool { return r.replicator.Ready() }})
+	r.mail = mailbox.New(mailbox.Config{
+		Node: r.node, Cards: r.cards, Limits: config.Limits, Ready: func() bool { return r.replicator.Ready() },
+		Stranding: func(name string) { r.ingress.TellOfStranded(name) },
+	})
 	r.stamps = stamps.Open(stamps.Config{
 		Node: r.node, Mesh: r.mesh, Mail: r.mail, Key: config.Key, Note: config.Note, KeepNote: config.KeepNote,
 		Changed: r.stampsChanged,

@@ -16,4 +16,4 @@ letter that names the last message in its turn for in order, whatever its time.
 **A second fix.** So in such a folder the clock still counted, and a fast one hid the mark. Now a store that finds by itself that it went back says in those letters that no relay timed them.
 A low time still makes one `late`, but a high one proves nothing, and gives `order_unknown`. Always `late` would be false for those that were written after the folder was put back. A recipient of 3.0.0 does call them `late`.
 
-**Tests.** `TestABackupsTextIsLateThoughTheRelaysNeverTimedIt` and `TestATextInAFolderThatIsPutBackByHandIsMarked`.
+**Tests.** `TestABackupsTextIsMarkedThoughTheRelaysNeverTimedIt` and `TestATextInAFolderThatIsPutBackByHandIsMarked`.

@@ -34,6 +34,19 @@ The key allowed one more way. A letter always waited for an earlier one that was
 **Beside a silent owner (K30).** A liar that kept the pace could still hold mail for 13 hours. A body now earns time only while two owners say that they have all of it, or have had no time to say.
 Any other is waited for for four minutes. `TestALiarBesideASilentOwnerCannotHoldMailWithABody` shows that.
 
-**Its cost.** That liar sends the very frames of an honest owner on a thin link, whose one cellmate is down while the other denies the body. No rule can tell the two apart. So with those two faults in one cell, a long text
-that needs over four minutes is now overtaken. Both messages are marked, and a gap is reported.
-`TestKnownASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace` has those steps, and `TestASavedBodyThatALiarDeniesBesideASilentOwnerStillComes` requires the marks.
+**Its cost** was that a saved text could be overtaken. That liar sends the very frames of an honest owner on a thin link, whose one cellmate is down while the other denies the body. A text that needed over four minutes lost its place, and both messages were marked.
+
+**What tells the two apart** is the link, and not the frames. An honest owner fills it, and a liar who wants to hold mail up must leave it nearly empty. So a body that one owner has, and that two do not deny, earns the time that it
+would need at a quarter of the link's measured rate, or at 1 kbit/s if that is more (`noteBroughtByOne`). The rate comes from handshakes and look-ups with every relay, never from that body's chunks, and cannot be less than the quickest round trip allows.
+The objection to it above does not hold here, since these bodies earned nothing before.
+
+| Two bad owners, and the third | Before | Now |
+| --- | --- | --- |
+| brings a text of 15 minutes on a link of 2 or 30 kbit/s | overtaken | in order, with no gap |
+| trickles a chunk every 6 s on a fast link | holds mail for 4 min | the same |
+| lies, and fills a thin link with a long text | holds mail for 4 min | holds it until that text has come, as an honest one would |
+| is honest, but far slower than the link was measured to be | overtaken, and marked | the same; that is a third fault |
+
+**Not chosen.** A long text could take its place at once, as an attachment does, and its body follow. That ends every wait for a body. But a program that reads by cursor would then be given a text without its body, or the body behind later mail.
+
+**Tests.** `TestASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace` has whole relays and a link that really is thin. It replaces an expected failure whose link was fast, and which was therefore the last row. `TestASavedBodyThatALiarDeniesBesideASilentOwnerStillComes` keeps that row's steps, and requires the marks.

@@ -1,7 +1,5 @@
 # A restored device's repeat to its own name comes again
 
-Open.
-
 **Who found it.** [A check of the record](../check-of-the-record-with-repeats.md). A review found that only the manual had been changed for it.
 
 **The promise.** MAIL-8: a repeat under one `--id` is one message.
@@ -10,9 +8,14 @@ Open.
 
 **Cause.** Mail to a device's own name has no `Once` field (`onceField` in `endpoint/outbox/keys.go`). The device would hold both secrets of that hash, so whoever seized it could test a guess at a deleted text.
 
-**No fix was tried.** Hiding the repeat needs that hash. A mark would need only the key's tag, which no field carries by itself.
+**Fix.** Such mail has the empty field `Forgetful` by itself, which says only that it was sent under a key. For the 30 days after it went back, the device marks each `may_repeat` (`mayBeResentToItself`).
+It goes by what it knows on receiving, so a folder that was put back by hand marks a send from before it found that out.
 
-**Test.** `TestKnownARestoredDevicesRepeatToItsOwnNameIsHiddenOrMarked`.
+**Not chosen.** Hiding the repeat needs that hash. A mark at the owners for the key's tag would spare new keys the mark, but needs a new field, and the arrears that go with such marks.
+
+**Cost.** In those 30 days a send to itself under a new key is marked too.
+
+**Test.** `TestARestoredDevicesRepeatToItsOwnNameIsMarked`.
 
 ## Two other limits from that review, which break no promise
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestANewPhonesOfflineCorrectionIsNotLateForBeingRestored`.
 
-**Still open.** A slow clock can make it `late` all the same (`TestKnownASlowClockMakesNoBackupsCorrectionLate`). [Two runs](../order.md#what-no-recipient-can-tell) show why.
+**A slow clock** could make it `late` all the same, so [no phone's clock earns that mark now](../order.md#no-clock-earns-late) (`TestASlowClockMakesNoBackupsCorrectionLate`).

@@ -1,6 +1,6 @@
 # A plain start on a thin link earns a mark
 
-Open.
+A stated limit. The mark is true when it is given: the phone may be an old copy, and cannot know until a second owner has answered.
 
 **Who found it.** It was a lead in this journal, which the test below confirms.
 
@@ -10,4 +10,4 @@ Open.
 
 **Tried.** Adding two handshakes' time to the wait, on a thin link, held the message for 14 s, and it was still marked. The second answer comes about 16 s after the letter. A mark costs less than such a wait at every start.
 
-**Test.** `TestKnownAPlainStartOnAThinLinkEarnsNoMark`.
+**Test.** `TestOnAThinLinkOnlyMailThatBeatsTheSecondOwnerIsMarked`.

@@ -15,6 +15,10 @@ Mail to a device's own name plays no special part. The gaps from three other nam
 
 **Not a regression.** The seed passes at e9c15817, where it tells another story. The test below fails in the same way there. It is a case that [the earlier fix](stranded-mail-was-reported-an-hour-late.md) does not cover.
 
-**Still open.** A takeover could carry word that the former cell still awaits a burned relay. To drop only the comparison of cells in `AwaitsBurned` changes nothing, since `awaits` also asks for the burned relay's heir. It has not been shown on the real programs.
+**Fix.** No owner can know that no more will come, so it says when some has. One that stores a letter, a claim or a note for a lost phone tells the name's present phone (`wire.MoreStranded`), once until that asks again.
+It also tells a phone that connects while it has such mail, since the word may have been lost with a link. The phone then asks, 3 s later and at most once a minute, so a liar costs it three short questions a minute.
+That replaces the phone's guess that new owners' lists might grow, and its eight rounds of questions after each change of owners. Phones of 4.0.0 ignore the frame.
 
-**Test.** `TestKnownStrandedMailThatBurnedRelaysHandToAnotherCellIsReported`.
+**Not chosen.** A takeover could carry word that the former cell still awaits a burned relay. That is one more guess at when a list is whole, after three that each left a case. To drop only the comparison of cells in `AwaitsBurned` changes nothing, since `awaits` also asks for the burned relay's heir.
+
+**Tests.** `TestStrandedMailThatBurnedRelaysHandToAnotherCellIsReported` and `TestAnOwnerThatKeepsSayingThatMoreIsStrandedIsAskedOnceAMinute`.

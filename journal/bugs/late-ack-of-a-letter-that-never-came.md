@@ -17,3 +17,13 @@ The cut healed, and 50 s later another owner stopped. The new phone got both tex
 **Test.** `TestAnOwnerThatMissedLettersSoonCountsTheirLateAcks`.
 
 **Script.** `cases/bug-core-late-ack-of-a-letter-that-never-came`.
+
+## An ack that one cellmate has offered
+
+That fix passed over an ack that had one witness, on the ground that the other cellmate's offer would follow. It does not, if that one's link never ended. And it vouches for the first one's page only if its own is the same, which one newer answer spoils.
+With those two conditions, the new phone got the mail again in six of six seeds, once the offering cellmate had stopped.
+
+**Fix.** Such an ack starts the same comparison. That costs a new store at most one more pass through the shards of replaced phones.
+The dropping of an uncounted ack starts one too, which finds nothing and changes nothing, so that stays.
+
+**Test.** `TestAnOwnerSoonCountsLateAcksThatOnlyOneCellmateHasOffered`.

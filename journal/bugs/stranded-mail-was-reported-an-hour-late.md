@@ -10,7 +10,7 @@
 
 **Cost.** About eight more rounds of short questions in the hour after such a change.
 
-**Test.** `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate`.
+**Since replaced.** [The owner now says when such mail comes](hasty-burns-and-a-move-delay-a-gap.md). This fix went with its test, which rewrote the owners' pages and handed over no mail.
 
 **Failed attempts.** To ask so in every run of a new phone broke `TestTwoOwnersThatAgreeEndTheSurveyForAnHour`. To call the list partial while a takeover is incomplete changed nothing in the first seed.
 

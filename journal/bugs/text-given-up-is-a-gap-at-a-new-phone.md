@@ -15,4 +15,13 @@ So whoever steals the sender's key afterwards cannot hide a gap by a notice. Whi
 
 **Tests.** `TestATextThatWasGivenUpIsNoGapAtANewPhone`, `TestANoticeHidesNoGapOfMailThatWasSaved` and `TestAChainThatComesAgainHidesNoGapOfAnother`.
 
-**Still open.** A restored recipient has lost the notice, and its refusal lapses. The owners then count the letter as waiting again (`TestKnownATextThatWasGivenUpStaysSoAtARestoredPhone`). No fix has been tried.
+## At a restored phone
+
+A restore recalls the lost store's refusals, and the notice does not come again. So the owners counted the letter as waiting, for good.
+
+**Fix.** The old refusal stands for the notice. An owner shows it when such a device postpones the letter, or beside the letter in a reply to a pouch. The device refuses that very letter again, once all three owners say that they lack its body (`mayBeGivenUp`).
+If the lost store had refused it only for want of a key, nothing is lost either: no relay has the text, and its sender seals it again as it would have.
+
+**Not chosen.** A mark at the owners could bring the notice back, but it covers every sealing of the text, and a notice must serve once. To refuse any old letter with no body would abandon a text whose upload has only stalled.
+
+**Tests.** `TestATextThatWasGivenUpStaysSoAtARestoredPhone` and `TestATextThatWasGivenUpStaysSoAtAPhoneThatIsRestoredInACamp`.

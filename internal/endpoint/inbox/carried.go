@@ -16,9 +16,10 @@ import (
 
 // A Carrier is a Way that is no link to a relay: a neighbour, or an owner's reply to a pouch.
 type Carrier struct {
-	From  roster.Key       // the owner, or zero for a neighbour
-	Reply func(wire.Frame) // takes what the inbox says; it must not call the inbox
-	Lacks []wire.Blob      // the texts that the owner was asked for, and does not have
+	From  roster.Key         // the owner, or zero for a neighbour
+	Reply func(wire.Frame)   // takes what the inbox says; it must not call the inbox
+	Lacks []wire.Blob        // the texts that the owner was asked for, and does not have
+	Holds map[wire.Blob]bool // the blobs that the owner has whole, though its reply may not have brought them
 
 	closed bool
 }

@@ -108,12 +108,16 @@ func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
 }
 
 // noteChunks follows more of a letter's body. One that two owners hold earns its time on the link. One that two lack is no
-// progress, since a liar may have the only copy. Any other is waited for until timers.LongestLag is used up.
+// progress, since a liar may have the only copy. Any other may be a liar's too, or a saved text that a liar denies. It earns only
+// what this link needs for it, so a liar must fill the link for as long as it holds mail up.
 func (f *Files) noteChunks(q *queue, h *held, body wire.Blob) {
 	fetched := f.Downloads().Fetched(body)
 	holding, lacking := f.countHolders(h, body)
-	if holding >= 2 {
-		f.in.noteBrought(int(max(fetched-h.fetched, 0)), 0)
+	switch more := int(max(fetched-h.fetched, 0)); {
+	case holding >= 2:
+		f.in.noteBrought(more, 0)
+	case holding == 1 && lacking < 2:
+		f.in.noteBroughtByOne(more)
 	}
 	h.fetched = fetched
 	if alone := len(q.letters) == 1; alone || lacking < 2 {

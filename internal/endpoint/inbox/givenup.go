@@ -50,6 +50,11 @@ func (in *Inbox) hasOpenNotice(h *held) bool {
 	return h.message.Fields.Has(label.LargeBody) && slices.Contains(in.env.Store.Get(noticeKey(h, h.ref.ID)), noticeOpen)
 }
 
+// mayBeGivenUp is also true of a text that some store of this device has refused. A restore recalls that refusal, and the notice does not come again.
+func (in *Inbox) mayBeGivenUp(h *held) bool {
+	return in.hasOpenNotice(h) || (h.message.Fields.Has(label.LargeBody) && in.ledger.refused(h.letter.From, h.ref))
+}
+
 // wouldBeMissed is false for a text that its sender has given up, which leaves no gap.
 func (in *Inbox) wouldBeMissed(h *held) bool {
 	return !h.message.Fields.Has(label.LargeBody) || in.env.Store.Get(noticeKey(h, h.ref.ID)) == nil
@@ -57,16 +62,18 @@ func (in *Inbox) wouldBeMissed(h *held) bool {
 
 // refuseIfGivenUp reports whether it has answered a letter.
 func (in *Inbox) refuseIfGivenUp(q *queue, h *held) bool {
-	if !in.hasOpenNotice(h) || !in.noOwnerHasBody(h) {
+	if !in.mayBeGivenUp(h) || !in.noOwnerHasBody(h) {
 		return false
 	}
-	if !slices.ContainsFunc(q.letters, func(other *held) bool { return other != h && other.ref.ID == h.ref.ID }) {
-		in.env.Store.Put(noticeKey(h, h.ref.ID), []byte{noticeUsed})
+	if in.hasOpenNotice(h) {
+		if !slices.ContainsFunc(q.letters, func(other *held) bool { return other != h && other.ref.ID == h.ref.ID }) {
+			in.env.Store.Put(noticeKey(h, h.ref.ID), []byte{noticeUsed})
+		}
+		in.pass(q, h)
+		in.markGivenUp(h, h.ref.ID)
 	}
 	body, _ := h.message.Fields.LargeBody()
 	in.files.BodyPassed(body.Blob, h.ref.ID)
-	in.pass(q, h)
-	in.markGivenUp(h, h.ref.ID)
 	in.ledger.refuse(q.name, h.ref, in.serials.noted)
 	in.noteAnswered(q, h)
 	in.answers.refuse(q.name, h.ref, h.carriers()...)
@@ -91,7 +98,7 @@ func (in *Inbox) noOwnerHasBody(h *held) bool {
 func (in *Inbox) GivenUpBodies() (blobs []wire.Blob) {
 	for _, q := range in.sortedQueues() {
 		for _, h := range q.letters {
-			if body, _ := h.message.Fields.LargeBody(); in.hasOpenNotice(h) {
+			if body, _ := h.message.Fields.LargeBody(); in.mayBeGivenUp(h) {
 				blobs = append(blobs, body.Blob)
 			}
 		}

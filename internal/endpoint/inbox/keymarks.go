@@ -42,6 +42,11 @@ func (h *held) readKeyMark() {
 // mayBeResentToAnother reports whether another store of this name may have taken a letter's message under another id.
 func (in *Inbox) mayBeResentToAnother(h *held) bool { return h.keyMark.resent && in.history.wary() }
 
+// mayBeResentToItself is the same for mail to the device's own name. That has no gist, so only the restore can tell of a repeat.
+func (in *Inbox) mayBeResentToItself(h *held) bool {
+	return h.letter.FromKey == in.keyID && h.message.Fields.Has(label.Forgetful) && in.history.rollbacks > 0 && in.history.wary()
+}
+
 func (in *Inbox) noteKeyMarks(h *held, f *wire.Reply) {
 	if !h.keyMark.resent {
 		return

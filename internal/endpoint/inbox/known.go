@@ -143,6 +143,7 @@ func (l ledger) noteClaimAnswer(from string, claim wire.ID, kind wire.AnswerKind
 type correspondent struct {
 	highest       wire.Date  // of the letters that came in time
 	highestTimed  wire.Date  // of those that relays timed
+	highestSure   wire.Date  // of those, and of those that were written after a break, and so after all that a lost store wrote
 	phone         roster.Key // that sealed the last of those
 	last          wire.ID
 	tip           wire.ID   // the last that came in its turn
@@ -188,6 +189,11 @@ func (v *correspondent) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Uint(&v.arrearsAfter)
+	}
+	if c.More() {
+		v.highestSure.Code(c)
+	} else {
+		v.highestSure = v.highest
 	}
 }
 

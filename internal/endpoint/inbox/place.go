@@ -102,11 +102,16 @@ func (in *Inbox) isOvertaken(h *held, from *correspondent) bool {
 		(misdated && !l.Break && !names(l, from.tip) && !in.followsAllShown(h, from))
 }
 
-// showsLater reports whether a letter's time of writing is below that of mail which has been shown. A guess at
-// the time does not tell which of two stores that broke off came first.
+// showsLater reports whether a letter was written before mail which has been shown, by no phone's own clock.
 func (v *correspondent) showsLater(l *wire.Letter, now wire.Date) bool {
+	_, timing := letter.Writing(l)
+	return timing == letter.Timed && v.isBelow(v.highestSure, l, now)
+}
+
+// isBelow reports whether a letter's time of writing is below one of mail which has been shown. A guess at
+// the time does not tell which of two stores that broke off came first.
+func (v *correspondent) isBelow(shown wire.Date, l *wire.Letter, now wire.Date) bool {
 	written, timing := letter.Writing(l)
-	shown := v.highest
 	if l.Break && v.joinedOnGuess {
 		shown = v.highestTimed
 	}
@@ -178,6 +183,9 @@ func (in *Inbox) moveTip(h *held, v *correspondent, at place) {
 	if !isGuess {
 		v.highestTimed = max(v.highestTimed, min(written, now))
 	}
+	if timing != letter.Untimed {
+		v.highestSure = max(v.highestSure, min(written, now))
+	}
 	v.tip, v.tipIsLong = l.ID, h.message.Fields.Has(label.LargeBody)
 	v.highest, v.phone, v.shownSinceGap = max(v.highest, min(written, now)), h.from.Key, true
 }
@@ -194,7 +202,7 @@ func (in *Inbox) moveTipToBackup(a *Awaited) {
 		from.joinedAt = in.history.timeStamp()
 	}
 	if backup.tip == a.ID() {
-		from.highest, from.highestTimed = backup.highest, backup.highestTimed
+		from.highest, from.highestTimed, from.highestSure = backup.highest, backup.highestTimed, backup.highestSure
 	}
 	if from.last != (wire.ID{}) { // a letter that names that one proves nothing now
 		from.unplaced = 1

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // An owner's reply to a pouch has each sender's waiting letters from the first on, and the answers that it keeps to them.
@@ -80,6 +81,27 @@ func (in *Inbox) takeWordOf(v Visit) {
 		}
 		in.reviewSoon(q)
 	}
+}
+
+// followsSavedBody reports whether an earlier letter awaits a text that two owners' replies say they hold. That text is saved, and
+// comes on a later trip, which may be days away. So no stopwatch ends this wait.
+func (in *Inbox) followsSavedBody(q *queue, h *held) bool {
+	for _, e := range q.letters {
+		if e.ref.Date >= h.ref.Date {
+			break
+		}
+		if e.state != awaitsBody || e.passed || e.ref.ID == h.ref.ID {
+			continue
+		}
+		body, _ := e.message.Fields.LargeBody()
+		var holders []roster.Key
+		for _, c := range e.ways {
+			if reply, carried := c.Way.(*Carrier); carried && reply.Holds[body.Blob] && isSecond(&holders, reply.From) && !in.files.lacksBody(e) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // AwaitsBodyOver names a sender whose next letter waits for a body of more than some size, if there is one.

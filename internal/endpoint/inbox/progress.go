@@ -38,6 +38,11 @@ func (in *Inbox) noteBrought(bytes, trips int) {
 	in.linkTime += pace.Transfer(bytes, pace.LeastRate/2) + time.Duration(trips)*in.links.Budget().RetryTimeout()
 }
 
+// noteBroughtByOne is noteBrought at the pace of the device's own link. That is measured on handshakes, so it leaves more to spare.
+func (in *Inbox) noteBroughtByOne(bytes int) {
+	in.linkTime += pace.Transfer(bytes, max(in.links.Budget().DownRate()/4, pace.LeastRate/2))
+}
+
 // countLag counts a moment of a letter's wait, and returns its name's lag.
 func (in *Inbox) countLag(q *queue, waiter *held) time.Duration {
 	in.stopwatchOf(q)

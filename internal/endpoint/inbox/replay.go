@@ -82,7 +82,7 @@ func (in *Inbox) lostStoreMayHave(h *held) bool {
 // that knows of no other has that word once they have answered its greeting. Until then it may be a copy that was put back by hand.
 func (in *Inbox) mayBeRepeat(h *held) bool {
 	switch history := in.history; {
-	case h.formerAcked:
+	case h.formerAcked, in.mayBeResentToItself(h):
 		return true
 	case in.countTakeovers(h).sure >= 2:
 		return false
@@ -121,7 +121,8 @@ func (in *Inbox) mayBeReplayed(q *queue, h *held) bool {
 	return in.wouldBeLate(q, last) // or it would hold up new mail that names it
 }
 
+// wouldBeLate heeds a phone's clock too. That proves nothing, but is reason enough to ask before a letter is shown.
 func (in *Inbox) wouldBeLate(q *queue, h *held) bool {
 	from := in.ledger.correspondent(q.name)
-	return h.turn == nil && from.showsLater(h.letter, in.now())
+	return h.turn == nil && from.isBelow(from.highest, h.letter, in.now())
 }

@@ -44,7 +44,7 @@ type survey struct {
 	again   host.Alarm // for the next look at the lists that can grow
 	looks   int        // in this run
 
-	hasNewOwner bool // in this run
+	promptedAt time.Duration // when an owner's word last called for a look; see takePrompt
 
 	nextRepeat host.Alarm // see repeatAfter
 	repeats    int        // in this run
@@ -135,7 +135,7 @@ func (s *survey) pageOf(owner roster.Key) *page {
 		return !slices.ContainsFunc(owners[:], func(r roster.Relay) bool { return r.Key == p.owner })
 	}
 	if slices.ContainsFunc(s.pages, isFormer) {
-		s.pages, s.looks, s.hasNewOwner = slices.DeleteFunc(s.pages, isFormer), 0, true // a new owner's list grows as its mail arrives
+		s.pages, s.looks = slices.DeleteFunc(s.pages, isFormer), 0 // a new owner's list grows as its mail arrives
 	}
 	at := slices.IndexFunc(s.pages, func(p page) bool { return p.owner == owner })
 	if at < 0 {
@@ -152,8 +152,7 @@ func (s *survey) next() {
 	if s.stranded {
 		s.again.NoLater(in.env.Host, in.env.Now()+timers.StrandedLook, s.lookAgain)
 	}
-	// A new owner cannot always tell that more will come, as from a burned relay that starts again.
-	if (s.stranded && s.hasNewOwner) || slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
+	if slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
 		s.again.NoLater(in.env.Host, in.env.Now()+pace.Backoff(timers.Vigil, s.looks, timers.StrandedLook), s.lookAgain)
 	}
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
@@ -233,6 +232,17 @@ func (s *survey) lookSoon() {
 	s.again.NoLater(s.in.env.Host, s.in.env.Now()+timers.AwayAfter, s.lookAgain)
 }
 
+// takePrompt takes an owner's word that its list has grown since it gave it. A liar's brings one look a minute.
+func (s *survey) takePrompt(p *page) {
+	if now := s.in.env.Now(); p.last || p.after != "" {
+		if now >= s.promptedAt {
+			s.promptedAt = max(now+timers.AwayAfter, s.promptedAt+time.Minute)
+		}
+		s.looks = 0
+		s.again.NoLater(s.in.env.Host, s.promptedAt, s.lookAgain)
+	}
+}
+
 func (s *survey) lookAgain() {
 	s.looks, s.asked, s.unheard = s.looks+1, nil, 0
 	s.reopen()
@@ -250,6 +260,10 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 		return
 	}
 	p := s.pageOf(owner)
+	if f.SaysMoreStranded() {
+		s.takePrompt(p)
+		return
+	}
 	if !p.asked || f.Lost != s.lost || f.After != p.after {
 		return
 	}

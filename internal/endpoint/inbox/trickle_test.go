@@ -12,7 +12,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 // A bodyHolder is an owner's end of the transfer of one large body.
@@ -150,13 +149,6 @@ func denyASavedBody(r *rig, until func() bool) {
 		liar.replies(list)
 		liar.serve(0)
 	}
-}
-
-func TestKnownASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace(t *testing.T) {
-	known.Bug(t, "With two bad relays in a cell, a long text can be overtaken", "the later letter is at 0")
-	r := start(t)
-	denyASavedBody(r, func() bool { return r.placeOfNew() >= 0 })
-	r.Expect(r.placeOfNew() == 1, "the later letter is at %d", r.placeOfNew())
 }
 
 func TestASavedBodyThatALiarDeniesBesideASilentOwnerStillComes(t *testing.T) {

@@ -21,6 +21,7 @@ const (
 	awaitsReplies              // the owners' word on whether another store has taken it, and on earlier mail
 	awaitsQuorum               // two owners that are sure of their replies, since it is late and may be a replay
 	awaitsEarlier              // mail from its name that was sealed before it, by another store
+	awaitsTrip                 // the pouch that brings the rest of an earlier text
 	awaitsRoom                 // free space on the disk
 	awaitsBody                 // its large body
 	awaitsVerdict              // Legacy's
@@ -98,6 +99,8 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		if in.awaitsGivenTurn(q, h) {
 			return awaitsEarlier
 		}
+	case h.listsEarlier() && in.followsSavedBody(q, h):
+		return awaitsTrip
 	case h.listsEarlier() && in.hasEarlier(q, h):
 		return awaitsEarlier
 	case h.state < awaitsRoom && in.lostStoreMayHave(h) && in.forgetStaleReplies(q, h):

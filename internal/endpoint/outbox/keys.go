@@ -32,11 +32,14 @@ func namedKey(key, name string) string { return key + "\x00" + name }
 
 func listKey(key string) string { return namedKey(key, "") }
 
-// onceField lets a recipient know a repeat that another copy of this device sends. Mail to itself has none, since
-// this device would then hold all that it takes to test a guess at a deleted text.
+// onceField lets a recipient know a repeat that another copy of this device sends. Mail to itself only says that it has a key,
+// since this device would otherwise hold all that it takes to test a guess at a deleted text.
 func (o *Outbox) onceField(to string, terms report.Terms) label.Fields {
-	if terms.Key == "" || to == o.env.Identity.Name {
+	if terms.Key == "" {
 		return nil
+	}
+	if to == o.env.Identity.Name {
+		return label.Fields{{Kind: label.Forgetful}}
 	}
 	mac := hmac.New(sha256.New, o.env.Identity.Key.Seed())
 	mac.Write([]byte("driftwood/3 send tag\x00" + to + "\x00" + terms.Key))

@@ -209,10 +209,15 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 	visits, outcome := make([]inbox.Visit, len(replies)), noTrouble
 	for i, r := range replies {
 		// The inbox stores its answers for the next pouch, and the rest of what it says can't be heard.
-		visits[i] = inbox.Visit{Way: &inbox.Carrier{From: r.relay, Reply: func(wire.Frame) {}}, Frames: r.Frames, Unsure: r.Unsure, Takeover: r.Takeover}
-		x.ways = append(x.ways, visits[i].Way)
+		way := &inbox.Carrier{From: r.relay, Reply: func(wire.Frame) {}, Holds: make(map[wire.Blob]bool)}
+		visits[i] = inbox.Visit{Way: way, Frames: r.Frames, Unsure: r.Unsure, Takeover: r.Takeover}
+		x.ways = append(x.ways, way)
 		each(r, func(f *wire.Fetch) {
-			if way := visits[i].Way; f.Stop && f.Blob != nil && len(way.Lacks) < mostParted {
+			switch {
+			case f.Blob == nil:
+			case !f.Stop:
+				way.Holds[*f.Blob] = true
+			case len(way.Lacks) < mostParted:
 				way.Lacks = append(way.Lacks, *f.Blob)
 			}
 		})

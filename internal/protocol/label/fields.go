@@ -40,6 +40,7 @@ const (
 	// Once holds a SendTag, and a keyed hash of each attachment.
 	Once Kind = 22
 	// Forgetful is empty. It stands beside Once if the sender has lost a store, and so may be repeating a key.
+	// In mail to the sender's own name, which has no Once, it stands alone for any send under a key.
 	Forgetful Kind = 24
 	// Deal holds a deal.Sealed. The message enters no inbox.
 	Deal Kind = 25

@@ -109,6 +109,13 @@ type Senders struct {
 	Partial bool
 }
 
+// MoreStranded is what an owner sends unasked once its list of stranded mail may have grown. It answers no question, since
+// none about such mail names serials.
+func MoreStranded() *Senders { return &Senders{Stranded: true, Lost: Leap{First: 1, Last: 1}} }
+
+// SaysMoreStranded reports whether the frame is that one.
+func (f *Senders) SaysMoreStranded() bool { return f.Stranded && f.Lost != Leap{} }
+
 // MaxSenders is the most items in one Senders.
 const MaxSenders = 32
 

@@ -18,10 +18,10 @@ type recount struct {
 	alarm  host.Alarm
 }
 
-// AnswerChanged implements mailbox.Observer. An ack that has a witness came with an offer, and the others' offers follow.
+// AnswerChanged implements mailbox.Observer. One witness is no reason to wait: the other cellmate may make no offer for ten minutes.
 func (r *recount) AnswerChanged(k mailbox.Kept) {
 	s, a := r.syncer, &k.Answer
-	if k.Counts || k.HasWitness() || a.Kind != wire.Acked || k.Under == mailbox.Pinned || !s.cards.View(a.To).Gone(a.ToKey) {
+	if k.Counts || a.Kind != wire.Acked || k.Under == mailbox.Pinned || !s.cards.View(a.To).Gone(a.ToKey) {
 		return
 	}
 	if shard := shardOf(k.Under, a.To); !slices.Contains(r.shards, shard) {

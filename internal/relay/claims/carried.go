@@ -1,6 +1,7 @@
 package claims
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/pouch"
@@ -61,6 +62,18 @@ func (t *Table) HeldFor(to mailbox.Address, link *mesh.Contact) (first, others [
 		others = append(others, c.Blob)
 	}
 	return first, others
+}
+
+// WaitingBlobs lists the blobs that are held for a device's earliest letters.
+func (t *Table) WaitingBlobs(to mailbox.Address, most int) (blobs []wire.Blob) {
+	claims := slices.DeleteFunc(slices.Clone(firstOf(t.byName.Of(to.Name), senderClaims)), func(c *claim) bool {
+		return c.to() != to || c.state() != wire.ClaimHeld || c.message != waiting
+	})
+	slices.SortStableFunc(claims, func(a, b *claim) int { return cmp.Compare(a.Date, b.Date) })
+	for _, c := range firstOf(claims, most) {
+		blobs = append(blobs, c.Blob)
+	}
+	return blobs
 }
 
 // HoldsFor reports whether a blob waits for a device.

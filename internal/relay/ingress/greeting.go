@@ -60,6 +60,9 @@ func (s *session) answerGreeting() {
 	}
 	g.answered = true
 	s.contact.Send(shown)
+	if shown.Replaces && mail.HasLostMail(to.Name) { // some may have come while its link was down
+		s.tellOfStranded()
+	}
 	mail.Recall(to, recall, func() { s.in.reviewSessions(to.Name) })
 }
 

@@ -45,6 +45,9 @@ func (s *session) fromRecipient(frame wire.Frame) {
 		if s.feed != nil {
 			s.feed.Postpone(f.From, f.Refs)
 		}
+		if s.in.mail.HasRecalled(s.address()) { // its lost store may have refused a text that was given up
+			s.showOwnAnswers(f.From, f.Refs)
+		}
 	case *wire.Ask:
 		if s.in.owner.MayReply(s.card.Name) {
 			s.serveAsk(f)
@@ -68,9 +71,13 @@ func (s *session) serveWant(f *wire.Want) {
 	if s.feed != nil {
 		absent = s.feed.Want(f.From, f.Refs)
 	}
+	s.showOwnAnswers(f.From, absent)
+}
+
+func (s *session) showOwnAnswers(from string, refs []wire.Ref) {
 	var shown wire.Shown
-	for _, ref := range absent {
-		if kept := s.in.mail.AnswerTo(mailbox.Place{To: s.address(), From: f.From, Ref: ref}); kept != nil {
+	for _, ref := range refs {
+		if kept := s.in.mail.AnswerTo(mailbox.Place{To: s.address(), From: from, Ref: ref}); kept != nil {
 			shown.Answers = append(shown.Answers, kept.Answer)
 		}
 	}
@@ -129,10 +136,29 @@ func (s *session) serveSenders(f *wire.Senders) {
 		})
 		return
 	}
+	s.toldOfStranded = false
 	stranded := s.in.mail.Stranded(s.address(), f.After, wire.MaxSenders/2)
 	page.Partial = page.Partial || s.in.mail.MayStrandMore(s.card.Name) || s.in.owner.MayGetOldMail(s.card.Name)
 	page.Items = stranded[:min(len(stranded), wire.MaxSenders)]
 	s.contact.Send(page)
+}
+
+// TellOfStranded follows mail for a name's lost phone. An owner cannot know that none will come, as from a burned relay that
+// starts again, so it tells the present phone when some has. It may be called on nil, while the mail is being loaded.
+func (in *Ingress) TellOfStranded(name string) {
+	if in == nil {
+		return
+	}
+	for _, s := range in.sessions[name] {
+		s.tellOfStranded()
+	}
+}
+
+func (s *session) tellOfStranded() {
+	if !s.toldOfStranded && !s.carried && s.greeting.answered {
+		s.toldOfStranded = true
+		s.contact.Send(wire.MoreStranded())
+	}
 }
 
 // serveLeftovers gives a page of a former phone's letters.

@@ -39,6 +39,8 @@ type session struct {
 	credits   map[*mesh.Peer]credit
 	prefer    *wire.Prefer  // nil until the device asks for its mail
 	feed      *deliver.Feed // nil unless this relay serves its mailbox
+	// toldOfStranded says that it has been told of more stranded mail, and has not asked since.
+	toldOfStranded bool
 }
 
 // sessionOn returns nil for a link that is not a device's.

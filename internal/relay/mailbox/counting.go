@@ -22,9 +22,6 @@ func (w *witnesses) Code(c *wire.Coder) {
 	wire.List(c, (*[]roster.Key)(w), mostWitnesses, func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 }
 
-// HasWitness reports whether another relay has said that it counts an answer which this one does not.
-func (k *Kept) HasWitness() bool { return len(k.witnesses) > 0 }
-
 // count decides whether an answer counts, and reports whether that or its witnesses changed.
 func (s *Store) count(k *Kept, countedBy []roster.Key) (changed bool) {
 	if k.Counts {

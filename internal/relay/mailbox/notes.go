@@ -39,6 +39,7 @@ func (s *Store) keepNote(n wire.StrandedNote) {
 	if key := noteKey(&n); s.node.Store.Get(key) == nil {
 		record.Put(s.node.Store, key, &note{StrandedNote: n})
 		s.notes.under = nil
+		s.tellStranding(n.To)
 	}
 }
 

@@ -32,6 +32,7 @@ func (noPins) Purged(Address)                        {}
 func (s *Store) Retain(a Address) *Mailbox {
 	m := s.mailboxAt(a)
 	m.retained++
+	m.noteArrival()
 	return m
 }
 

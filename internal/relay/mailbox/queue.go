@@ -278,6 +278,7 @@ func (q *Queue) enter(e Entry, why refusal, l *wire.Letter) {
 	for _, o := range s.observers {
 		o.LetterAdded(q, e)
 	}
+	m.noteArrival()
 	if q.refused {
 		s.refusals.noteDay(why.day)
 	} else if m.reader != nil {

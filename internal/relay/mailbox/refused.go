@@ -133,6 +133,9 @@ func (s *Store) bringBack(to Address, r *recall, done func()) {
 	paused = true
 }
 
+// HasRecalled reports whether a letter that waits for a device may be one that it once refused.
+func (s *Store) HasRecalled(to Address) bool { return s.refusals.recalls[to] != nil }
+
 // Recalling reports whether some of a device's refused letters have yet to come back. Its later mail must not overtake those.
 func (s *Store) Recalling(to Address) bool {
 	r := s.refusals.recalls[to]

@@ -54,6 +54,8 @@ type Config struct {
 	Limits Limits
 	// Ready reports whether the relay has caught up, and so has heard of every key that has lost its name.
 	Ready func() bool
+	// Stranding, if it is set, is told that Stranded may now list more for a name.
+	Stranding func(name string)
 }
 
 // A Store is a set of mailboxes. Its methods run on the loop, unless they say otherwise.
@@ -62,6 +64,7 @@ type Store struct {
 	cards     *cards.Directory
 	limits    Limits
 	ready     func() bool
+	stranding func(name string)
 	observers []Observer
 	pins      Pins
 
@@ -97,7 +100,7 @@ func (t *tally) add(other tally, sign int64) {
 // New returns an empty store. Call Load before anything but Observe.
 func New(c Config) *Store {
 	return &Store{
-		node: c.Node, cards: c.Cards, limits: c.Limits.withDefaults(), ready: c.Ready, pins: noPins{},
+		node: c.Node, cards: c.Cards, limits: c.Limits.withDefaults(), ready: c.Ready, stranding: c.Stranding, pins: noPins{},
 		mailboxes: make(map[string][]*Mailbox),
 		senders:   make(map[string][]*sender),
 		ledgers:   make(map[nameHash]*ledger),

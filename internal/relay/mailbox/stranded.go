@@ -26,6 +26,28 @@ func (s *Store) Stranded(to Address, after string, most int) []wire.Sender {
 	return senders
 }
 
+// HasLostMail reports whether Stranded has anything to look through for a name.
+func (s *Store) HasLostMail(name string) (has bool) {
+	has = slices.ContainsFunc(s.mailboxes[name], func(m *Mailbox) bool { return m.revoked && m.hasMail() })
+	if !has {
+		s.node.Store.Scan(notesOf(name), nil, func(_, _ []byte) bool { has = true; return false })
+	}
+	return has
+}
+
+// noteArrival follows a letter or a claim.
+func (m *Mailbox) noteArrival() {
+	if m.revoked {
+		m.store.tellStranding(m.address.Name)
+	}
+}
+
+func (s *Store) tellStranding(name string) {
+	if s.stranding != nil {
+		s.stranding(name)
+	}
+}
+
 // strandedFiles is for messages whose letters a lost phone took, and whose files it did not.
 func (s *Store) strandedFiles(name, after string) (senders []wire.Sender) {
 	for _, m := range s.mailboxes[name] {

@@ -35,6 +35,7 @@ func (v *visit) fill() {
 		v.reply.Unsure, v.reply.Takeover, v.notYet = word.Unsure, word.Takeover, word.UnderWay
 		first, others := v.Claims.HeldFor(to, v.contact)
 		v.dropLackedParts(to)
+		v.sayHeld(v.Claims.WaitingBlobs(to, mostSaidHeld))
 		forParts := min(len(v.parts), 1) * (costOf(blob.PageChunks*wire.ChunkSize) + wire.ChunkSize)
 		forBlobs := min(costOf(pouch.MaxBlob), v.load.Room-forParts-pouch.Room/16)
 		booked := v.fetchBlobs(first, forBlobs)
@@ -55,6 +56,16 @@ func (v *visit) dropLackedParts(to mailbox.Address) {
 		}
 		return lacked
 	})
+}
+
+// mostSaidHeld keeps those frames to a few kilobytes.
+const mostSaidHeld = 64
+
+// sayHeld names blobs that the relay has whole, whether or not they fit. One may be a text that later mail should wait for.
+func (v *visit) sayHeld(blobs []wire.Blob) {
+	for _, b := range blobs {
+		v.load.Add(&wire.Fetch{Handle: wire.MaxFetches, Blob: &b})
+	}
 }
 
 // A turn is how far the reply has come through one sender's letters.
@@ -104,11 +115,12 @@ func (v *visit) addLetter(t *turn, e mailbox.Entry, replaces bool) bool {
 	}
 	frames := []wire.Frame{deliver}
 	// A store that went back may not know the letter before. And the ack of a first sealing leaves a second one here.
+	// Nor may that store know that it had refused this one.
 	var answered []wire.Ref
 	if _, waits := q.Find(e.After); !waits && !e.After.IsZero() {
 		answered = append(answered, e.After)
 	}
-	if l.Again {
+	if l.Again || v.Mail.HasRecalled(q.Mailbox().Address()) {
 		answered = append(answered, e.Ref)
 	}
 	for _, ref := range answered {

@@ -21,7 +21,7 @@ const (
 	timeBeatsGuess   rule = "after a guessed tip, a message must have been written since that was shown"
 )
 
-const lateByAClock fault = "limit: marked late though in order, by a time of writing that no relay gave"
+const lateByAClock fault = "limit: marked late though in order, by offline mail around an old copy that never finds out"
 
 type timing uint8
 
@@ -88,7 +88,9 @@ type marking struct {
 	unplaced                        uint8
 	joinedOnGuess                   bool
 	offline                         bool // for the checker: some message was written so
+	unaware                         bool // likewise: some copy has never found out that it went back
 	highest, highestTimed, joinedAt uint8
+	highestSure                     uint8
 }
 
 // clock is the true time. Message m is written at 8m+8.
@@ -147,7 +149,7 @@ func (p places) steps(s *marking, next func(step, *marking, fault)) {
 	if s.rollbacks < p.rollbacks {
 		do("store %d is copied", s.rollbacks, func() { t.backup = s.now })
 		do("store %d is lost, and the copy is restored", s.rollbacks, func() { p.goBack(&t) })
-		do("store %d is lost, and the copy never finds that out", s.rollbacks, func() { p.putBack(&t) })
+		do("store %d is lost, and the copy never finds that out", s.rollbacks, func() { p.putBack(&t); t.unaware = true })
 	}
 	for at, l := range s.notes[:s.count] {
 		if !s.shown.has(l.message) {
@@ -241,11 +243,11 @@ func (p places) isProved(s *marking, l note) bool {
 func (p places) show(s *marking, l note) (f fault) {
 	now := s.clock() + messages
 	namesTip := l.names != none && l.names == s.tip
-	highest := s.highest
+	highest := s.highestSure
 	if l.afterBreak && s.joinedOnGuess {
 		highest = s.highestTimed
 	}
-	late := s.passed.has(l.message) || (l.timing != guessed && l.written < highest && !namesTip)
+	late := s.passed.has(l.message) || (l.timing == timed && l.written < highest && !namesTip)
 	skips := l.names != none && !s.shown.has(l.names)
 	if skips {
 		s.passed |= 1 << l.names
@@ -255,7 +257,7 @@ func (p places) show(s *marking, l note) (f fault) {
 	case s.inTurn>>l.message != 0 && proved:
 		f = unmarked
 	case overtaken || !late:
-	case s.offline:
+	case s.offline && s.unaware:
 		f = lateByAClock
 	default:
 		f = falseLate
@@ -275,6 +277,9 @@ func (p places) show(s *marking, l note) (f fault) {
 	}
 	if l.timing == timed {
 		s.highestTimed = max(s.highestTimed, min(l.written, now))
+	}
+	if l.timing != untimed {
+		s.highestSure = max(s.highestSure, min(l.written, now))
 	}
 	s.joinedOnGuess = l.timing != timed || (s.joinedOnGuess && (!proved || l.written < s.highest))
 	s.inTurn |= 1 << l.message

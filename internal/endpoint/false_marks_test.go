@@ -1,0 +1,119 @@
+package endpoint_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func TestASlowClockMakesNoBackupsCorrectionLate(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1, Life: day})
+	n.ByCommand = true
+	n.Skip(2 * time.Hour)
+	n.Run(minute)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	next := breaks["replaced"](from, sim.Backup{})
+	cut := n.Confine(next)
+	boot(next, -time.Hour)
+	correction := next.Send(to, 100)
+	backup := sim.BackUpAndRestart(next)
+	next.Skew = 0
+	next.Restore(backup)
+	cut.Heal()
+	n.AwaitReceived(2*minute, correction)
+	if in := to.Endpoint.Inbox(1, 1)[0]; in.Late || !in.OrderUnknown {
+		t.Errorf("the correction came in order with no proof of that, and is marked %+v", in)
+	}
+}
+
+// Until a second owner has answered, the phone cannot tell that it is no old copy. It shows the text all the same, and then marks no more.
+func TestOnAThinLinkOnlyMailThatBeatsTheSecondOwnerIsMarked(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		s.to.Kill()
+		m := s.from.Send(s.to, 100)
+		s.AwaitSaved(minute, m)
+		s.start(thinnest, s.to)
+		s.wait(m)
+		if connected := len(s.to.Status().Connected); s.to.Endpoint.Inbox(0, 1)[0].MayRepeat != (connected < 2) {
+			t.Errorf("with %d relays connected, the text is marked %+v", connected, s.to.Endpoint.Inbox(0, 1)[0])
+		}
+		s.Run(minute)
+		s.wait(s.from.Send(s.to, 100))
+		if s.to.Endpoint.Inbox(1, 1)[0].MayRepeat {
+			t.Error("a later text is marked as a possible repeat")
+		}
+	})
+}
+
+func TestATextThatWasGivenUpStaysSoAtARestoredPhone(t *testing.T) {
+	for _, backupHasRefusal := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		n.ByCommand = true
+		backup := sim.BackUpAndRestart(to)
+		giveUpOnALink(from, to, 1<<20)
+		n.Run(5 * minute)
+		if backupHasRefusal {
+			backup = sim.BackUpAndRestart(to)
+		}
+		to.Restore(backup)
+		n.Run(5 * minute)
+		sim.AwaitDelivered(n, from.Send(to, 100))
+		expectNothingQueued(t, to)
+	}
+}
+
+func TestATextThatWasGivenUpStaysSoAtAPhoneThatIsRestoredInACamp(t *testing.T) {
+	v := newValley(t, sim.Config{Cells: 1})
+	v.ByCommand = true
+	backup := sim.BackUpAndRestart(v.member)
+	giveUpOnALink(v.town, v.member, 1<<20)
+	trips := func() {
+		for range 6 {
+			v.member.Swap(v.stick)
+			v.town.Swap(v.stick)
+		}
+		expectNothingQueued(t, v.member)
+	}
+	trips()
+	v.member.Restore(backup)
+	trips()
+}
+
+func TestARestoredDevicesRepeatToItsOwnNameIsMarked(t *testing.T) {
+	n, d, _ := sim.Script(t, sim.Config{Cells: 1, Life: 30 * day})
+	n.ByCommand, d.Unwatched = true, true
+	backup := sim.BackUpAndRestart(d)
+	send := func(key string) {
+		n.On(d, func() {
+			d.Endpoint.SendWith(d.Identity.Name, []byte("Order fuel"), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+		})
+		n.Run(2 * minute)
+	}
+	expectMarks := func(want ...bool) {
+		t.Helper()
+		var got []bool
+		for _, m := range d.Endpoint.Inbox(0, 9) {
+			got = append(got, m.MayRepeat)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("the marks of possible repeats are %v, want %v", got, want)
+		}
+	}
+	send("fuel")
+	expectMarks(false)
+	d.Restore(backup)
+	send("fuel")
+	send("")
+	expectMarks(true, false)
+	for range 2 {
+		n.Skip(16 * day)
+		n.Renew()
+		n.Publish()
+		n.Run(minute)
+	}
+	send("more fuel")
+	expectMarks(true, false, false)
+}
