@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -27,7 +28,39 @@ type entry struct {
 
 	stalls    int // see Stalled
 	stalledAt time.Time
-	unchecked int // see DialAny
+	unchecked int       // see DialAny
+	met       []meeting // see stillLeadsTo
+}
+
+// A meeting is an address at which the name's peer has proved itself, and the last time that the name led there.
+type meeting struct {
+	ip netip.AddrPort
+	at time.Time
+}
+
+// metLife is how long a name may lead elsewhere before an earlier address counts as new again. Another server may have it by then.
+const metLife = 10 * time.Minute
+
+// noteMet keeps the latest few.
+func (e *entry) noteMet(ip netip.AddrPort) {
+	others := slices.DeleteFunc(slices.Clone(e.met), func(m meeting) bool { return m.ip == ip })
+	e.met = append(others[max(len(others)+1-maxLookedUp, 0):], meeting{ip, time.Now()})
+}
+
+// stillLeadsTo reports whether a name's present addresses include one at which its peer has been met: the last,
+// or another of those between which a balancer takes turns.
+func (b *book) stillLeadsTo(address string, found []target) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.entries[address]
+	for _, t := range found {
+		if t.ip == e.IP || slices.ContainsFunc(e.met, func(m meeting) bool { return m.ip == t.ip && time.Since(m.at) < metLife }) {
+			e.noteMet(t.ip)
+			b.entries[address] = e
+			return true
+		}
+	}
+	return false
 }
 
 // A Cipher encrypts a file. Unseal returns nil for what Seal did not make.
@@ -87,7 +120,7 @@ func (b *book) found(t target) {
 	if !t.ip.IsValid() || notAnIP == nil || b.entry(t.address).IP == t.ip {
 		return
 	}
-	b.update(t.address, func(e *entry) { e.IP = t.ip })
+	b.update(t.address, func(e *entry) { e.IP = t.ip; e.noteMet(t.ip) })
 	b.save()
 }
 

@@ -22,7 +22,7 @@ func (d *Dialer) Lookup() LookupFunc {
 // ErrNotMoved reports a name that is not known to lead anywhere new.
 var ErrNotMoved = errors.New("the name has not moved")
 
-// ConnectIfMoved looks a name up afresh, and is Connect if that no longer gives its last good address. Connect
+// ConnectIfMoved looks a name up afresh, and is Connect if that no longer gives a good address. Connect
 // itself would never find that out while a server answers there, and that server may have been seized.
 func ConnectIfMoved[T io.Closer](ctx context.Context, d *Dialer, address string, greet Greeting[T]) (none T, _ error) {
 	last := d.targets([]string{address})[0]
@@ -31,7 +31,7 @@ func ConnectIfMoved[T io.Closer](ctx context.Context, d *Dialer, address string,
 	}
 	leadsElsewhere := func(network string) (found []target, moved bool) {
 		found, _ = d.resolveIn(ctx, network, address)
-		return found, !slices.Contains(found, last)
+		return found, !d.book.stillLeadsTo(address, found)
 	}
 	family := "ip6" // one question costs half as much as two, and nearly always settles it
 	if last.ip.Addr().Is4() {

@@ -1,14 +1,12 @@
 package egress
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -17,6 +15,8 @@ import (
 
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
+
+	"tideline.example/driftwood/internal/platform/httpanswer"
 )
 
 // A ProxyError reports a proxy that is set wrongly, can't be reached, or refuses a connection.
@@ -167,8 +167,7 @@ func askToConnect(conn net.Conn, user *url.Userinfo, address string) error {
 	if err := request.Write(conn); err != nil {
 		return err
 	}
-	// We speak first inside the tunnel, so the buffer swallows nothing.
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHeaderBytes)), request)
+	response, err := httpanswer.Read(conn, request)
 	if err != nil {
 		return err
 	}

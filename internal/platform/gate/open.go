@@ -1,17 +1,16 @@
 package gate
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
 
+	"tideline.example/driftwood/internal/platform/httpanswer"
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
@@ -24,8 +23,7 @@ const (
 	statusUnreachable = http.StatusFailedDependency
 	statusBusy        = http.StatusTooManyRequests
 
-	targetHeader   = "X-Target"
-	maxHeaderBytes = 16 << 10
+	targetHeader = "X-Target"
 )
 
 // Open asks the gate behind a bridge or a lender for a link to target, which is HOST:PORT as the roster spells it.
@@ -57,8 +55,7 @@ func askForLink(conn net.Conn, entrance *url.URL, target string) error {
 	if err := request.Write(conn); err != nil {
 		return err
 	}
-	// The caller speaks first on the link, so the buffer swallows none of it.
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHeaderBytes)), request)
+	response, err := httpanswer.Read(conn, request)
 	if err != nil {
 		return err
 	}

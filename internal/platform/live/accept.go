@@ -114,7 +114,7 @@ func (h *Host) accept(conn net.Conn, key roster.Key, config *tls.Config) {
 		h.shed(s)
 		return
 	}
-	a := &admission{host: h, key: key, config: config, socket: s}
+	a := &admission{host: h, key: key, config: config, socket: s, caller: s.source}
 	a.standAs(s.source)
 	go func() {
 		stop := s.guard(h.ctx)
@@ -151,7 +151,8 @@ type admission struct {
 	config *tls.Config
 	socket *socket // the outermost
 	place  *place[*socket]
-	placed bool // its source is the caller's own, and not a front's
+	caller source // see socket.caller
+	placed bool   // its source is the caller's own, and not a front's
 }
 
 var errSilent = errors.New("the caller said nothing")
@@ -179,8 +180,8 @@ func (a *admission) leave() {
 // believe takes a front's word for the caller's address.
 func (a *admission) believe(caller netip.Addr) {
 	if !a.placed && caller.IsValid() && a.host.isFront(a.socket) {
-		a.placed = true
-		a.standAs(subscriber.Of(caller))
+		a.caller, a.placed = subscriber.Of(caller), true
+		a.standAs(a.caller)
 	}
 }
 
@@ -231,7 +232,7 @@ func (a *admission) shakeHands(s *socket) (session, error) {
 		a.placed = true
 		a.standAs(from)
 	}
-	s.source = a.place.source
+	s.source, s.caller = a.place.source, a.caller
 	s.shrink()
 	arrived, config := elapsed(), a.config
 	if decodeNote(a.key, note).kind == canWait {
@@ -241,7 +242,7 @@ func (a *admission) shakeHands(s *socket) (session, error) {
 			return session{}, errCrowded
 		}
 	}
-	if !h.door.side.admits(sourceOf(a.socket)) && !h.door.queue.wait(h.ctx, s.source, a.socket.abandoned) {
+	if !h.door.side.admits(s.caller) && !h.door.queue.wait(h.ctx, s.source, a.socket.abandoned) {
 		return session{}, errCrowded
 	}
 	if queued := elapsed() - arrived; queued >= time.Millisecond && a.key != (roster.Key{}) {

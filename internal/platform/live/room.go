@@ -29,7 +29,7 @@ func (h *Host) seat(l *link) {
 		h.door.tickets.add(l.peer, l.ticket())
 	}
 	if l.class == host.Relay && !l.served {
-		h.door.side.openTo(sourceOf(l.socket))
+		h.door.side.openTo(l.socket.caller)
 	}
 	l.setServed(l.class != host.Stranger && !l.ended)
 }

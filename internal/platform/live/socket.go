@@ -51,6 +51,7 @@ type socket struct {
 	tcp     *net.TCPConn    // nil if the connection hides it
 	carrier *socket         // that it runs inside, if any
 	source  source          // of an accepted one
+	caller  source          // likewise: its peer, or whom a front names. Unlike the source, no ticket can claim it
 	wrapper Wrapper
 	stats   *counters
 	account *account

@@ -3,13 +3,13 @@
 package live
 
 import (
-	"bufio"
 	"context"
-	"io"
 	"net/http"
 	"strings"
 
 	"github.com/coder/websocket"
+
+	"tideline.example/driftwood/internal/platform/httpanswer"
 )
 
 // dialWebSocket returns the socket of a WebSocket that it opens on an HTTPS session.
@@ -32,8 +32,7 @@ func (e oneExchange) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := request.Write(e.conn); err != nil {
 		return nil, err
 	}
-	// We speak first inside the WebSocket, so the buffer swallows nothing.
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(e.conn.Conn, maxHeaderBytes)), request)
+	response, err := httpanswer.Read(e.conn.Conn, request)
 	if err != nil {
 		return nil, err
 	}
