@@ -121,19 +121,25 @@ func listen(socket string) (net.Listener, error) {
 	return net.Listen("unix", socket)
 }
 
-// sockets adds a place outside the folder, for one that is read-only, or on a stick that cannot
-// hold a socket.
+// sockets adds places outside the folder, for one that is read-only, or on a stick that cannot hold a socket.
+// The last is in memory, since a disk that has no inode left usually has the cache folder too.
 func sockets() []string {
-	cache, cacheErr := os.UserCacheDir()
-	dir, dirErr := os.Getwd()
-	if dirErr == nil {
-		dir, dirErr = filepath.EvalSymlinks(dir)
+	places := []string{Socket}
+	dir, err := os.Getwd()
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
 	}
-	if cacheErr != nil || dirErr != nil {
-		return []string{Socket}
+	if err != nil {
+		return places
 	}
 	sum := sha256.Sum256([]byte(dir))
-	return []string{Socket, filepath.Join(cache, "driftwood", fmt.Sprintf("%x.sock", sum[:8]))}
+	cache, _ := os.UserCacheDir() // empty if there is none
+	for _, outside := range []string{cache, os.Getenv("XDG_RUNTIME_DIR")} {
+		if outside != "" {
+			places = append(places, filepath.Join(outside, "driftwood", fmt.Sprintf("%x.sock", sum[:8])))
+		}
+	}
+	return places
 }
 
 func listenAnywhere() (net.Listener, error) {

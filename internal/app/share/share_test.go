@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -35,5 +37,26 @@ func TestADaemonOutwaitsASilentHolderAndACommandDoesNot(t *testing.T) {
 				t.Errorf("the daemon does not say why it waits: %q", &log)
 			}
 		})
+	}
+}
+
+func TestASocketIsServedThoughNeitherTheFolderNorTheCacheCanHoldOne(t *testing.T) {
+	t.Chdir(t.TempDir())
+	inMemory, err := os.MkdirTemp("", "run") // a socket's path must be short
+	if err = errors.Join(err, os.WriteFile(filepath.Dir(Socket), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(inMemory)
+	for _, name := range []string{"XDG_CACHE_HOME", "HOME", "LocalAppData"} {
+		t.Setenv(name, os.DevNull)
+	}
+	t.Setenv("XDG_RUNTIME_DIR", inMemory)
+	listener, err := listenAnywhere()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if socket := listener.Addr().String(); !strings.HasPrefix(socket, inMemory) {
+		t.Errorf("it listens at %s", socket)
 	}
 }

@@ -53,9 +53,28 @@ func (db *DB) bulkPath(file []byte) string {
 	return filepath.Join(db.BulkDir, hex.EncodeToString(file))
 }
 
+// rowsOf leaves every value in its row.
+func rowsOf(writes []kv.Write) []row {
+	rows := make([]row, len(writes), len(writes)+1)
+	for i, w := range writes {
+		rows[i] = row{key: w.Key, value: w.Value}
+	}
+	return rows
+}
+
+// fitInPages follows a file that could not be made for want of room. If the disk has bytes to spare, it lacks
+// inodes. The values then stay in their rows, since a commit that fails holds up every later one.
+func (db *DB) fitInPages(writes []kv.Write) bool {
+	need := int64(reserveSize)
+	for _, w := range writes {
+		need += 4 * int64(len(w.Value)) // a row and its spare, in the log and in the main file
+	}
+	return db.Disk.Free(db.dir()) >= need
+}
+
 // writeBulk turns writes, which are in order, into rows. It returns the files that it has made.
 func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][]byte, err error) {
-	rows = make([]row, len(writes), len(writes)+1)
+	rows = rowsOf(writes)
 	var groups [][]*row
 	var shared []*row
 	size := 0
@@ -66,7 +85,6 @@ func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][
 		shared, size = nil, 0
 	}
 	for i, w := range writes {
-		rows[i] = row{key: w.Key, value: w.Value}
 		switch {
 		case db.BulkDir == "" || len(w.Value) < leastBulk:
 		case len(w.Value) >= leastFile:

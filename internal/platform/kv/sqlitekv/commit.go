@@ -75,6 +75,10 @@ func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 		return err
 	}
 	rows, made, err := db.writeBulk(writes, leaving)
+	if durable.Full(err) && db.fitInPages(writes) {
+		db.removeBulk(made)
+		rows, made, err = rowsOf(writes), nil, nil
+	}
 	if err == nil {
 		err = db.commit(rows, leaving)
 	}

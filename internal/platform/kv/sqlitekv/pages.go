@@ -52,6 +52,7 @@ func (f *sealedFile) read(contents []byte, at int64) (age uint32, err error) {
 		}
 		var mended bool
 		if mended, err = f.open(contents, sealed, at); err != nil {
+			durable.DropCache(f.File) // which would only repeat them
 			continue
 		}
 		if mended {
