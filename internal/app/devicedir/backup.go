@@ -158,8 +158,10 @@ func ReadBackup(raw io.ReaderAt, size int64) (*Backup, error) {
 	return b, err
 }
 
-// WithBackup opens the backup at a path while use runs.
+// WithBackup opens the backup at a path while use runs. It reads the disk and not the system's cache, so that
+// whatever is found of a backup still holds after its stick has been pulled out.
 func WithBackup(path string, use func(*Backup) error) error {
+	durable.Uncache(path)
 	file, err := os.Open(path)
 	if err != nil {
 		return err

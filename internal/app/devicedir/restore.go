@@ -164,7 +164,9 @@ func (h *held) unpack(entry entry, dir string) error {
 	} else if err == nil {
 		err = fillBlanks(file, own)
 	}
-	return errors.Join(err, file.Sync(), file.Close())
+	err = errors.Join(err, file.Sync())
+	durable.DropCache(file) // the draft is checked next, and then takes the place of the folder's own mail
+	return errors.Join(err, file.Close())
 }
 
 // fillBlanks replaces the sectors of zeros that a backup has where it could not read a file.

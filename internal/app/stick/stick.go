@@ -31,12 +31,14 @@ func Swap(path string, exchange func(old io.Reader, next io.Writer) error) error
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}
 	defer os.Remove(draft.Name())
-	defer draft.Close()
-	next := bufio.NewWriter(draft)
-	if err := exchange(bufio.NewReader(old), next); err != nil {
-		return err
-	}
-	if err := errors.Join(next.Flush(), draft.Sync(), draft.Close(), old.Close()); err != nil {
+	err = durable.Fill(draft, func(file io.Writer) error {
+		next := bufio.NewWriter(file)
+		if err := exchange(bufio.NewReader(old), next); err != nil {
+			return err
+		}
+		return errors.Join(next.Flush(), old.Close())
+	})
+	if err != nil {
 		return err
 	}
 	return durable.Rename(draft.Name(), path)

@@ -9,7 +9,8 @@ import (
 	"path/filepath"
 )
 
-// WriteFile creates or replaces a file. After a crash it holds the old data or the new.
+// WriteFile creates or replaces a file. After a crash it holds the old data or the new, and the old stays
+// unless the disk gives the new back.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
@@ -38,7 +39,7 @@ func Rename(from, to string) error {
 // CreateFile writes a file that must not exist yet, such as a key. If it does, the error is
 // fs.ErrExist. A crash can leave the file incomplete, but never replaces another.
 func CreateFile(path string, data []byte, perm fs.FileMode) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, perm)
 	if err != nil {
 		return err
 	}
@@ -50,8 +51,10 @@ func CreateFile(path string, data []byte, perm fs.FileMode) error {
 }
 
 func fill(f *os.File, data []byte) error {
-	_, err := f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close())
+	return Fill(f, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
 }
 
 // MkdirAll creates a private directory and its missing parents.

@@ -99,8 +99,9 @@ func Exists(path string) error {
 	return fmt.Errorf("%s: %w, and a key is never overwritten", path, fs.ErrExist)
 }
 
-// Load opens a key file.
+// Load opens a key file as its disk has it, so that a check of a copy shows whether that copy will last.
 func Load(path string, kind Kind, passphrase Passphrase) (ed25519.PrivateKey, error) {
+	durable.Uncache(path)
 	file, err := cli.ReadFile(path, maxFile)
 	if err != nil {
 		return nil, err

@@ -62,10 +62,11 @@ func Write(dir, givenName string, contents io.Reader) (string, error) {
 		return "", err
 	}
 	var named string
-	if _, err = io.Copy(draft, contents); err == nil {
-		err = draft.Sync()
-	}
-	if err = errors.Join(err, draft.Close()); err == nil {
+	err = durable.Fill(draft, func(file io.Writer) error {
+		_, err := io.Copy(file, contents)
+		return err
+	})
+	if err == nil {
 		named, err = giveName(draft.Name(), Name(givenName))
 	}
 	os.Remove(draft.Name())
