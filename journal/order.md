@@ -36,7 +36,8 @@ A message that says it was written after a break still counts, since it follows 
 Two excuses remain in the checks. Each covers two runs that look the same to the recipient.
 
 **A needless `late`** (`lateByAClock` in the model). A letter that knows of no break is taken for the older one, if its time is lower. But its sender may be an old copy that has never found that out, and writes after a lost store whose clock was fast.
-Or such a copy gives its offline mail the time at which it reaches relays, so that the lost store's later message looks older. The model used to excuse any run with offline mail, and now only those that also have such a copy. Its other excuse, `lateNeedlessly`, is for a model that has dates and no times of writing. The model of places has those, and lacks the excuse.
+And a sender that knows of no break times its offline mail afterwards, by its clock's offset from the relays'. If that clock was set in between, the time can lie after that of a later message, which is `late` unless it names its predecessor as the tip.
+The model used to excuse any run with offline mail, and now only those that have such a copy or such a time. Its other excuse, `lateNeedlessly`, is for a model that has dates and no times of writing. The model of places has those, and lacks the excuse.
 
 **A late repeat inside a gap** (T7, `fillsUnprovenGap`). A restored phone is brought an old letter, and no relay that runs has an ack of it. In one run its lost store took the message, and the ack is on relays that are burned or down.
 In the other no store ever took it, and those relays never come back. To drop it, or to wait, loses saved mail in the second run. So it is shown, marked.

@@ -21,7 +21,7 @@ const (
 	timeBeatsGuess   rule = "after a guessed tip, a message must have been written since that was shown"
 )
 
-const lateByAClock fault = "limit: marked late though in order, by offline mail around an old copy that never finds out"
+const lateByAClock fault = "limit: marked late though in order, by offline mail that was timed afterwards, or by an old copy that never finds out"
 
 type timing uint8
 
@@ -89,6 +89,7 @@ type marking struct {
 	joinedOnGuess                   bool
 	offline                         bool // for the checker: some message was written so
 	unaware                         bool // likewise: some copy has never found out that it went back
+	timedLater                      bool // likewise: a letter gives the relays' time, and that is later than its writing offline
 	highest, highestTimed, joinedAt uint8
 	highestSure                     uint8
 }
@@ -201,6 +202,7 @@ func (p places) seal(s *marking, m, date uint8) {
 			l.names, l.follows = earlier, false
 		}
 	}
+	s.timedLater = s.timedLater || (l.timing == timed && d.backlog > 0 && l.written > 8*m+8)
 	s.notes[s.count] = l
 	s.count++
 }
@@ -257,7 +259,7 @@ func (p places) show(s *marking, l note) (f fault) {
 	case s.inTurn>>l.message != 0 && proved:
 		f = unmarked
 	case overtaken || !late:
-	case s.offline && s.unaware:
+	case s.timedLater || (s.offline && s.unaware):
 		f = lateByAClock
 	default:
 		f = falseLate
