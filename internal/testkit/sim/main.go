@@ -18,6 +18,16 @@ var (
 	frames    = flag.Bool("frames", false, "print what happens, and every frame")
 )
 
+// skipping is for a run under the race detector, which has nothing to find in one goroutine.
+var skipping = os.Getenv("SKIP_SIMULATIONS") != ""
+
+// MaySkip ends a test that starts a simulation, if SKIP_SIMULATIONS is set. New calls it. So must a test that adds up what its subtests find.
+func MaySkip(t *testing.T) {
+	if skipping {
+		t.Skip("SKIP_SIMULATIONS is set")
+	}
+}
+
 // Traced applies the flags -story and -frames.
 func Traced(config Config) Config {
 	if *story || *frames {
@@ -30,7 +40,7 @@ func Traced(config Config) Config {
 // runs fastest in a process of its own on one core. So when all the tests are asked for, each gets one.
 func Main(m *testing.M) {
 	flag.Parse()
-	narrowed := testing.CoverMode() != ""
+	narrowed := testing.CoverMode() != "" || skipping
 	var passOn []string
 	flag.Visit(func(f *flag.Flag) {
 		switch f.Name {
@@ -57,9 +67,10 @@ func eachInAProcess(flags []string) (passed bool) {
 	}
 	var failed atomic.Bool
 	var running sync.WaitGroup
-	slots := make(chan struct{}, min(runtime.GOMAXPROCS(0), 8))
+	slots := make(chan struct{}, runtime.GOMAXPROCS(0))
 	if flag.Lookup("workers") != nil {
-		flags = append(flags, fmt.Sprint("-workers=", cap(slots)))
+		const mostWorkers = 8 // for each of several storms that run at once
+		flags = append(flags, fmt.Sprint("-workers=", min(cap(slots), mostWorkers)))
 	}
 	for _, name := range names {
 		slots <- struct{}{}

@@ -79,6 +79,7 @@ type Network struct {
 
 // New starts a network and returns once its devices are connected.
 func New(t *testing.T, config Config) *Network {
+	MaySkip(t)
 	config.Life = cmp.Or(config.Life, rostertest.Life)
 	n := &Network{
 		World: world.New(config.Seed), Config: config, T: t, ledger: newLedger(),
