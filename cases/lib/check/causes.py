@@ -1,0 +1,133 @@
+"""check/promises.py, with a cause for every case that it excuses as a LIMIT. A case without one is BROKEN. It judges a record of rig/recovering.py."""
+from check.promises import *
+
+ACK_TIME = 1.5  # seconds in which a device on a sound link gets its ack to two relays
+
+
+class Traced(Findings):
+    def __init__(self, record):
+        super().__init__(record)
+        self.causes = defaultdict(list)
+        tracers = {"saved went back": self.requeued, "mail came late": self.late, "mail came again": self.again, "mail came to both": self.at_both, "a timed message": self.timed,
+                   "an unsure gap": self.unsure_gap, "received mail was lost": self.damage, "a restored folder went back": self.older_roster, "a restored folder or a copy": self.file_lacking,
+                   "a roll call's answer": self.answer, "delivered to a phone that was wiped": lambda _: "the wiped phone had acknowledged it",
+                   "a file whose sender went": lambda _: "it was never shown as saved", "a repeat whose first": lambda _: "nothing was sent", "mail of two running copies": self.between_copies}
+        for limit, cases in self.limits.items():
+            trace = next((tracer for start, tracer in tracers.items() if limit.startswith(start)), lambda _: None)
+            for case in cases:
+                (self.causes[limit, cause] if (cause := trace(case)) else self.broken[f"no cause found: {limit}"]).append(case)
+        self.recoveries(), self.saved_files(), self.marks()
+
+    def show(self, most):
+        super().show(most)
+        for (limit, cause), cases in sorted(self.causes.items()):
+            print(f"TRACED: {limit}: {len(cases)}: {cause}\n      {str(cases[0])[:400]}")
+
+    def recovered_by(self, life, pos):
+        """The call that brought a message. The rig may see one only long after it came, as when its device is then killed, so positions tell too."""
+        for e in [e for e in self.of["recover"] if e["life"] == life and (e["code"] != 200 or e["lines"][0].get("taken"))]:
+            starts = [s["inbox_pos"] for s in self.of["status"] if s["life"] == life and s["first"] and s["t0"] > e["t0"] and "inbox_pos" in s]
+            before, after = e.get("before"), e.get("after") or next(iter(starts), 0)
+            if e["t0"] <= self.came(life, pos) <= e["t"] + 2 or before is not None and before < pos <= after:
+                return e
+
+    def upset(self, who, first, last):
+        """Whether a machine was under a fault at some time in that span."""
+        faults = [f for f in self.of["fault"] if who(f["who"]) and f["what"] not in ("restore", "put-back", "replace", "copy", "destroy", "add-cell", "retire-cell")]
+        return any(f["what"] != "over" and f["t"] <= last and not any(g["who"] == f["who"] and g["what"] == "over" and f["t"] < g["t"] < first - 2 for g in faults) for f in faults)
+
+    def came(self, life, pos):
+        return min([e["t"] for e in self.of["came"] if (e["life"], e["pos"]) == (life, pos)] + [self.held[life][pos][0]])
+
+    def requeued(self, case):
+        key = case[2]
+        if not key:
+            return "it is a team's list, a roll call's note, or a text whose call got no answer"
+        return "it arrived" if self.got.get(key) else "its recipient acknowledged it" if "delivered" in self.shown[key] else None
+
+    def late(self, case):
+        key, life, pos, t, sender, states = case
+        if self.recovered_by(life, pos):
+            return "`recover` brought it"
+        if "cancelled" in states:
+            return "its backup was from before the cancel" if self.upset(sender.__eq__, states["cancelled"][0], self.buried.get(sender, NEVER)) else None
+        if any(sender in (e["life"], e["parent"]) for e in self.changed(self.name(sender), "copy")):
+            return "two copies of its sender wrote at once"
+        if sender in self.buried and states.get("saved", (0, None))[1] != sender:
+            return "its lost sender never saw it saved"
+        if sender in self.buried and self.changed(key[1], "replacement", after=states["saved"][0]):
+            return "it was saved for a lost phone, and a backup of its sender sealed it again"
+
+    def again(self, case):
+        key, first, pos = case[:3]
+        came, ended = self.came(first, pos), self.buried[first]
+        if ended - came < ACK_TIME:
+            return f"the first folder ended within {ACK_TIME} s of taking it"
+        if self.upset(first.__eq__, came, came + ACK_TIME):
+            return "the first folder was cut off, stopped or revoked as it took it"
+        read = {e["n"] for e in self.of["file"] + self.of["decline"] if (e["life"], e["pos"]) == (first, pos) and e["code"] in (200, 204) and e["t"] < ended - ACK_TIME}
+        if len(read) < len(self.requests[key[0]]["files"]):
+            return "the first folder had not fetched all its files"
+
+    def at_both(self, case):
+        return "both took it before either's ack was stored" if abs(case[3] - case[6]) < ACK_TIME or self.upset(lambda who: who in (case[1], case[4]), *sorted([case[3], case[6]])) else None
+
+    def between_copies(self, case):
+        return "two copies of its sender wrote at once, and it is marked" if self.held[case[0]][case[1]][1].get("order_unknown") else None
+
+    def timed(self, case):
+        return "its recipient had acknowledged it" if "delivered" in case[-1] else None if "saved" in case[-1] else "it was never saved, and its sender is gone"
+
+    def unsure_gap(self, e):
+        name, sender = self.name(e["life"]), e["it"]["from"]
+        born = self.lives[e["life"]]["t"]
+        for (tag, to), t in self.stored_by.items():
+            if to == name and self.name(self.requests[tag]["life"]) == sender and t < born and not any(a[2] < e["t"] - 1 for a in self.got.get((tag, to), [])):
+                return "mail that was written for the lost phone had not come by then"
+        return "one end had damage" if self.damaged(name) or self.damaged(sender) else "its sender was lost too, with notices under way" if len(self.by_name[sender]) > 1 or sender in self.buried else None
+
+    def damage(self, case):
+        life = case[0]["life"] if isinstance(case[0], dict) else case[0]
+        files = {e["file"].split("/")[0] for e in self.of["damaged"] if life not in self.lives or e["who"] in self.line(life)}
+        side = "the sender's own copy" if isinstance(case[0], dict) and case[0]["box"] == "outbox" else "acknowledged mail"
+        return files and f"damage to {', '.join(sorted(files))} took {side}"
+
+    def older_roster(self, case):
+        return "it was restored into an empty folder, and then caught up"
+
+    def file_lacking(self, case):
+        life, pos, key, n = case[:4]
+        return "another folder of that phone had fetched it" if self.had_file(key, n) else None
+
+    def had_file(self, key, n):
+        return any((e["tag"], self.name(e["life"]), e["n"], e["code"]) == (*key, n, 200) for e in self.of["file"]) or \
+            any(m.get("tag") == key[0] and m["attachments"][n]["state"] == "complete" for e in self.of["inbox"] if self.name(e["life"]) == key[1] for m in e["rows"])
+
+    def answer(self, case):
+        read = any(m["tag"] == case[-1]["tag"] for box in self.held.values() for _, m in box.values())
+        return "the caller's lost store had acknowledged it" if read or case[-1]["delivered"] < NEVER else None
+
+    def recoveries(self):
+        for key, arrivals in self.got.items():
+            if arrivals and (e := self.recovered_by(*arrivals[0][:2])) and self.first_try.get(key[0], NEVER) < self.lives[e["life"]]["t"]:
+                self.causes["mail would be lost without `recover`", f"the backup of the {'new phone' if '.new.' in e['backup'] else 'last moment'} opened it"].append((key, self.shown[key]))
+        for e in self.of["recover"]:
+            if e["t0"] > self.of["rest"][0]["t"] and (e["code"] != 200 or any(e["lines"][0].get(k) for k in ("unopened", "unconfirmed", "unsure"))):
+                self.broken["a recovery at rest left something"].append(e)
+
+    def saved_files(self):
+        """Each file of a saved message reaches some phone of its recipient."""
+        dropped = {(e["tag"], self.name(e["life"])) for e in self.of["delete"] if e["box"] == "inbox"}
+        for key, arrivals in list(self.got.items()):
+            q = self.requests[key[0]]
+            for n in range(len(q["files"])) if arrivals and "saved" in self.shown[key] and "delivered" not in self.shown[key] and key not in dropped and "expires_in" not in q["query"] else []:
+                if (*key, n) not in self.declined and not self.had_file(key, n):
+                    self.broken["ATT-2 a saved file reached no phone"].append((key, n, q["life"], self.shown[key], [a[:3] for a in arrivals]))
+
+    def marks(self):
+        for key, arrivals in self.got.items():
+            for life, pos, t, m in arrivals:
+                for mark, end in (("order_unknown", m["from"]), ("may_repeat", key[1])):
+                    self.counts[mark] += bool(m.get(mark))
+                    if m.get(mark) and len(self.by_name[end]) == 1 and not self.damaged(end):
+                        self.broken[f"{mark}, though that end never changed"].append((key, life, pos, t, m["from"]))
