@@ -266,3 +266,22 @@ It now requires that one to be kept, and one of 40 days to be dropped. Nobody el
 
 - `TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee` and `TestAnUpdateNamesNoRemovalThatItOnlyFetched` let such an update succeed in part. They now [require its refusal](bugs/a-team-command-did-less-than-it-was-asked.md), and the same list as before.
 - `TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsAskedAbout` required [the bug](bugs/a-late-removal-loses-to-an-appointment.md). Its successor requires the removal.
+
+## Scripts that were retired or deleted after 4.0.0
+
+These are retired, since [their whole subject is gone](old-programs.md). Commands now refuse a running program older than 4.0.0, which `TestNoCommandWorksThroughAProgramThatIsTooOld` shows.
+
+| Script | Its subject |
+| --- | --- |
+| `bug-ops-a-fetched-backup-is-overwritten-beside-3.0.0`, `bug-ops-backups-pile-up-beside-a-running-3.0.0`, `bug-ops-new-passphrase-keeps-the-key-beside-a-running-3.0.0`, `bug-ops-remind-fails-beside-a-running-3.0.0`, `bug-ops-upgrade-says-done-beside-a-running-3.0.0` | commands beside a running 3.0.0 |
+| `bug-ops-restart-lets-a-script-upgrade-early`, `bug-ops-upgrade-calls-relays-from-a-phone-with-only`, `bug-ops-packaged-service-ignores-the-cards-copy` | the change-over, and `upgrade --when-ready` |
+| `bug-mail-move-from-old-relays-saves-nothing` | a move from relays of 3.0.0 |
+| `bug-ops-old-mail-waits-for-relays-that-are-gone` | the wait for old acks |
+| `upgrade-under-load` | an upgrade from 3.0.0. `UPGRADE_FROM=DIR cases/load` does that from any release that this one talks to. |
+
+Another 171 were [deleted, since a Go test has their fault](quick-ci.md#the-cases). `load-and-check-3`, `load-and-trace`, `load-and-repeat` and `load-in-a-camp` are now `load`, with these changes:
+
+- The checker also takes a message for one that `recover` brought if its position lies between those before and after that call. Before, the rig had to see it within 2 s of the call.
+- The rig ends `inbox --follow` to upgrade a device, and now starts it again from its cursor. The check of what it printed is unchanged.
+- The causes that only a camp can give are accepted only in a run with a camp. So a run without one is judged as `load-and-repeat` judged it.
+- An order's file is read again at the end, like any other. A thread of the rig that fails, or a run without arrivals, fails the run.
