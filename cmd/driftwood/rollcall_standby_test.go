@@ -1,12 +1,10 @@
 package main
 
 import (
-	"encoding/json"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"tideline.example/driftwood/internal/app/localapi"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -23,8 +21,4 @@ func TestAStandbysStandDownFailsForThoseWhoWereAddedAfterItsBackup(t *testing.T)
 
 	standby.run(0, "restore", backup)
 	contains(t, standby.run(4, "rollcall", "close", id, "Stand down").remarks, "1 who are unknown")
-}
-
-func TestAPlainReminderHasNoFieldThatRelease3Refuses(t *testing.T) {
-	expect(t, string(dt.Must(json.Marshal(localapi.Question{Audience: localapi.Audience{Team: "north"}}))), `{"team":"north"}`)
 }

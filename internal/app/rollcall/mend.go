@@ -99,11 +99,8 @@ func (s *Set) newEra() era {
 	return era(binary.BigEndian.Uint32(drawn[:])) + 1
 }
 
-// isOfEra reports whether a person's note was written since the caller last lost answers. Release 3.0.0 keeps neither a census nor an era,
-// so its note counts once that phone is known to have been told.
-func (c *call) isOfEra(p *peer, n *note) bool {
-	return c.era == 0 || n.era == c.era || (n.census.count == 0 && p.inEra)
-}
+// isOfEra reports whether a person's note was written since the caller last lost answers.
+func (c *call) isOfEra(n *note) bool { return c.era == 0 || n.era == c.era }
 
 // WentBack implements endpoint.RollCalls. The lost store may have had later answers, so no answer is sure until it is
 // confirmed: a caller's by each device, and an answerer's own by her.
@@ -120,7 +117,7 @@ func (s *Set) WentBack() {
 		told := witnessesAmong(all)
 		for _, p := range all {
 			p.unsure, p.stored, p.witness = true, false, c.mine && slices.Contains(told, p)
-			if p.inEra = false; p.unplaced {
+			if p.unplaced {
 				c.unplaced++
 			}
 			s.savePeer(c, p)

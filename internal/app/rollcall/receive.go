@@ -162,7 +162,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	}
 	s.followCard(c, p)
 	inTurn := by == p.key && !m.Late
-	if c.uncounted && p.witness && inTurn && (n.replies || n.census.count == 0) { // release 3.0.0 has neither
+	if c.uncounted && p.witness && inTurn && n.replies {
 		defer s.placeByWitness(c) // once her own row is saved
 	}
 	if by == p.key {
@@ -197,7 +197,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 		}
 	}
 	switch counting := p.answers.counting(); {
-	case !c.isOfEra(p, n):
+	case !c.isOfEra(n):
 		if p.unsure = p.unsure || isNew; p.unsure && !n.overtaken {
 			s.oweSparingly(duty{c.id, p.name})
 		}
@@ -239,7 +239,6 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 		s.oweSparingly(duty{c.id, p.name})
 	case c.mine:
 		p.reached = p.reached || (!m.Cancelled && p.askedAt != 0 && pos >= p.askedAt)
-		p.inEra = p.inEra || (!m.Cancelled && n.era == c.era)
 		p.unclosed = p.unclosed || (m.Cancelled && n.kind == closeNote && pos == cmp.Or(p.closing, pos))
 		if n.kind == questionNote && pos == cmp.Or(p.first, p.askedAt) {
 			copies = p.endFirst(m.Cancelled)

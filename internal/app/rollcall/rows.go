@@ -133,7 +133,6 @@ type peer struct {
 	closing   uint64   // the position of the message that tells her of the end
 	unclosed  bool     // the user has cancelled that, so for her the call goes on
 	wordless  bool     // the user has then closed it for her with no text
-	inEra     bool     // a note of the call's present era has been delivered to her
 
 	// At an answerer:
 	deliveredAway bool       // her last answer was delivered while this device had no relay
@@ -168,7 +167,7 @@ func (p *peer) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Uint(&p.closing)
-		c.Flags(&p.unclosed, &p.inEra, &p.wordless, &p.deliveredAway)
+		c.Flags(&p.unclosed, new(bool), &p.wordless, &p.deliveredAway) // the second is of release 4.0.0
 	}
 }
 
