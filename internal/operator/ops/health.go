@@ -200,7 +200,7 @@ func (s *Survey) Undelivering() (warnings []string) {
 // LostStores names the relays that may lack saved mail, and says what to do.
 func (s *Survey) LostStores() (warnings []string) {
 	for _, relay := range s.Relays {
-		if relay.Up && !relay.SafeToDestroy && !relay.WrittenOff && !relay.excused() {
+		if relay.Up && !relay.SafeToDestroy && !relay.WrittenOff && !relay.Excused() {
 			warnings = append(warnings, relay.storeWarnings()...)
 		}
 	}

@@ -276,8 +276,8 @@ func (r RelayState) Gone() bool {
 	return r.Awaited && r.Err != nil && !r.SafeToDestroy && !r.WrittenOff
 }
 
-// excused reports a removed relay that was its cell's only fault, and without which the cell has settled.
-func (r RelayState) excused() bool { return r.Removed && !r.Awaited && r.Replaced }
+// Excused reports a removed relay that was its cell's only fault, and without which the cell has settled.
+func (r RelayState) Excused() bool { return r.Removed && !r.Awaited && r.Replaced }
 
 const keepItsDisk = "It has not handed over, so keep its disk, if you have it, while the roster lists it"
 
@@ -288,9 +288,9 @@ func (r RelayState) Fate() string {
 		return "safe to destroy"
 	case r.WrittenOff:
 		return "written off, so mail that only it held may be lost"
-	case r.excused() && !r.Up:
+	case r.Excused() && !r.Up:
 		return "does not answer, and is not waited for: its cell has settled without it. " + keepItsDisk
-	case r.excused():
+	case r.Excused():
 		return "is not waited for: its cell has settled without it. " + keepItsDisk
 	case !r.Awaited:
 		return "NOT safe to destroy yet: it has not handed over, and the rest of its cell has still to fill its replacement"

@@ -28,7 +28,8 @@ func Fill(file *os.File, write func(io.Writer) error) error {
 	if err == nil && !bytes.Equal(written.Sum(nil), kept.Sum(nil)) {
 		err = &fs.PathError{Op: "write", Path: file.Name(), Err: ErrNotKept}
 	}
-	return cmp.Or(err, file.Close())
+	closeErr := file.Close()
+	return cmp.Or(err, closeErr)
 }
 
 // Uncache has the next reads of a file come from its disk, also if another program has only just copied it there.
