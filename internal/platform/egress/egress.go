@@ -31,7 +31,7 @@ type Config struct {
 	Dial DialFunc
 	// Sockets replaces only the system's sockets and routes, for the lab. The dialer chooses addresses and limits as it does without it.
 	Sockets DialFunc
-	// Web replaces the dialer's own client of web servers, on a host that has no TCP.
+	// Web replaces the dialer's own client of web servers, on a host that has no TCP. Dial then reaches bridges too: see WebSocket.
 	Web http.RoundTripper
 	// Lookup replaces the system's name server, for tests.
 	Lookup LookupFunc

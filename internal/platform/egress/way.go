@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"sync/atomic"
 
@@ -89,6 +91,8 @@ func (w *way) dial(ctx context.Context, network, address string) (net.Conn, erro
 		return nil, errNoDatagrams
 	case w.entrance.Hostname() == "":
 		return nil, errWayName
+	case w.carrier.config.Web != nil:
+		return w.dialFramed(ctx, address)
 	case address == w.address(): // for the gate's own roster
 		conn, err := w.carrier.DialContext(ctx, network, address)
 		return conn, withoutAddress(err)
@@ -114,6 +118,34 @@ func (w *way) dial(ctx context.Context, network, address string) (net.Conn, erro
 		return nil, errWayBroken
 	}
 	return link, err
+}
+
+// WebSocket is the network that Config.Dial is given, with a wss URL for the address, on a host that has no TCP.
+const WebSocket = "websocket"
+
+// dialFramed leaves the bridge's name and certificate to the browser, which does not say why either has failed.
+func (w *way) dialFramed(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := w.carrier.config.Dial(ctx, WebSocket, gate.FramedURL(w.entrance, address))
+	if err != nil {
+		return nil, errWaySilent
+	}
+	if reached, wanted := ctx.Value(reachedKey{}).(func()); wanted {
+		reached()
+	}
+	link, err := gate.OpenFramed(ctx, socket)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, errWayBroken
+	}
+	return link, err
+}
+
+// hostsWeb returns the client for a URL on a host that has no TCP, or nil. Behind a way, that fetches only the gate's
+// own roster. A mirror is asked over a link, under TLS of our own, so that the gate cannot answer in its place.
+func (d *Dialer) hostsWeb(to *url.URL) http.RoundTripper {
+	if d.way != nil && to.Host == d.way.entrance.Host {
+		return d.way.carrier.config.Web
+	}
+	return d.config.Web
 }
 
 func withoutAddress(err error) error {

@@ -81,7 +81,7 @@ func (w *Web) HangUp() {
 
 // RoundTrip makes a request once more if it fails on a connection that was kept.
 func (w *Web) RoundTrip(request *http.Request) (*http.Response, error) {
-	if hosts := w.dialer.config.Web; hosts != nil {
+	if hosts := w.dialer.hostsWeb(request.URL); hosts != nil {
 		return hosts.RoundTrip(request)
 	}
 	w.findWays(request.Context(), request.URL)

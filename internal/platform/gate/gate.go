@@ -4,7 +4,7 @@
 //
 // Each bridge or borrower has an entrance with a secret path. A request for any other path is not found.
 // A WebSocket handshake that names a target opens a link (see Open). The bytes then flow as they are, since
-// web servers pass them on unread. Any other request at that path goes to a mirror of the roster.
+// web servers pass them on unread, or in frames for a browser. Any other request at that path goes to a mirror of the roster.
 package gate
 
 import (
@@ -102,10 +102,12 @@ func (g *Gate) answer(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case byOwner:
 		g.config.Owner.ServeHTTP(w, r)
-	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		g.connect(w, r, e)
-	default:
+	case !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		g.config.Mirror.ServeHTTP(w, r)
+	case r.URL.Query().Has(targetParameter):
+		g.connectFramed(w, r, e)
+	default:
+		g.connect(w, r, e)
 	}
 }
 
@@ -113,27 +115,10 @@ func (g *Gate) isShut(e Entrance) bool { return g.config.Shut != nil && g.config
 
 // connect dials before it answers, so that the caller can tell a dead relay from a dead bridge.
 func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {
-	target, toll := strings.ToLower(r.Header.Get(targetHeader)), g.config.Toll
-	if g.listed()[target] == unlisted {
-		w.WriteHeader(statusUnlisted)
-		return
-	}
-	l := g.admit(e, target)
+	l, far, status := g.reach(r.Context(), e, r.Header.Get(targetHeader))
 	if l == nil {
-		w.WriteHeader(statusBusy)
+		w.WriteHeader(status)
 		return
-	}
-	dialling, cancel := context.WithTimeout(l.ctx, dialTime)
-	defer cancel()
-	defer context.AfterFunc(r.Context(), cancel)()
-	far, err := g.config.Dial(dialling, "tcp", target)
-	if err != nil {
-		l.end()
-		w.WriteHeader(statusUnreachable)
-		return
-	}
-	if toll != nil {
-		far = toll.Meter(e, far)
 	}
 	near, err := upgrade(w, r)
 	if err != nil {
@@ -142,6 +127,29 @@ func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {
 		return
 	}
 	l.carry(near, far)
+}
+
+// reach dials a target for an entrance. The link is nil if the status is a refusal.
+func (g *Gate) reach(ctx context.Context, e Entrance, target string) (_ *link, far net.Conn, status int) {
+	if target = strings.ToLower(target); g.listed()[target] == unlisted {
+		return nil, nil, statusUnlisted
+	}
+	l := g.admit(e, target)
+	if l == nil {
+		return nil, nil, statusBusy
+	}
+	dialling, cancel := context.WithTimeout(l.ctx, dialTime)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	far, err := g.config.Dial(dialling, "tcp", target)
+	if err != nil {
+		l.end()
+		return nil, nil, statusUnreachable
+	}
+	if g.config.Toll != nil {
+		far = g.config.Toll.Meter(e, far)
+	}
+	return l, far, http.StatusSwitchingProtocols
 }
 
 // admit returns nil if the gate has no room for the link, or its toll refuses it.

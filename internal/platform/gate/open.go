@@ -29,8 +29,13 @@ const (
 // Open asks the gate behind a bridge or a lender for a link to target, which is HOST:PORT as the roster spells it.
 // conn leads to the URL's server, and has been through TLS. The caller speaks first on the link. If Open fails, it closes conn.
 func Open(ctx context.Context, conn net.Conn, entrance *url.URL, target string) (net.Conn, error) {
+	return await(ctx, conn, func() error { return askForLink(conn, entrance, target) })
+}
+
+// await returns conn if the gate's answer, which ask waits for, is a link. Otherwise it closes conn.
+func await(ctx context.Context, conn net.Conn, ask func() error) (net.Conn, error) {
 	stop := context.AfterFunc(ctx, func() { hangUp(conn) })
-	err := askForLink(conn, entrance, target)
+	err := ask()
 	if !stop() {
 		err = context.Cause(ctx)
 	}
@@ -59,7 +64,12 @@ func askForLink(conn net.Conn, entrance *url.URL, target string) error {
 	if err != nil {
 		return err
 	}
-	switch response.StatusCode {
+	return refusal(response.StatusCode)
+}
+
+// refusal is nil for the status that opens a link.
+func refusal(status int) error {
+	switch status {
 	case http.StatusSwitchingProtocols:
 		return nil
 	case statusUnlisted:
@@ -69,5 +79,5 @@ func askForLink(conn net.Conn, entrance *url.URL, target string) error {
 	case statusBusy:
 		return host.ErrGateBusy
 	}
-	return fmt.Errorf("no gate answers there (HTTP status %d)", response.StatusCode)
+	return fmt.Errorf("no gate answers there (HTTP status %d)", status)
 }
