@@ -4,7 +4,6 @@
 | --- | --- | --- |
 | `load-and-check-3`, seeds 58202, 4101 and 7101 | A saved file was not fetched, and a roll call's table was wrong. | [They did not recur](checks-of-teams-and-roll-calls.md), and their records are gone. |
 | An upgrade under load, seed 59302 | It timed out. | Not traced |
-| `load-and-check-3`, seed 510203 | A member who had been added again still showed `removed`, after her folder was put back. | [Six scripts did not repeat it](check-of-the-record-4.0.0.md#a-member-who-stayed-removed). |
 
 ## Leads that nobody has followed
 
@@ -12,7 +11,6 @@ Independent tests of 4.0.0 left these. Those that were only read may be no bugs.
 
 | Lead | Evidence |
 | --- | --- |
-| While both managers get mail without pause, a restored phone waited 100 s to post, where it had waited 60. | Seen twice |
+| While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
 | The 20 s wait for marks of cancels, and the 30 s wait for a third owner in `outbox/inquiry.go`, do not add up over short wakes. | Read. One try at the first did not show it. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
-| A camp's member with no link may vouch for an old list, and a new phone may take an accepted old list as its first. | Read |

@@ -178,3 +178,18 @@ func TestAManagerWhoResignedAsSheWasRemovedCanBeAppointedAgain(t *testing.T) {
 	w.settleDoubt(w.manager, w.awaitDoubt(w.manager), false)
 	w.awaitList(w.manager, w.a, w.b, w.c)
 }
+
+func TestADismissedManagersRemovalThatMissedACutHoldsOnHerPhoneUntilAManagerAnswers(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	away := w.Confine(w.a)
+	w.save(w.manager, team.Update{Demote: just(w.a)})
+	w.cutNow(w.manager)
+	w.Run(minute)
+	w.Must(w.update(w.a, team.Update{Remove: just(w.c)}))
+	away.Heal()
+	w.Never("her phone to list him again", spread, func() bool { return w.lists(w.a, w.c) })
+	w.awaitDoubt(w.a)
+	w.settleDoubt(w.manager, w.awaitDoubt(w.manager), false)
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	w.expectNoDoubts(w.a, w.manager)
+}

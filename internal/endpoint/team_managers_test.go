@@ -246,6 +246,7 @@ func (r *teamRun) update(d *sim.Device, u team.Update) error {
 }
 
 func eachTeamRun(t *testing.T, test func(*teamRun)) {
+	sim.MaySkip(t)
 	for i := range uint64(20) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			test(&teamRun{crew: startCrewOfTwoManagers(t), t: t, chance: rand.New(rand.NewPCG(*sim.FirstSeed, i)), seenOut: make(map[[2]int]bool)})
@@ -362,6 +363,15 @@ func (r *teamRun) settle(isWrong func() bool) {
 func (r *teamRun) answerDoubts(d *sim.Device) {
 	for range len(r.team(d).Doubts) {
 		if doubts := r.team(d).Doubts; doubts != nil {
+			// A manager is asked about what a cut has dropped. She lets nobody back in who was ever removed.
+			if r.hastens && doubts[0].ID == r.team(d).Version+1 {
+				bringsBack := slices.ContainsFunc(r.people, func(whom *sim.Device) bool {
+					isGiven := slices.Contains(slices.Concat(doubts[0].Added(), doubts[0].Appoint), whom.Identity.Name)
+					return isGiven && !r.includes(d, whom) && r.removed[slices.Index(r.people, whom)]
+				})
+				r.On(d, func() { d.Endpoint.Teams().Settle(r.id, doubts[0].ID, !bringsBack) })
+				continue
+			}
 			if !r.isWarranted(d, doubts[0]) {
 				r.t.Fatalf("%s has %+v, and asks its user what it could know", d, r.team(d))
 			}

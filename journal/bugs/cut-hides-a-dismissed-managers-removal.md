@@ -15,3 +15,6 @@ Her phone keeps it, and `missedRemoval` calls it sure without asking whether its
 **Fix.** Her own phone keeps the removal only as a doubt, and so does each manager to whom she sends it, even if she has been appointed again.
 
 **Test.** `TestALateRemovalByADismissedManagerIsOnlyAskedAbout`.
+
+**Later.** Her phone showed no doubt while she was no manager, and posted to that person again. The random test of cuts found it in 2 of its first 400 runs (seeds 62000013 and 62000016). Without a cut her list would have lacked him until a manager declined.
+It now does with one too, and shows her the doubt. `TestADismissedManagersRemovalThatMissedACutHoldsOnHerPhoneUntilAManagerAnswers`.

@@ -36,6 +36,9 @@ func (w *want) Code(c *wire.Coder) {
 // anyList is the version of a want that whatever list a member holds will meet.
 const anyList uint64 = math.MaxUint64
 
+// mayBeOld comes with a list in place of a question's number, if its sender has a doubt of that list herself. No question has it.
+const mayBeOld = 1
+
 // patience is the longest that the want waits before it is next asked for.
 func (w *want) patience() time.Duration {
 	if w.asked == 0 {
@@ -58,7 +61,7 @@ func (w *want) key() []byte {
 	return append(rows.NamePrefix(rows.WantTable, w.from), w.ref.String()...)
 }
 
-// WentBack follows a restore. Any list may be old by now, so the managers and a few members are asked.
+// WentBack follows a restore. Any list may be old by now.
 func (s *Set) WentBack() {
 	s.noteLoss(loss(s.nowMs()))
 	// News that comes later is of another copy that has run since. What the user did before that was not done by an old list.
@@ -70,16 +73,22 @@ func (s *Set) WentBack() {
 		if atStart && h.setUngreeted != 0 && h.open() && s.manages(h) { // her list is to stand, but not against what was added after it
 			s.publishOrLog(h, h.list, team.Update{}, h.setUngreeted)
 		}
-		h.unsure, h.question, h.setUngreeted, h.dismissedBlind = true, 0, 0, h.dismissedBlind || (atStart && h.hasDismissed)
-		s.store(h)
-		others := h.list.Others(s.self())
-		for i := range min(len(others), len(h.list.Managers)+hinters) {
-			if !h.list.Manages(others[i]) { // they come first
-				pick := i + int(s.env.Chance.Uint64N(uint64(len(others)-i)))
-				others[i], others[pick] = others[pick], others[i]
-			}
-			s.want(team.Ref{ID: h.ref.ID, Version: anyList}, others[i], time.Duration(i)*time.Millisecond)
+		h.setUngreeted, h.dismissedBlind = 0, h.dismissedBlind || (atStart && h.hasDismissed)
+		s.mistrust(h)
+	}
+}
+
+// mistrust holds posts back until one of the managers or of a few members has answered with the present list.
+func (s *Set) mistrust(h *held) {
+	h.unsure, h.question = true, 0
+	s.store(h)
+	others := h.list.Others(s.self())
+	for i := range min(len(others), len(h.list.Managers)+hinters) {
+		if !h.list.Manages(others[i]) { // they come first
+			pick := i + int(s.env.Chance.Uint64N(uint64(len(others)-i)))
+			others[i], others[pick] = others[pick], others[i]
 		}
+		s.want(team.Ref{ID: h.ref.ID, Version: anyList}, others[i], time.Duration(i)*time.Millisecond)
 	}
 }
 
@@ -189,7 +198,7 @@ func (s *Set) questionOf(h *held) uint64 {
 	if h.question == 0 {
 		var drawn [8]byte
 		s.env.Host.Random(drawn[:])
-		h.question = max(binary.BigEndian.Uint64(drawn[:]), 1)
+		h.question = max(binary.BigEndian.Uint64(drawn[:]), mayBeOld+1)
 		s.store(h)
 	}
 	return h.question
@@ -199,7 +208,7 @@ func (s *Set) questionOf(h *held) uint64 {
 // Only an answer to a question asked since then does. Any other list may have waited from before a removal that the lost store took.
 func (s *Set) hearWholeList(h *held, n *news) (ended bool) {
 	if n.question != 0 && n.question == h.question {
-		ended, h.unsure, h.forgetful = h.unsure || h.forgetful, false, false
+		ended, h.unsure, h.forgetful, h.hearsay = h.unsure || h.forgetful, false, false, false
 	} else if h.unsure && !s.isWanted(h.ref.ID, n.from) { // those who were asked first may all have left
 		s.want(team.Ref{ID: h.ref.ID, Version: anyList}, n.from, 0)
 	}

@@ -181,7 +181,10 @@ func (s *Set) Accept(typed string) (report.Team, error) {
 	case h.state == report.Removed:
 		return report.Team{}, report.ErrNotMember
 	}
-	h.unsure, h.forgetful = false, h.forgetful || h.unsure
+	if !h.hearsay || h.state != report.Invited {
+		h.unsure, h.forgetful = false, h.forgetful || h.unsure
+	}
+	h.hearsay = false
 	s.save(report.Accepted, h.list)
 	if !h.open() {
 		s.askGuides(h)

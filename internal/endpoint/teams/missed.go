@@ -120,24 +120,37 @@ func (s *Set) readmit(h *held, n *news) {
 	}
 }
 
-// missesInDoubt describes the others. Their id is not the list's version, which is that of its newcomers.
+// isAskedAbout reports whether the user is asked about a miss. One who is no manager is asked only about a removal that she had made as one.
+func (s *Set) isAskedAbout(h *held, m team.Miss) bool {
+	return !m.Sure && (s.manages(h) || (m.Verb == team.Remove && m.Signer == s.self()))
+}
+
+// missesInDoubt describes those. Their id is not the list's version, which is that of its newcomers.
 func (s *Set) missesInDoubt(h *held) (doubt report.Doubt, found bool) {
 	var edits []team.Edit
-	for _, m := range h.missed.that(false) {
-		edits, doubt.From = append(edits, m.Edit), m.Signer
+	for _, m := range h.missed {
+		if s.isAskedAbout(h, m) {
+			edits, doubt.From = append(edits, m.Edit), m.Signer
+		}
 	}
 	doubt.ID, doubt.Update = h.ref.Version+1, team.UpdateOf(edits)
-	return doubt, edits != nil && s.manages(h)
+	return doubt, edits != nil
 }
 
 func (s *Set) settleMisses(h *held, take bool) error {
-	if take {
+	switch {
+	case s.manages(h) && take:
 		return s.publish(h.list, h.list, team.Repeating(h.missed.that(false)), 0)
+	case s.manages(h):
+		if err := s.publish(h.list, h.list, h.list.Refusing(h.missed.that(false)), 0); err != nil {
+			return err
+		}
+	case take: // it holds on this device alone
+		for i, m := range h.missed {
+			h.missed[i].Sure = m.Sure || s.isAskedAbout(h, m)
+		}
 	}
-	if err := s.publish(h.list, h.list, h.list.Refusing(h.missed.that(false)), 0); err != nil {
-		return err
-	}
-	h.missed = h.missed.that(true)
+	h.missed = slices.DeleteFunc(h.missed, func(m team.Miss) bool { return s.isAskedAbout(h, m) })
 	s.store(h)
 	s.notify(h.ref.ID)
 	return nil

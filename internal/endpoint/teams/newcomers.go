@@ -195,5 +195,5 @@ func (s *Set) settleNewcomers(h *held, take bool) error {
 
 // audience lists those whom this device's posts reach.
 func (s *Set) audience(h *held) []string {
-	return slices.DeleteFunc(h.list.Others(s.self()), h.leavesOut)
+	return slices.DeleteFunc(h.list.Others(s.self()), func(name string) bool { return s.leavesOut(h, name) })
 }

@@ -105,6 +105,7 @@ func (n *news) row() []byte { return rows.PositionKey(rows.TeamNewsTable, n.numb
 type newsroom struct {
 	kept       []*news // by number; read by load
 	reviewing  bool
+	pouchAt    time.Duration // when relays' replies to a pouch last came, or zero
 	nextReview host.Alarm
 	restsUntil *recent.Map[string, time.Duration] // by sender
 	lookingUp  map[string]bool                    // by sender, each of whom has one look-up at a time
@@ -182,10 +183,15 @@ func (s *Set) awaitsOtherMail(question *news) bool {
 }
 
 // hasReadAllBefore reports whether a question's wait has ended because no mail is left, and not for lack of time or of a link.
+// With no link, only a pouch shows what the relays hold. A question from nearby does not come with that.
 func (s *Set) hasReadAllBefore(question *news) bool {
-	isUnread := question.patient && s.isManagedByAnother(s.get(question.ref.ID)) && s.reading.endedAt < question.cameAt
+	cameByPouch := !question.patient && s.pouchAt != 0 && question.cameAt < s.pouchAt+linkWait
+	isUnread := s.isManagedByAnother(s.get(question.ref.ID)) && s.reading.endedAt < question.cameAt && !cameByPouch
 	return !isUnread && !s.reading.cutShort && !s.hooks.Inbox().Holding
 }
+
+// TookPouch follows two relays' replies to a pouch.
+func (s *Set) TookPouch() { s.pouchAt = s.env.Now() }
 
 func (s *Set) keep(h *held, n *news) {
 	s.dropNews(func(old *news) bool {

@@ -122,7 +122,7 @@ func (s *Set) answer(h *held, to string) { s.answerQuestion(h, to, 0) }
 func (s *Set) answerQuestion(h *held, to string, question uint64) {
 	// A list ends nobody's doubt if only this device's user has accepted it, or if this device holds its own posts back for a removal.
 	if h.forgetful || s.hasPressingNews(h) {
-		question = 0
+		question = mayBeOld
 	}
 	share := mostSupplied / max(len(h.packed), 1)
 	// Two restored members would confirm each other's lists. And others take a manager's word, which she has not given to an invitation.

@@ -39,6 +39,7 @@ func (s *Set) judge(n *news) (work int) {
 		return work
 	}
 	fresh = slices.DeleteFunc(fresh, s.unproven(h))
+	isFirstLook, had := n.standing == unjudged, h.ref.Version
 	if n.standing == unjudged && team.IsCutVersion(h.ref.Version) && !s.isContested(h, n, fresh) {
 		s.noteLate(h, n, fresh)
 	}
@@ -62,11 +63,23 @@ func (s *Set) judge(n *news) (work int) {
 	default:
 		work += s.merge(h, n, fresh)
 	}
+	if isFirstLook && len(fresh) > 0 && h.ref.Version == had {
+		s.answerUndoneFarewell(h, n, batch.Changes)
+	}
 	s.mend(h)
 	if len(fresh) > 0 {
 		work += h.list.Work()
 	}
 	return work
+}
+
+// answerUndoneFarewell is for news that has not been taken. A member who shows a removal that has been undone needs the list,
+// whatever becomes of the other changes that her phone has kept.
+func (s *Set) answerUndoneFarewell(h *held, n *news, changes []*team.Change) {
+	removesHer := func(c *team.Change) bool { return c.Removes(n.from) }
+	if n.ref.Version == 0 && h.has(n.from) && slices.ContainsFunc(changes, removesHer) && h.list.KnowsRemovals(n.from, changes) {
+		s.answer(h, n.from)
+	}
 }
 
 // needsOf says what must be known before some changes are judged.
@@ -144,6 +157,10 @@ func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) 
 		sent := team.Merge(n.ref.ID, fresh...)
 		list := sent.With(slices.DeleteFunc(h.changes(), sent.HasDeclined)...)
 		s.join(h, n.from, list)
+		if joined := s.get(list.ID); joined.open() && n.question == mayBeOld {
+			joined.hearsay = true
+			s.mistrust(joined)
+		}
 		work = max(sent.Work(), list.Work())
 	}
 	if h.hasFarewell() && n.ref.Version != 0 {
@@ -181,10 +198,7 @@ func (s *Set) join(h *held, from string, list *team.List) {
 // isKnownTo reports whether a list takes account of the farewell that is held. One that does not is older, or its managers have yet to be shown that.
 func (h *held) isKnownTo(list *team.List, self string) bool {
 	farewell := h.changes()
-	if slices.ContainsFunc(farewell, func(c *team.Change) bool { return c.Removes(self) && !list.Knows(c) }) {
-		return false
-	}
-	return farewell == nil || list.Knows(farewell[0]) || team.IsCutVersion(list.Version)
+	return farewell == nil || (list.KnowsRemovals(self, farewell) && (list.Knows(farewell[0]) || team.IsCutVersion(list.Version)))
 }
 
 // trusts reports whether a new team needs no accepting: the user already deals with a manager of it, and it

@@ -70,6 +70,8 @@ type held struct {
 	question uint64
 	// forgetful marks such a list once the user has said so. It may lack members whom she had added.
 	forgetful bool
+	// hearsay marks an unsure first list, whose sender had said that it may be old. To accept the invitation says nothing about that.
+	hearsay bool
 	// setUngreeted is when the user set the list, in milliseconds, if that was before this run's relays could say that the folder has gone back.
 	setUngreeted uint64
 
@@ -85,7 +87,7 @@ func (h *held) Code(c *wire.Coder) {
 	wire.Int(c, &h.state, report.Removed)
 	c.Bytes(&h.packed)
 	if c.More() {
-		c.Flags(&h.unsure, &h.forgetful)
+		c.Flags(&h.unsure, &h.forgetful, &h.hearsay)
 	}
 	if c.More() {
 		name := func(name *string, c *wire.Coder) { c.Name(name) }
@@ -117,10 +119,11 @@ func (h *held) open() bool { return h.list.Changes != nil && h.state != report.R
 
 func (h *held) has(name string) bool { return h.open() && h.list.Has(name) }
 
-// leavesOut reports whether this device takes someone for out of the team, though the list has her.
-func (h *held) leavesOut(name string) bool {
+// leavesOut reports whether this device takes someone for out of the team, though the list has her. A removal that its own user
+// has made holds here until it is settled, as it would have without a cut.
+func (s *Set) leavesOut(h *held, name string) bool {
 	return slices.Contains(h.unwitnessed.shunned, name) || slices.ContainsFunc(h.missed, func(m team.Miss) bool {
-		return m.Sure && m.Verb == team.Remove && m.Name == name
+		return m.Verb == team.Remove && m.Name == name && (m.Sure || (m.Signer == s.self() && name != s.self()))
 	})
 }
 
@@ -130,8 +133,8 @@ func (s *Set) describe(h *held) report.Team {
 		t.Members, t.Managers, t.Announcements = h.list.Members, h.list.Managers, h.list.Announcements
 		t.AddedBy, t.Doubts = h.list.AddedBy(s.self()), s.describeDoubts(h)
 		if len(h.unwitnessed.shunned)+len(h.missed) > 0 {
-			t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m team.Member) bool { return h.leavesOut(m.Name) })
-			t.Managers = slices.DeleteFunc(slices.Clone(t.Managers), h.missed.that(true).removes)
+			t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m team.Member) bool { return s.leavesOut(h, m.Name) })
+			t.Managers = slices.DeleteFunc(slices.Clone(t.Managers), func(name string) bool { return h.missed.removes(name) && s.leavesOut(h, name) })
 		}
 	}
 	return t

@@ -162,6 +162,11 @@ func (l *List) Knows(c *Change) bool {
 	return l.base != nil && (l.account().has[c.Hash().tag()] || (!l.isSurelyUnseen(c) && c.Made < l.base.Made))
 }
 
+// KnowsRemovals is Knows for all those of some changes that remove someone.
+func (l *List) KnowsRemovals(name string, changes []*Change) bool {
+	return !slices.ContainsFunc(changes, func(c *Change) bool { return c.Removes(name) && !l.Knows(c) })
+}
+
 // answered returns the late removals of someone with which some changes have dealt. A removal that a user has chosen deals with none.
 func (l *List) answered(name string, changes ...int) (tags []Tag) {
 	for _, at := range changes {

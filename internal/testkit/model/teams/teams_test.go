@@ -7,7 +7,7 @@ import (
 )
 
 func check(t *testing.T, w World) {
-	result := w.Search(CameBack, NoEffect, Diverged, ThiefGave, ThiefTook)
+	result := w.Search(CameBack, NoEffect, Diverged, ThiefGave, ThiefTook, DeclineLost, CutHid, CutReadmits)
 	t.Logf("%+v: %d states", w, result.States)
 	if result.Fault != "" {
 		t.Error(result)
@@ -18,6 +18,12 @@ func TestNobodyComesBackAndMembersAgree(t *testing.T) {
 	check(t, World{Acts: 2, Restores: 1})
 	check(t, World{Acts: 1, Restores: 1, Theft: true})
 }
+
+func TestWhatManagersDeclineKeepsNobodyOut(t *testing.T) {
+	check(t, World{Acts: 2, Theft: true, Declines: true, OnlyChen: true})
+}
+
+func TestACutHidesNoRemoval(t *testing.T) { check(t, World{Acts: 2, Cuts: true, OnlyChen: true}) }
 
 func TestTheSearchReachesTheHardCases(t *testing.T) {
 	for fault, w := range map[search.Fault]World{CameBack: {Acts: 2, LatestWins: true}, Readded: {Acts: 2}, Leaderless: {Acts: 2}} {

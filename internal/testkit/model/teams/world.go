@@ -21,17 +21,21 @@ var (
 const (
 	devices  = 3 // Dara only gets added and removed
 	mostActs = 8
+	mostCuts = 1
 )
 
 // The promises, and two things that a search should be able to reach.
 const (
-	CameBack   search.Fault = "someone is back, though nobody who had seen her removal asked for that"
-	NoEffect   search.Fault = "a manager's change did not do what she asked"
-	Diverged   search.Fault = "two members disagree, and neither can tell the other anything"
-	ThiefGave  search.Fault = "a revoked key gave someone a right"
-	ThiefTook  search.Fault = "a revoked key took a right away, and no user was asked"
-	Readded    search.Fault = "someone who was removed is a member again"
-	Leaderless search.Fault = "managers have removed each other"
+	CameBack    search.Fault = "someone is back, though nobody who had seen her removal asked for that"
+	NoEffect    search.Fault = "a manager's change did not do what she asked"
+	Diverged    search.Fault = "two members disagree, and neither can tell the other anything"
+	ThiefGave   search.Fault = "a revoked key gave someone a right"
+	ThiefTook   search.Fault = "a revoked key took a right away, and no user was asked"
+	DeclineLost search.Fault = "someone is out, though managers have declined each removal of her"
+	CutHid      search.Fault = "a cut has dropped a manager's removal, and nobody will repeat it"
+	CutReadmits search.Fault = "a removed phone takes a cut list that has not seen its removal"
+	Readded     search.Fault = "someone who was removed is a member again"
+	Leaderless  search.Fault = "managers have removed each other"
 )
 
 type kind uint8
@@ -44,6 +48,8 @@ const (
 	demote
 	set // the members are to be just this one
 	undo
+	decline
+	cut // the list is restated, and its history is cut there
 )
 
 // acts is a set of them, by their places in a state's log.
@@ -54,7 +60,7 @@ type act struct {
 	kind      kind
 	by, whom  uint8
 	phone     uint8
-	saw, kept acts // kept is what an undo goes back to
+	saw, kept acts // kept is what an undo or a decline goes back to
 	stolen    bool
 }
 
@@ -67,12 +73,19 @@ type state struct {
 	has      [devices]acts
 	phone    [devices]uint8 // 1 once the first is revoked, and in a thief's hands
 	restores uint8
+	cuts     uint8
 }
 
 // A World bounds a search.
 type World struct {
 	Acts, Restores uint8
 	Theft          bool
+	// Declines has managers turn down what a thief takes away, where they otherwise confirm it.
+	Declines bool
+	// Cuts lets a manager cut the history. Nobody repeats what that drops, so only CutHid and CutReadmits mean anything then.
+	Cuts bool
+	// OnlyChen keeps a search small: managers only remove and appoint her.
+	OnlyChen bool
 	// LatestWins swaps the rule for that of release 2, to show that the search finds its fault.
 	LatestWins bool
 
@@ -128,9 +141,17 @@ func (w *World) changes(l log, i int) []*team.Change {
 		u.Add, u.Replace, cutoff = []team.Member{{Name: whom[0]}}, true, now
 	case undo:
 		u = seen.Undoing(w.list(l, a.kept))
+	case decline:
+		u = seen.Overturning(w.list(l, a.kept))
+	case cut:
+		return cutting(seen, cardOf(a.by, a.phone), now)
 	}
-	changes, _ := seen.Plan(u, &card.Card{Name: names[a.by], Serial: uint64(a.phone) + 1, Key: roster.Key{a.by, a.phone}}, now, cutoff)
+	changes, _ := seen.Plan(u, cardOf(a.by, a.phone), now, cutoff)
 	return changes
+}
+
+func cardOf(device, phone uint8) *card.Card {
+	return &card.Card{Name: names[device], Serial: uint64(phone) + 1, Key: roster.Key{device, phone}}
 }
 
 // do logs an act, and returns all that its author then has. It reports false if the act changes nothing.
@@ -154,8 +175,11 @@ func (w *World) hear(s state, to, from int, sent acts, mayAsk bool) state {
 	before, merged := w.list(s.log, s.has[to]), w.list(s.log, both)
 	verdict := before.Judge(merged, names[to], team.Source{Name: names[from]}, ended)
 	isThiefs := func(c *team.Change) bool { return s.log[c.Made-1].stolen && c.Gives() }
+	isStolen := func(c *team.Change) bool { return s.log[c.Made-1].stolen && c.Takes() }
 	switch {
 	case verdict != team.Doubt || !mayAsk || !before.Has(names[from]):
+	case w.Declines && before.Manages(names[to]) && merged.Manages(names[to]) && slices.ContainsFunc(merged.Beyond(before), isStolen):
+		s.has[to], _ = w.do(&s, act{kind: decline, by: uint8(to), phone: s.phone[to], saw: both, kept: s.has[to]})
 	case !slices.ContainsFunc(merged.Beyond(before), isThiefs):
 		verdict = team.Take
 	case before.Manages(names[to]) && merged.Manages(names[to]):
@@ -173,7 +197,13 @@ func (w *World) hear(s state, to, from int, sent acts, mayAsk bool) state {
 func (w *World) steps(s *state, next func(search.Step, *state, search.Fault)) {
 	for d := range devices {
 		for from := range devices {
-			next(search.Step{Format: "%d hears from %d", A: d, B: from}, new(w.hear(*s, d, from, s.has[from], true)), "")
+			next(search.Step{Format: "%d hears from %d", A: d, B: from}, new(w.hear(*s, d, from, s.has[from], true)), w.cutFault(s, d, from))
+		}
+		if w.Cuts && s.cuts < mostCuts && w.list(s.log, s.has[d]).Manages(names[d]) {
+			to := *s
+			to.cuts++
+			to.has[d], _ = w.do(&to, act{kind: cut, by: uint8(d), saw: s.has[d]})
+			next(search.Step{Format: "%d cuts the history, in act %d", A: d, B: int(s.count)}, &to, "")
 		}
 		for i := 0; i < int(s.count) && s.restores < w.Restores; i++ {
 			if to := *s; s.has[d].has(i) && !s.log[i].stolen {
@@ -187,6 +217,9 @@ func (w *World) steps(s *state, next func(search.Step, *state, search.Fault)) {
 		}
 		for k := add; k <= set && s.chosen < w.Acts; k++ {
 			for whom := range names {
+				if w.OnlyChen && (whom != 2 || (k != remove && k != appoint)) {
+					continue
+				}
 				w.choose(*s, act{kind: k, by: uint8(d), whom: uint8(whom), phone: s.phone[d], saw: s.has[d]}, next)
 			}
 		}
@@ -236,10 +269,33 @@ func (s *state) givenSince(known acts, since int, whom uint8, kinds ...kind) boo
 			return true
 		}
 	}
+	return since > 0 && s.declined(known, since)
+}
+
+// declined reports whether a manager has turned an act down.
+func (s *state) declined(known acts, doubted int) bool {
+	for i, a := range s.log {
+		if known.has(i) && a.kind == decline && a.saw.has(doubted) && !a.kept.has(doubted) {
+			return true
+		}
+	}
 	return false
 }
 
+// onlyDeclinedRemovals reports whether all that a device knows of is removals of Chen that managers have declined.
+func (s *state) onlyDeclinedRemovals(known acts) bool {
+	for i, a := range s.log {
+		if known.has(i) && a.kind != found && a.kind != decline && (a.kind != remove || a.whom != 2 || !s.declined(known, i)) {
+			return false
+		}
+	}
+	return true
+}
+
 func (w *World) test(s *state) (reached search.Fault) {
+	if w.Cuts {
+		return ""
+	}
 	for _, known := range s.has {
 		l := w.list(s.log, known)
 		for i, a := range s.log {
@@ -256,6 +312,9 @@ func (w *World) test(s *state) (reached search.Fault) {
 		}
 		if (l.Has(names[3]) && !s.givenSince(known, 0, 3, add, appoint, set)) || (l.Manages(names[2]) && !s.givenSince(known, 0, 2, appoint)) {
 			return ThiefGave
+		}
+		if !l.Has(names[2]) && s.onlyDeclinedRemovals(known) {
+			return DeclineLost
 		}
 		if len(l.Managers) == 0 {
 			reached = Leaderless
