@@ -61,12 +61,17 @@ func TestProgramsLinkNothingTheyShouldNot(t *testing.T) {
 		"./cmd/driftwood":       device,
 		"./device":              device,
 		"./mobile":              device,
+		"./web/device":          device,
 		"./cmd/driftwood-relay": {module + "/internal/operator/signer", module + "/internal/operator/desk", module + "/internal/endpoint"},
 		"./cmd/driftwood-ops":   {pebble, module + "/internal/operator/signer"},
 		"./cmd/driftwood-root":  {pebble, "net/http", "crypto/tls", module + "/internal/platform/live"},
 	} {
-		for _, system := range []string{"linux", "darwin", "windows"} {
-			for pkg := range strings.FieldsSeq(inCheckout(t, []string{"GOOS=" + system, "CGO_ENABLED=0"}, "go", "list", "-deps", program)) {
+		systems := []string{"GOOS=linux", "GOOS=darwin", "GOOS=windows"}
+		if program == "./web/device" {
+			systems = []string{"GOOS=js GOARCH=wasm"}
+		}
+		for _, system := range systems {
+			for pkg := range strings.FieldsSeq(inCheckout(t, append(strings.Fields(system), "CGO_ENABLED=0"), "go", "list", "-deps", program)) {
 				if slices.ContainsFunc(slices.Concat(everywhere, banned), func(tree string) bool { return strings.HasPrefix(pkg+"/", tree+"/") }) {
 					t.Errorf("on %s, %s links %s", system, program, pkg)
 				}

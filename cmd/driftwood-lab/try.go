@@ -13,9 +13,12 @@ import (
 
 	"tideline.example/driftwood/internal/lab/playground"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/web"
 )
 
-type tryCmd struct{}
+type tryCmd struct {
+	Web bool `help:"Also serve the web app, with an invitation to it. This needs a checkout, and Go."`
+}
 
 func (tryCmd) Help() string {
 	return "It runs the four programs that lie beside this one, or else builds them from the checkout that you are in.\n\n" +
@@ -30,7 +33,7 @@ const tryCommands = `Type one of these here:
   quit           stop, and delete everything; so does Ctrl-C
 `
 
-func (tryCmd) Run(ctx context.Context) error {
+func (c tryCmd) Run(ctx context.Context) error {
 	// Closing the terminal, or a pipe, must leave as little behind as Ctrl-C does.
 	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
 	defer stop()
@@ -45,27 +48,38 @@ func (tryCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = tryIn(ctx, dir)
+	err = c.tryIn(ctx, dir)
 	if ctx.Err() != nil {
 		err = nil
 	}
 	return errors.Join(err, os.RemoveAll(dir))
 }
 
-func tryIn(ctx context.Context, dir string) error {
+func (c tryCmd) tryIn(ctx context.Context, dir string) error {
 	programs, err := findPrograms(ctx, dir)
 	if err != nil {
 		return err
 	}
+	app := filepath.Join(dir, "app")
+	if c.Web {
+		cli.Remarkf("Building the web app.")
+		if err := web.Build(ctx, app); err != nil {
+			return fmt.Errorf("run this in a checkout of Driftwood: %w", err)
+		}
+	}
 	cli.Remarkf("Starting two cells of three relays, a spare and two devices, in %s", dir)
 	network := playground.New(dir, programs)
 	defer network.Close()
-	if err := network.Start(ctx); err != nil {
+	invitation, err := c.start(ctx, network, app)
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(cli.Stdout, "\nOpen these in a browser on this machine:\n\n")
 	for _, name := range []string{playground.Amina, playground.Chen} {
 		fmt.Fprintf(cli.Stdout, "  %-14s %s\n", name+"'s chat", network.Chats[name])
+	}
+	if c.Web {
+		fmt.Fprintf(cli.Stdout, "  %-14s %s\n", playground.Farah+"'s app", invitation)
 	}
 	fmt.Fprintf(cli.Stdout, "  the console    %s\n\n", network.Console)
 	fmt.Fprintf(cli.Stdout, tryCommands, network.Relays()[0])
@@ -87,6 +101,26 @@ func tryIn(ctx context.Context, dir string) error {
 			}
 		}
 	}
+}
+
+// start returns the link that invites a third person to the web app, if that was asked for.
+func (c tryCmd) start(ctx context.Context, network *playground.Network, app string) (invitation string, err error) {
+	if !c.Web {
+		return "", network.Start(ctx)
+	}
+	if err := network.OpenSite(); err != nil {
+		return "", err
+	}
+	if err := network.Start(ctx); err != nil {
+		return "", err
+	}
+	if err := network.Release(ctx, app); err != nil {
+		return "", err
+	}
+	if err := network.StartDesk(); err != nil {
+		return "", err
+	}
+	return network.Invite(ctx, playground.Farah, "--web")
 }
 
 // findPrograms returns the folder of the shipped programs. It builds any that it needs under scratch.

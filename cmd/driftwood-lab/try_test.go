@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"tideline.example/driftwood/internal/testkit/webtest"
 )
 
 // A trial is a run of "try", with a folder of its own for temporary files.
@@ -22,7 +24,7 @@ type trial struct {
 	scratch  string
 }
 
-func startTrial(t *testing.T, workingDir string) *trial {
+func startTrial(t *testing.T, workingDir string, flags ...string) *trial {
 	t.Helper()
 	// The name of t.TempDir is too long for a device's socket.
 	scratch, err := os.MkdirTemp("", "")
@@ -30,7 +32,7 @@ func startTrial(t *testing.T, workingDir string) *trial {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(scratch) })
-	c := prepare(t, "try")
+	c := prepare(t, append([]string{"try"}, flags...)...)
 	c.Dir, c.Env = workingDir, append(c.Env, "TMPDIR="+scratch, "DRIFTWOOD_PASSPHRASE_FILE=/of/the/real/device")
 	keyboard, err := c.StdinPipe()
 	if err != nil {
@@ -119,6 +121,19 @@ func TestTryKeepsAChatGoingThroughBurns(t *testing.T) {
 	tr.awaitRemark(t, `no relay is called "nobody"`)
 	eventually(t, "the console showed the second spare in its seat", func() bool { return strings.Contains(ask(t, "GET", console, ""), "spare-2") })
 
+	fmt.Fprintln(tr.keyboard, "quit")
+	tr.endsAndLeavesNothing(t, 0)
+}
+
+func TestTryInvitesABrowserToTheWebApp(t *testing.T) {
+	t.Parallel()
+	browser, tr := webtest.Chromium(t), startTrial(t, ".", "--web")
+	links := tr.await(t, `amina's chat +(\S+)[^$]*farah's app +(\S+)\n`)
+	phone := browser.Tab().Join(links[2])
+	fmt.Fprintln(tr.keyboard, "burn")
+	tr.await(t, "has taken over")
+	ask(t, "POST", links[1]+"v1/send?to=farah&wait=delivered", "Welcome")
+	phone.Shows("#conversations", "Welcome")
 	fmt.Fprintln(tr.keyboard, "quit")
 	tr.endsAndLeavesNothing(t, 0)
 }

@@ -5,6 +5,7 @@ package playground
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -24,6 +25,7 @@ const (
 type Network struct {
 	Chats   map[string]string // each person's link
 	Console string
+	Site    string // the web app's, if it has one
 
 	dir, programs string
 	fingerprint   string
@@ -32,6 +34,7 @@ type Network struct {
 	spare         *relay
 	sparesMade    int
 	version       int // of the newest roster that was signed
+	webServer     *http.Server
 }
 
 // New prepares a network that keeps all its files in dir. The path of the programs must be absolute.
@@ -39,15 +42,20 @@ func New(dir, programs string) *Network {
 	return &Network{Chats: map[string]string{}, dir: dir, programs: programs, version: 1}
 }
 
-// Start returns once the pages can be opened, and a first message has been delivered.
-func (n *Network) Start(ctx context.Context) (err error) {
+// StartRelays starts the network without its devices and its console.
+func (n *Network) StartRelays(ctx context.Context) error {
 	if err := os.Mkdir(n.path("logs"), 0o700); err != nil {
 		return err
 	}
 	if err := n.signFirstRoster(ctx); err != nil {
 		return err
 	}
-	if err := n.startRelays(ctx); err != nil {
+	return n.startRelays(ctx)
+}
+
+// Start returns once the pages can be opened, and a first message has been delivered.
+func (n *Network) Start(ctx context.Context) (err error) {
+	if err := n.StartRelays(ctx); err != nil {
 		return err
 	}
 	for _, name := range []string{Amina, Chen} {
@@ -65,6 +73,7 @@ func (n *Network) Start(ctx context.Context) (err error) {
 
 // Close ends every process, and waits until they are gone.
 func (n *Network) Close() {
+	n.CloseSite()
 	for _, process := range n.started {
 		process.Kill()
 	}
@@ -73,6 +82,11 @@ func (n *Network) Close() {
 // Status is what the operator's command of that name prints.
 func (n *Network) Status(ctx context.Context) (string, error) {
 	return n.run(ctx, "driftwood-ops status --dir desk --roster "+n.roster())
+}
+
+// Operate runs one of the desk's commands that sign, such as "revoke amina", and returns what it printed.
+func (n *Network) Operate(ctx context.Context, command string) (string, error) {
+	return n.run(ctx, "driftwood-ops "+command+" --dir desk --roster "+n.roster()+unlocked)
 }
 
 func (n *Network) signFirstRoster(ctx context.Context) error {
@@ -92,6 +106,9 @@ func (n *Network) signFirstRoster(ctx context.Context) error {
 		return err
 	}
 	plan := fmt.Sprintf("enrollers = [%q]\n", enroller)
+	if n.Site != "" {
+		plan += fmt.Sprintf("site = %q\n", n.Site)
+	}
 	for _, cell := range []string{"c01", "c02"} {
 		plan += fmt.Sprintf("[[cell]]\nname = %q\n", cell)
 		for _, seat := range []string{"-a", "-b", "-c"} {
@@ -110,13 +127,18 @@ func (n *Network) signFirstRoster(ctx context.Context) error {
 	return err
 }
 
-// startDevice enrols a person, and returns the link to her chat page.
-func (n *Network) startDevice(ctx context.Context, name string) (string, error) {
+// Enrol returns the folder of a person's new device.
+func (n *Network) Enrol(ctx context.Context, name string) (string, error) {
 	_, err := n.run(ctx,
 		fmt.Sprintf("driftwood init --dir %[1]s --name %[1]s --out %[1]s.request", name),
 		fmt.Sprintf("driftwood-ops enrol --dir desk --roster v1.roster --out passes %s.request%s", name, unlocked),
 		fmt.Sprintf("driftwood join --dir %[1]s passes/%[1]s.pass --root %s", name, n.fingerprint))
-	if err != nil {
+	return n.path(name), err
+}
+
+// startDevice enrols a person, and returns the link to her chat page.
+func (n *Network) startDevice(ctx context.Context, name string) (string, error) {
+	if _, err := n.Enrol(ctx, name); err != nil {
 		return "", err
 	}
 	return n.startPage(ctx, "driftwood run --chat --dir "+name)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sort"
 	"syscall"
 )
 
@@ -11,6 +12,10 @@ const (
 	chunkSize = 16 << 10
 	// So many free chunks stay at the volume's end, so that it does not shrink and grow at every commit.
 	slack = 64
+	// Room makes sure of at least half as many chunks, which is more than one commit of a device takes.
+	lookAhead = 2048
+	// Room leaves out so many, since its callers count in bytes and each file that they change takes whole chunks.
+	rounding = 4
 
 	errFull = syscall.ENOSPC
 )
@@ -102,6 +107,7 @@ func (v *Volume) haveFree(count int) error {
 		return v.failure
 	}
 	if err := v.medium.Truncate(int64(len(s.held)+lacking) * chunkSize); err != nil {
+		v.granted = 0
 		return err
 	}
 	for range lacking {
@@ -129,11 +135,24 @@ func (v *Volume) take(count int) ([]int, error) {
 	return taken, nil
 }
 
-// Spare is how many more bytes the files can have before the medium must grow.
-func (v *Volume) Spare() int64 {
+// Room says how many more bytes the files can certainly have, and whether the medium has refused more. It finds that out
+// by growing for a moment, since a browser overstates its quota.
+func (v *Volume) Room() (bytes int64, limited bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return int64(max(len(v.space.free)+v.space.dropped-v.reserve(), 0)) * chunkSize
+	size := len(v.space.held)
+	ahead := v.granted - size
+	if ahead < lookAhead/2 {
+		refuses := func(more int) bool { return v.medium.Truncate(int64(size+more)*chunkSize) != nil }
+		if ahead = lookAhead; refuses(ahead) {
+			ahead = sort.Search(lookAhead-1, func(more int) bool { return refuses(more + 1) })
+		}
+		v.medium.Truncate(int64(size) * chunkSize) // if this fails, the rest is free at the next mount
+		if limited = ahead < lookAhead; !limited { // a limit is not kept, since the user may make room at any time
+			v.granted = size + ahead
+		}
+	}
+	return int64(max(ahead+len(v.space.free)+v.space.dropped-v.reserve()-rounding, 0)) * chunkSize, limited
 }
 
 // Scrub zeroes what a crash has left outside the files. It calls pause after each chunk that it reads,

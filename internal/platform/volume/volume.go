@@ -42,6 +42,7 @@ type Volume struct {
 	lastID   uint64
 
 	space   space
+	granted int  // chunks that the medium has been allowed
 	stored  head // the one on disk
 	changed bool // the table on disk is out of date
 	written bool // since the last flush

@@ -77,10 +77,25 @@ func TestAFullVolumeRefusesWholeWritesAndCanAlwaysDelete(t *testing.T) {
 		for i := 1; i < 10; i++ {
 			must(t, v.Remove(name(i), false))
 		}
-		if v.Spare() < int64(len(secret)) {
-			t.Fatalf("only %d bytes are spare", v.Spare())
-		}
 		must(t, errors.Join(put(v, "/new", secret), v.Sync()))
+	}
+}
+
+func TestTheRoomThatIsPromisedIsThere(t *testing.T) {
+	m := new(shakyMedium)
+	v := mount(t, m)
+	for i, quota := range []int64{20, 300, 301, 1000} {
+		m.quota = quota * chunkSize
+		room, limited := v.Room()
+		if unused := m.quota - int64(len(m.data)); !limited || room < unused-int64(v.reserve()+rounding)*chunkSize {
+			t.Fatalf("with %d bytes left, the room is %d, and limited is %v", unused, room, limited)
+		}
+		must(t, errors.Join(put(v, fmt.Sprint(i), make([]byte, room)), v.Sync()))
+	}
+	m.quota = 0
+	size := len(m.data)
+	if _, limited := v.Room(); limited || len(m.data) != size {
+		t.Errorf("with no quota, limited is %v, and the volume has grown by %d", limited, len(m.data)-size)
 	}
 }
 

@@ -24,11 +24,12 @@ export function setLanguage(tag) {
 
 /**
  * Translates a sentence of the device's, or leaves it in English. In a translation, {n} stands for its first number.
+ * One whose English ends at the first colon stands for every sentence that starts so.
  * @param {string} sentence
  */
 export function fromDevice(sentence) {
   const [n] = sentence.match(/\d+/) ?? [""];
-  return words.device[sentence] ?? words.device[sentence.replace(/\d+/, "{n}")]?.replace("{n}", n) ?? sentence;
+  return words.device[sentence] ?? words.device[sentence.replace(/\d+/, "{n}")]?.replace("{n}", n) ?? words.device[sentence.replace(/:.*/s, ":")] ?? sentence;
 }
 
 /** @param {unknown} error */

@@ -1,0 +1,95 @@
+// The web app: starts the device in a worker, has it opened, and then shows the chat page.
+
+import { watchAbsence } from "./absence.js";
+import { Refusal, post } from "./api.js";
+import { button, element } from "./dom.js";
+import { showEnd } from "./endings.js";
+import { Engine } from "./engine.js";
+import { untilOpen } from "./entering.js";
+import { host } from "./host.js";
+import { hostChatPage } from "./hosting.js";
+import { dropInvitation, takeLink } from "./invitations.js";
+import { forgetDevice, hadDevice, noteDevice, noteVolume, removeVolume } from "./keeping.js";
+import * as life from "./life.js";
+import { sleep } from "./pace.js";
+import { phrases } from "./phrases.js";
+import { runningRelease } from "./release.js";
+import { show } from "./screen.js";
+import { confirmSheet, toast } from "./sheet.js";
+import { showElsewhere, takeTurn } from "./tabs.js";
+import { Updates } from "./updates.js";
+
+/** @import {Ending} from "./endings.js" */
+
+/** @type {Engine | undefined} */
+let engine;
+/** @type {(() => void) | undefined} set while the device is open */
+let stopWatching;
+
+function stop() {
+  engine?.stop();
+  stopWatching?.();
+}
+
+/**
+ * @param {Ending} ending
+ * @param {string} cause
+ */
+function end(ending, cause) {
+  stop();
+  if (ending === "wiped") forgetDevice();
+  if (ending !== "damaged") return showEnd(ending, ending === "wiped" ? "" : cause);
+  const erase = () => removeVolume().then(() => location.replace("/"));
+  showEnd(ending, cause, button(phrases.erase, () => confirmSheet(phrases.erase, phrases.eraseNote, erase), "solid danger"));
+}
+
+/** Lets the device write what is pending, though it would lose nothing that it has confirmed. */
+async function stopGently() {
+  const longestMs = 5000;
+  await Promise.race([life.close().catch(() => {}), sleep(longestMs)]);
+  stop();
+}
+
+/** @param {Event} event */
+function followLink(event) {
+  if (!takeLink()) return;
+  event.stopImmediatePropagation(); // the chat page would take it for a conversation
+  if (!stopWatching) return location.reload();
+  dropInvitation();
+  toast(phrases.hasDevice);
+}
+
+export async function run() {
+  takeLink();
+  addEventListener("hashchange", followLink);
+  // A page that the browser keeps for its back button must keep neither the device nor its file.
+  addEventListener("pagehide", stop);
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+
+  // The tab that has just installed the app is mostly still open, and has nothing to lose.
+  await takeTurn(!hadDevice(), () => {
+    stop();
+    showElsewhere();
+  });
+  show("starting", { title: "Driftwood" }, element("progress", { ariaLabel: phrases.opening }));
+  const started = (engine = new Engine(end));
+  host.fetch = (url, init) => started.fetch(url, init);
+  const release = runningRelease().catch(() => 0);
+  noteVolume((await started.ready).isNew);
+  await untilOpen();
+
+  noteDevice(true);
+  stopWatching = watchAbsence();
+  life.awaitEnd().catch((error) => {
+    const code = error instanceof Refusal && error.code;
+    if (code !== "stopped") end(code === "wiped" ? "wiped" : "failed", error.message);
+  });
+  const moved = () => document.hidden || post("v1/network-changed").catch(() => {});
+  addEventListener("online", moved);
+  document.addEventListener("resume", moved);
+
+  const updates = new Updates(stopGently);
+  hostChatPage(updates, await release);
+  await import("./chat.js");
+  updates.watch();
+}

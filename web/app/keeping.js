@@ -1,0 +1,60 @@
+// Whether the browser will keep the device's files, and whether it has lost them.
+
+import { findVolume } from "./files.js";
+import { sleep } from "./pace.js";
+
+/**
+ * A new file's name reaches the disk only when the system writes back by itself, which no call can hasten or show.
+ * Linux and Android take up to 35 s. Until then a power cut would lose the whole volume, with all that it had confirmed.
+ */
+const settleMs = 60_000;
+const madeKey = "volume-made";
+
+/** @param {boolean} isNew */
+export function noteVolume(isNew) {
+  if (isNew || !localStorage.getItem(madeKey)) localStorage.setItem(madeKey, String(Date.now()));
+}
+
+/** @param {(seconds: number) => void} waiting is told how long is left */
+export async function untilVolumeIsDurable(waiting) {
+  for (;;) {
+    const age = Date.now() - Number(localStorage.getItem(madeKey) ?? Infinity);
+    if (age >= settleMs) return;
+    if (age < 0) noteVolume(true); // the clock was set back
+    waiting(Math.ceil((settleMs - Math.max(age, 0)) / 1000));
+    await sleep(250);
+  }
+}
+
+export const standalone = matchMedia("(display-mode: standalone)");
+
+/** A browser clears other sites' files when it likes, and a private window's are only in memory. That can be neither installed nor kept. */
+export const isKept = async () => standalone.matches || (await navigator.storage.persisted?.()) === true;
+
+// An eviction takes all of a site's storage but its cookies. Those are shared between ports.
+const mark = `device${location.port}=1`;
+
+/** Reports whether a device has joined in this browser, and was not erased on purpose. */
+export const hadDevice = () => document.cookie.split("; ").includes(mark);
+
+/** @param {boolean} present */
+export function noteDevice(present) {
+  document.cookie = `${mark}; path=/; max-age=${present ? 34_560_000 : 0}; samesite=strict`;
+}
+
+/** Forgets all but the language, so that nothing says that a device was here, or when. */
+export function forgetDevice() {
+  const made = localStorage.getItem(madeKey);
+  noteDevice(false);
+  localStorage.clear();
+  sessionStorage.clear();
+  if (made) localStorage.setItem(madeKey, made);
+}
+
+/** Is for a volume that the device cannot open. */
+export async function removeVolume() {
+  const folder = await navigator.storage.getDirectory();
+  const file = await findVolume(folder);
+  if (file) await folder.removeEntry(file.name);
+  forgetDevice();
+}

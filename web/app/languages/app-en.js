@@ -1,0 +1,127 @@
+// Every word of the app's own screens. The chat page's are in en.js.
+
+/** @typedef {{title: string, why: string, advice: string[], again: string}} EndingWords */
+
+export default {
+  welcome: "Welcome to Driftwood",
+  welcomeNote: "Scan your invitation's QR code with the camera, or paste the invitation here.",
+  pasteInvitation: "Invitation",
+  next: "Continue",
+  haveInvitation: "I have a new invitation",
+  otherInvitation: "Use another invitation",
+  hasDevice: "This app has joined already, so the invitation was not used.",
+
+  installTitle: "Install Driftwood",
+  installWhy: "Your messages are kept only on this device, and the browser may erase them unless the app is installed.",
+  install: "Install",
+  installByMenu: ["Open the browser's menu.", "Choose “Install app” or “Add to Home screen”.", "Open Driftwood from the home screen."],
+  installInSafari: ["Tap Share, and then “Add to Home Screen”.", "Open Driftwood from the home screen.", "Paste your invitation there."],
+  copyInvitation: "Copy the invitation",
+  keepHere: "Keep it in this browser instead",
+  tryHere: "Try it without installing",
+  notKept: "This browser will not promise to keep your messages. Install the app, and do not use a private window.",
+  installed: "Driftwood is installed",
+  openInstalled: "Open it from your home screen to go on.",
+
+  joinAs: "Join as {name}",
+  choosePassphrase: "Choose a passphrase of a few words. You type it each time the app starts, and nobody can recover it.",
+  samePassphrase: "Joining was not finished. Type the passphrase that you chose then.",
+  passphraseAgain: "Passphrase again",
+  shortPassphrase: "Use at least {n} characters.",
+  passphrasesDiffer: "The two passphrases differ.",
+  fingerprint: "Your network's fingerprint",
+  join: "Join",
+  settling: "Preparing this device's storage: {n} s",
+  joining: "Joining. Keep the app open.",
+  startAgain: "Erase and start again",
+  startAgainNote: "This erases the keys that were made for joining. If the invitation was spent on them, you will need a new one.",
+
+  lockedNote: "Nothing arrives until you unlock it.",
+  opening: "Opening…",
+  cannotOpen: "Cannot unlock it?",
+  cannotOpenNote: "Nobody can recover a lost passphrase. Erase this device, and then restore a backup or ask your operator for a new invitation.",
+  erase: "Erase this device",
+  eraseNote: "This erases all messages here, also those that have not left, and this device's keys. It cannot be undone.",
+
+  backup: "Backup",
+  backupWhy: "With a backup, you keep your name and messages if this device is lost.",
+  backUp: "Make a backup",
+  backupNote: "The backup opens with your present passphrase. Keep a copy somewhere other than this device.",
+  makingBackup: "Making the backup",
+  saveBackup: "Save the backup",
+  restore: "Restore a backup",
+  restoreNote: "The device that made the backup must never be used again. Messages that came after the backup may be missing.",
+  chooseBackup: "Choose the backup's file",
+  needsBackup: "Choose the backup's file first.",
+  backupsPassphrase: "The backup's passphrase",
+  restoreIt: "Restore",
+  restoring: "Restoring. Keep the app open.",
+
+  release: "App version",
+  lookForUpdate: "Check for an update",
+  lookingForUpdate: "Checking for an update…",
+  updateReady: "An update is ready.",
+  upToDate: "The app is up to date.",
+  noUpdate: "No update could be fetched. Messages are not affected.",
+  updateRefused: "The app's site offers an update that your network did not sign, so it was refused. Tell your operator.",
+  restart: "Restart",
+  finishFirst: "First send or remove what you are writing.",
+
+  wasClosed: "Driftwood has not run since {when}, so you may have missed a roll call. Messages that waited for you arrive once it is connected.",
+  diskFull: "This device is full, so nothing is sent or received. Delete some messages here, or some photos, videos or apps. Do not clear the browser's data.",
+  useHere: "Use it here",
+  repair: "Download the app again",
+  didNotWork: "That did not work. Try again, and if it still fails, show your operator the details.",
+  forOperator: "Details for your operator",
+
+  /** @satisfies {Record<string, EndingWords>} */
+  endings: {
+    elsewhere: { title: "Driftwood is open in another window", why: "It runs in one window at a time.", advice: /** @type {string[]} */ ([]), again: "" },
+    held: { title: "Another window still has Driftwood", why: "Close the app's other windows and tabs.", advice: /** @type {string[]} */ ([]), again: "Try again" },
+    unfit: {
+      title: "This browser cannot run Driftwood",
+      why: "It lacks something that is needed to keep your messages safely.",
+      advice: ["Use an up-to-date Chrome, Firefox or Safari.", "Do not use a private window, or a browser inside another app.", "On an iPhone in Lockdown Mode, exclude this site."],
+      again: "",
+    },
+    evicted: {
+      title: "Driftwood's data was erased",
+      why: "The browser has removed this device's keys and messages. Nothing is sent or received, and a roll call cannot reach you.",
+      advice: ["Tell your operator now, by another way.", "Free some space on this device.", "Restore a backup, or ask for a new invitation. New messages wait for you meanwhile."],
+      again: "Continue",
+    },
+    full: { title: "This device is full", why: "Driftwood cannot start, so nothing is sent or received.", advice: ["Delete some photos, videos or apps.", "Do not clear the browser's data, which holds your messages."], again: "Try again" },
+    damaged: {
+      title: "Driftwood's data is damaged",
+      why: "It cannot be read, so nothing is sent or received.",
+      advice: ["Tell your operator now, by another way.", "Erase this device, and then restore a backup or ask for a new invitation."],
+      again: "",
+    },
+    wiped: { title: "This device has been erased", why: "Its keys and messages are gone.", advice: /** @type {string[]} */ ([]), again: "Continue" },
+    failed: { title: "Driftwood has stopped", why: "Nothing is sent or received until it runs again.", advice: /** @type {string[]} */ ([]), again: "Start again" },
+  },
+
+  /** @type {Record<string, string>} by the device's error code */
+  errors: {
+    bad_invitation: "That is not a whole invitation. Copy all of it again, or scan its QR code.",
+    not_for_web: "This invitation is not for the app. Ask your operator for one that is.",
+    invitation_expired: "This invitation has expired. Ask your operator for a new one.",
+    invitation_used: "Another device has used this invitation. If that was not you, tell your operator at once.",
+    invitation_withdrawn: "This invitation was withdrawn. Ask your operator for a new one.",
+    old_keys: "This device's keys can no longer be used. Erase it, and start again.",
+    no_desk: "Your operator's desk did not answer. The invitation is still good: tell your operator, and try again.",
+    no_relay: "The network cannot be reached. Check your connection and this device's date, and try again.",
+    bad_passphrase: "That cannot be used as a passphrase.",
+    bad_backup: "That file is not a backup, or it is damaged.",
+    native_backup: "That backup was not made by the app, so it cannot be restored here. Ask your operator for an invitation.",
+    no_room: "This device is full. Free some space, and try again.",
+  },
+
+  /** These take the place of the chat page's words that speak of a program and its link. */
+  chat: {
+    stopped: "Driftwood has stopped, so nothing is sent or received. Close the app, and open it again.",
+    notAnswered: "Driftwood is not answering. Keep the app open.",
+    notStored: "Driftwood stopped before it confirmed this. Open the app again, and if the message is not there, send it again.",
+    lockedNote: "Messages still arrive while the app is open.",
+  },
+};

@@ -1,0 +1,106 @@
+// Runs the device (web/device), and gives it what it needs of the browser.
+
+import { fileSystem, openVolume } from "./files.js";
+
+/** @import {Ending} from "./endings.js" */
+/** @import {Call, Part, Report} from "./engine.js" */
+/** @import {Serve} from "./files.js" */
+
+/** @type {any} The type checker knows a window's globals, and neither a worker's nor Go's. */
+const scope = globalThis;
+
+/** @param {Report} message */
+const report = (message) => scope.postMessage(message);
+
+/**
+ * @param {Ending} ending
+ * @param {unknown} cause
+ */
+function end(ending, cause) {
+  report({ ending, cause: String(cause) });
+  close();
+}
+
+/**
+ * A page without HTTPS is on the user's own machine, and so are its relays.
+ * @param {string} address
+ * @param {(event: string, data?: Uint8Array) => void} hear
+ */
+function openSocket(address, hear) {
+  const socket = new WebSocket(`${location.protocol === "http:" ? "ws" : "wss"}://${address}/`);
+  socket.binaryType = "arraybuffer";
+  socket.onopen = () => hear("open");
+  socket.onmessage = ({ data }) => typeof data !== "string" && hear("data", new Uint8Array(data));
+  socket.onclose = () => hear("close");
+  return socket;
+}
+
+/** @param {WebSocket} socket */
+function closeSocket(socket) {
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.close();
+}
+
+/**
+ * Returns a function that gives up. The status is 0 if there is no whole answer within the limit.
+ * @param {string} url
+ * @param {number} limit in bytes
+ * @param {(status: number, body: Uint8Array) => void} done
+ */
+function fetchFile(url, limit, done) {
+  const giveUp = new AbortController();
+  const get = async () => {
+    const { status, body } = await fetch(url, { cache: "no-store", credentials: "omit", referrerPolicy: "no-referrer", signal: giveUp.signal });
+    let size = 0;
+    const capped = new TransformStream({ transform: (part, out) => ((size += part.length) > limit ? out.error() : out.enqueue(part)) });
+    return { status, body: await new Response(body?.pipeThrough(capped)).arrayBuffer() };
+  };
+  get().catch(() => ({ status: 0, body: new ArrayBuffer(0) })).then(({ status, body }) => done(status, new Uint8Array(body)));
+  return () => giveUp.abort();
+}
+
+/**
+ * @param {Blob} blob
+ * @param {number} from
+ * @param {number} to
+ */
+const readBlob = (blob, from, to) => new Uint8Array(new scope.FileReaderSync().readAsArrayBuffer(blob.slice(from, to)));
+
+/** @param {(call: Call, tell: (part: Part) => void) => () => void} serveCall returns a function that hangs up */
+function takeCalls(serveCall) {
+  /** @type {Map<number, (() => void) | undefined>} */
+  const hangUps = new Map();
+  onmessage = (/** @type {MessageEvent<{id: number, call?: Call}>} */ { data: { id, call } }) => {
+    if (!call) return hangUps.get(id)?.();
+    hangUps.set(id, undefined);
+    const hangUp = serveCall(call, (part) => {
+      if (part.last) hangUps.delete(id);
+      report({ id, ...part });
+    });
+    if (hangUps.has(id)) hangUps.set(id, hangUp);
+  };
+}
+
+async function run() {
+  const compiling = WebAssembly.compileStreaming(fetch("device.wasm"));
+  const volume = await openVolume(end);
+  if (!volume) return;
+  const isNew = volume.handle.getSize() === 0;
+  const files = fileSystem(volume);
+  scope.fs = files.fs;
+  scope.browser = {
+    volume: volume.handle, quotaLeft: volume.quotaLeft, end, openSocket, closeSocket, fetchFile, readBlob,
+    ready(/** @type {Serve} */ serveFiles, /** @type {Parameters<typeof takeCalls>[0]} */ serveCall) {
+      files.connect(serveFiles);
+      takeCalls(serveCall);
+      report({ isNew });
+    },
+  };
+  await import(String("./wasm_exec.js")); // Go's own, which the build adds
+  const go = new scope.Go();
+  await go.run(await WebAssembly.instantiate(await compiling, go.importObject));
+  throw new Error(files.lastWords() || "the device's program has ended");
+}
+
+onunhandledrejection = ({ reason }) => end("failed", reason);
+run();

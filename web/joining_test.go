@@ -1,0 +1,174 @@
+//go:build linux
+
+package web_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+	"tideline.example/driftwood/internal/testkit/webtest"
+)
+
+func TestJoiningByALink(t *testing.T) {
+	t.Parallel()
+	net, phone := webtest.Start(t), webtest.Chromium(t).Tab()
+	link := net.Link("farah")
+	phone.Go(link)
+	phone.Shows("#installing", "Install Driftwood")
+	phone.Look("installing")
+	if address := webtest.Get[string](phone, "location.href"); address != net.Site+"/" {
+		t.Errorf("the invitation stays in the address: %s", address)
+	}
+	if errors := dt.Must(chromedp.Call(phone.DevTools(), page.GetInstallabilityErrors, struct{}{})).InstallabilityErrors; len(errors) > 0 {
+		t.Errorf("the browser would not install it: %+v", *errors[0])
+	}
+
+	// Installing it makes the browser keep its files, and opens it anew without the link.
+	dt.Must(chromedp.CallBrowser(phone.DevTools(), browser.SetPermission, browser.SetPermissionParams{
+		Permission: &browser.PermissionDescriptor{Name: "persistent-storage"}, Setting: browser.PermissionSettingGranted, Origin: net.Site,
+	}))
+	tab := phone
+	phone = phone.Tab()
+	phone.Go(net.Site)
+	phone.Shows("#joining", "Join as farah")
+	tab.Shows("#elsewhere", "")
+	phone.Look("joining")
+
+	phone.ChoosePassphrase("goats")
+	phone.Shows(".problem", "at least 10 characters")
+	phone.Type("#passphrase", webtest.Passphrase)
+	phone.Tap("#joining .solid", "")
+	phone.Shows(".problem", "differ")
+
+	// No keys are made, and so nothing is spent or confirmed, until a power cut could no longer lose the volume.
+	phone.Run(`window.clock = Number(localStorage.getItem("volume-made")), Date.now = () => clock, 0`)
+	phone.ChoosePassphrase(webtest.Passphrase)
+	phone.Shows(".working", "storage: 60 s")
+	phone.Look("settling")
+	phone.Run(`clock += 59_000`)
+	phone.Shows(".working", "storage: 1 s")
+	phone.Until(`(await api("life/stage"))[0].stage === "empty"`)
+	phone.Run(`clock += 1000`)
+	phone.Connected()
+	phone.Until(`!localStorage.getItem("invitation")`)
+	phone.Look("joined")
+
+	phone.Go(link)
+	phone.Shows("#toast", "has joined already")
+
+	other := webtest.Chromium(t).Tab()
+	other.Go(link)
+	other.Tap("#installing button", "Try it")
+	other.AgeVolume()
+	other.ChoosePassphrase(webtest.Passphrase)
+	other.Shows(".problem", "Another device has used this invitation")
+}
+
+func TestAnInvitationThatIsPastedOrWrong(t *testing.T) {
+	t.Parallel()
+	net, phone := webtest.Start(t), webtest.Chromium(t).Tab()
+	link := net.Link("farah")
+	phone.Go(link[:len(link)-9])
+	phone.Shows("#welcome", "not a whole invitation")
+	phone.Reload()
+	phone.Shows("#welcome", "")
+	phone.Look("welcome")
+	phone.Type("#invitation", dt.Must(net.Invite(dt.Context(t), "dara")))
+	phone.Tap("#welcome .solid", "")
+	phone.Shows("#welcome", "not for the app")
+	phone.Type("#invitation", "Here it is:\n"+link+"\nSee you there.")
+	phone.Tap("#welcome .solid", "")
+	phone.Tap("#installing button", "Try it")
+	phone.Shows("#joining", "Join as farah")
+}
+
+func TestAJoinThatAKillCutShortCanBeFinished(t *testing.T) {
+	t.Parallel()
+	net, phone := webtest.StartWithoutDesk(t), webtest.Chromium(t).Tab()
+	link := net.Link("farah")
+	phone.Go(link)
+	phone.Tap("#installing button", "Try it")
+	phone.AgeVolume()
+	phone.ChoosePassphrase(webtest.Passphrase)
+	phone.Until(`(await api("life/stage"))[0].stage === "unfinished"`)
+	phone.Kill()
+
+	dt.Check(net.StartDesk())
+	phone = phone.Tab()
+	phone.Go(link)
+	phone.Tap("#installing button", "Try it")
+	phone.Shows("#joining", "Joining was not finished")
+	phone.AgeVolume()
+	phone.ChoosePassphrase("another passphrase")
+	phone.Shows(".problem", "That is not the passphrase")
+	phone.ChoosePassphrase(webtest.Passphrase)
+	phone.Connected()
+}
+
+func TestItsScreensInArabic(t *testing.T) {
+	t.Parallel()
+	net, phone := webtest.Start(t), webtest.Chromium(t).Tab()
+	look := func(screen, name string) {
+		t.Helper()
+		phone.Until(`document.dir === "rtl" && !/[a-z]{3}/.test(find(%s).innerText.replace(/Driftwood|farah|playground|English|Français|Español|[0-9a-z -]{16,}/g, ""))`, screen)
+		phone.Look(name + "-ar")
+	}
+	phone.Go(net.Site)
+	phone.Until(`(find("#welcome #language").value = "ar", find("#language").dispatchEvent(new Event("change")))`)
+	look("#welcome", "welcome")
+	phone.Go(net.Link("farah"))
+	look("#installing", "installing")
+	phone.Tap("#installing .plain", "")
+	look("#joining", "joining")
+	phone.AgeVolume()
+	phone.ChoosePassphrase(webtest.Passphrase)
+	phone.Connected()
+	phone.Tap("nav header button:last-child", "")
+	look("dialog", "settings")
+	phone.Reload()
+	look("#unlocking", "unlocking")
+	evict(phone, net.Site)
+	look("#evicted", "evicted")
+}
+
+// The app's files are served as they are, so that its worker can be given a browser that lacks something.
+func TestABrowserThatLacksWhatTheStoreNeedsIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, without := range map[string]struct{ file, script string }{
+		"locks":           {"boot.js", `delete Navigator.prototype.locks`},
+		"a file system":   {"boot.js", `delete StorageManager.prototype.getDirectory`},
+		"leave to use it": {"worker.js", `navigator.storage.getDirectory = () => Promise.reject(new DOMException("private", "SecurityError"))`},
+		"access handles":  {"worker.js", `delete FileSystemFileHandle.prototype.createSyncAccessHandle`},
+		"a prompt flush":  {"worker.js", `FileSystemSyncAccessHandle.prototype.getSize = async () => 0`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			phone, app := webtest.Chromium(t).Tab(), webtest.App(t)
+			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Content-Type", "text/javascript")
+				switch file := strings.TrimPrefix(r.URL.Path, "/"); file {
+				case without.file:
+					w.Write(append([]byte(without.script+";\n"), dt.Must(os.ReadFile(filepath.Join(app, file)))...))
+				case "release.js":
+					http.ServeFile(w, r, "site/release.js")
+				default:
+					w.Header().Del("Content-Type")
+					http.FileServer(http.Dir(app)).ServeHTTP(w, r)
+				}
+			}))
+			defer site.Close()
+			phone.Go(site.URL)
+			phone.Shows("#unfit", "This browser cannot run Driftwood")
+			phone.Until(`!find("button")`)
+			phone.Look("unfit")
+		})
+	}
+}

@@ -1,0 +1,62 @@
+// Package web builds the web app: the device as WebAssembly (web/device), the chat page, and the app's own screens
+// (web/app). Package site signs the result, and makes a site of it.
+package web
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"tideline.example/driftwood/internal/app/chat"
+	"tideline.example/driftwood/web/site"
+)
+
+//go:embed app
+var files embed.FS
+
+// Build writes the app into a new or empty folder. It needs the go command, and must run in a checkout.
+func Build(ctx context.Context, dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	if present, _ := os.ReadDir(dir); len(present) > 0 {
+		return fmt.Errorf("%s is not empty, and all that it holds would be published: name a new folder", dir)
+	}
+	// The app's index.html takes the place of the chat page's. Any other name that both have is an error.
+	screens, _ := fs.Sub(files, "app")
+	if err := errors.Join(os.CopyFS(dir, chat.Page()), os.Remove(filepath.Join(dir, "index.html")), os.CopyFS(dir, screens)); err != nil {
+		return err
+	}
+	root, err := runGo(ctx, "env", "GOROOT")
+	if err != nil {
+		return err
+	}
+	runtime, err := os.ReadFile(filepath.Join(root, "lib", "wasm", "wasm_exec.js"))
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, "wasm_exec.js"), runtime, 0o644); err != nil {
+		return err
+	}
+	_, err = runGo(ctx, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-tags=nethttpomithttp2",
+		"-o", filepath.Join(dir, site.Program), "tideline.example/driftwood/web/device")
+	return err
+}
+
+func runGo(ctx context.Context, args ...string) (string, error) {
+	var complaints strings.Builder
+	command := exec.CommandContext(ctx, "go", args...)
+	command.Env, command.Stderr = append(os.Environ(), "GOOS=js", "GOARCH=wasm", "CGO_ENABLED=0"), &complaints
+	out, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &complaints)
+	}
+	return strings.TrimSpace(string(out)), nil
+}
