@@ -19,12 +19,14 @@ type startedSend struct {
 	check   bool
 	turn    uint64
 	resumed bool               // an earlier run started it
+	unknown bool               // two relays have said that no device has its recipient's name
 	stop    context.CancelFunc // ends its waits
 	over    bool               // it is in the outbox, or has been refused for good
 }
 
 // Start is Send for an app that must not wait. It returns once the message's place among the device's sends is on disk, and the device
 // does the rest, even if it is locked or restarted meanwhile. The message shows as Started until it has left the list, or has its Refusal.
+// That is ErrUnknownName if the relays say that no device has ever had its recipient's name.
 //
 // Set check unless the writer has been warned of a new key. After a Conversations.Check, the message is then refused with
 // ErrKeyChanged if its recipient's key is not confirmed, or if that of a team's member is not and the post would be unprotected.
@@ -73,11 +75,23 @@ func (u Unsent) isStarted(id, key string) bool {
 
 // finish has no caller to tell of an error. The message stays unsent, and says why.
 func (u Unsent) finish(ctx context.Context, s *startedSend, p *place) {
-	if s.check {
+	if u.isMistyped(ctx, s.id) {
+		u.d.turn(func() { s.unknown = true })
+	} else if s.check {
 		u.d.Conversations().Check(ctx, s.id)
 	}
 	u.sendAt(ctx, p, s)
 	u.d.turn(func() { u.end(s) })
+}
+
+// isMistyped spares a name that has had a device, since mail may wait for a lost phone's successor.
+func (u Unsent) isMistyped(ctx context.Context, id string) bool {
+	if known, _ := read(u.d, func() bool { return u.d.core.HasHadDevice(id) }); known || isTeam(id) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupWait)
+	defer cancel()
+	return errors.Is(u.d.ask(ctx, id), ErrUnknownName)
 }
 
 // end runs on the loop, and may be repeated.

@@ -98,6 +98,9 @@ func (u Unsent) Find(conversation, key string) (m UnsentMessage, err error) {
 func (u Unsent) find(id, key string) (m UnsentMessage, found bool) {
 	m, found = u.d.core.Unsent().Find(id, key)
 	m.Started = u.isStarted(id, key)
+	if m.Refusal == ErrKeyChanged.Error() && !u.d.hasNewKey(id) { // the user has confirmed that key since
+		m.Refusal = ""
+	}
 	return m, found
 }
 
@@ -164,6 +167,9 @@ func (u Unsent) move(s *startedSend, done func(Outgoing, error)) {
 		return
 	case m.Unkept > 0:
 		done(Outgoing{}, ErrFilesMissing)
+		return
+	case s.unknown:
+		refuse(ErrUnknownName)
 		return
 	case s.check && u.d.hasNewKey(id):
 		refuse(ErrKeyChanged)

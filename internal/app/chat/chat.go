@@ -25,6 +25,7 @@ func Handler(d *device.Device) http.Handler {
 	mux.Handle("/", http.FileServerFS(Page()))
 	gate := newLock(d)
 	mux.Handle("/v1/", gate.guard(localapi.Handler(d)))
+	mux.Handle("GET /keys", gate.guard(keys(d)))
 	mux.HandleFunc("POST /lock", gate.lock)
 	mux.HandleFunc("GET /waiting", gate.waiting)
 	mux.HandleFunc("POST /unlock", gate.unlock)

@@ -85,11 +85,12 @@ func TestAStuckMessageSaysWhyAndCanBeCancelledOrReaddressed(t *testing.T) {
 		amina, bilal := n.Device("amina"), n.Device("bilal")
 		p := open(t, amina, width)
 
-		p.write("bilaal", "Never mind")
+		say(t, amina, "bilaal", "Never mind") // the page itself would refuse that name, unless it had no link
+		p.talkTo("bilaal")
 		p.shows(".reason", "no device is enrolled")
 		p.click(".stuck button", "Cancel")
 		p.shows("#messages .tick", "Cancelled")
-		p.press("#text", "Bring water\r")
+		say(t, amina, "bilaal", "Bring water")
 		p.shows(".reason", "no device is enrolled")
 		p.look("stuck")
 		p.click(".stuck button", "Send to someone else")
@@ -102,6 +103,23 @@ func TestAStuckMessageSaysWhyAndCanBeCancelledOrReaddressed(t *testing.T) {
 		if first := dt.Must(amina.Outgoing(2)); first.State != device.Cancelled {
 			t.Errorf("the first copy is %v", first.State)
 		}
+	})
+}
+
+func TestAMistypedNameIsRefusedAndNothingWaitsForIt(t *testing.T) {
+	atBothWidthsWith(t, func(t *testing.T, _ *dt.Network, amina, bilal *device.Device, p *page) {
+		p.write("bilaal", "Bring water")
+		p.shows(".unsent .refused", "no device is enrolled")
+		p.look("mistyped")
+		if last := conversation(amina, "bilaal").Last; last.Order != 0 {
+			t.Errorf("the outbox has %+v", last)
+		}
+		p.onUnsent("Bring water", "Send to someone else")
+		p.press(".picker", "bilal\r")
+		wantTexts(t, bilal, "Bring water")
+		p.shows("#messages .tick", "Delivered")
+		p.home()
+		p.lacks("#conversations", "not sent")
 	})
 }
 

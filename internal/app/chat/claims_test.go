@@ -1,6 +1,9 @@
 package chat_test
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 
 	"tideline.example/driftwood/device"
@@ -33,6 +36,47 @@ func TestProtectionIsUnknownWhileNoRelayAnswers(t *testing.T) {
 	n.StopRelays()
 	p.talkTo("bilal")
 	p.shows("#peer", "protection unknown")
+}
+
+func TestProtectionIsUnknownAsSoonAsTheLinkIsDownAndCheckedWhenItIsBack(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	var isDown atomic.Bool
+	online, cut := context.WithCancel(t.Context())
+	amina := dt.Open(t, n.Folder("amina"), device.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if isDown.Load() {
+			return nil, net.ErrClosed
+		}
+		link, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil && online.Err() == nil {
+			context.AfterFunc(online, func() { link.Close() })
+		}
+		return link, err
+	}})
+	p := open(t, amina, phone)
+	p.talkTo("bilal")
+	p.run(`performance.now = () => 1`) // so that no check comes by the clock
+	protectThenReplace(t, n, amina, n.Device("bilal"), func() {
+		p.shows("#peer", "Protected when you send")
+		p.until(`performance.getEntriesByType("resource").some(({name}) => name.endsWith("/check"))`)
+	})
+	isDown.Store(true)
+	cut()
+	p.shows("#peer", "protection unknown")
+	isDown.Store(false)
+	amina.NetworkChanged()
+	p.shows(".notice", "bilal has a new key")
+}
+
+func TestAHeldMessageStopsAskingOnceTheKeyIsConfirmed(t *testing.T) {
+	n, amina, bilal, p := pair(t)
+	p.hold("/check$")
+	bilal = protectThenReplace(t, n, amina, bilal, func() { p.press("#text", "At the mill") })
+	p.click("#send", "")
+	p.shows(".unsent .refused", "new key")
+	dt.Check(amina.Contacts().ConfirmKey(dt.Context(t), "bilal", dt.Must(bilal.Status()).Key))
+	p.onUnsent("At the mill", "Try again")
+	eventually(t, "the text", func() bool { return string(conversation(bilal, "amina").Last.Body) == "At the mill" })
 }
 
 func TestNothingGoesToANewKeyUnasked(t *testing.T) {

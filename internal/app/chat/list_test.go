@@ -24,7 +24,7 @@ func TestEnterLeavesTheResultsOfASearch(t *testing.T) {
 	p.shows(".hit", "The bridge")
 	p.press("#search", "\r")
 	p.until(`window.open_calls === 0`)
-	p.until(`location.hash === "#bilal" && find(".hit", "The bridge")`)
+	p.until(`find("#peer", "bilal") && find(".hit", "The bridge")`)
 
 	p.run(`find("#search").value = ""`)
 	p.press("#search", "chen\r") // which finds nothing else
@@ -72,6 +72,7 @@ func TestARemovedMemberIsToldSoAndCanEraseTheDraft(t *testing.T) {
 	p.shows(".notice", "Half a thought")
 	p.look("removed")
 	p.click(".notice button", "Delete the draft")
+	p.choose("Delete the draft")
 	eventually(t, "no draft", func() bool { return conversation(amina, "north@bilal").Draft.Empty() })
 }
 

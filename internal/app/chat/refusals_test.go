@@ -58,6 +58,7 @@ func TestRefusedMessagesOutliveTheirTabAndLeaveOnlyWhenAsked(t *testing.T) {
 		t.Errorf("bilal has %+v with %q", about, contents)
 	}
 	p.onUnsent("north road", "Delete")
+	p.choose("Delete")
 	p.lacks(".unsent", "")
 	p.lacks("#conversations", "not sent")
 }

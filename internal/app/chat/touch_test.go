@@ -131,6 +131,10 @@ func TestADoubleTouchSendsOrErasesOneUnsentMessage(t *testing.T) {
 		}
 		p.renew(n, amina)
 		first := p.touch(unsentButton, "Go west", "Delete")
+		p.shows("dialog", "there is no other copy")
+		p.againOn(first, `find("dialog .danger")`)
+		p.shows(".unsent", "Go west")
+		first = p.touch(`find("dialog .danger")`)
 		p.lacks(".unsent", "Go west")
 		p.againOn(first, unsentButton, "Go south", "Delete")
 		first = p.touch(unsentButton, "Go south", "Try again")
@@ -205,7 +209,8 @@ func TestAQuestionComesAboveADialogAndThrowsNothingAway(t *testing.T) {
 func TestEnterSendsNothingToTheStartOfAName(t *testing.T) {
 	atBothWidthsWith(t, func(t *testing.T, _ *dt.Network, amina, bilal *device.Device, p *page) {
 		dt.Must(amina.Teams().Set(dt.Context(t), "north", []device.Member{{Name: "bilal"}}))
-		p.write("nobody", "The route")
+		say(t, amina, "nobody", "The route")
+		p.talkTo("nobody")
 		p.act("The route", "Send to someone else")
 		p.press(".picker", "bil")
 		p.shows("dialog .person", "bilal")

@@ -3,6 +3,7 @@ package localapi
 import (
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,8 +28,25 @@ var (
 	pointsAfter  = regexp.MustCompile(`^([\d.]+)°?\s*([nsew])[,\s]+([\d.]+)°?\s*([nsew])$`)
 	pointsBefore = regexp.MustCompile(`^([nsew])\s*([\d.]+)°?[,\s]+([nsew])\s*([\d.]+)°?$`)
 
+	// sexagesimal finds degrees with minutes, and perhaps seconds, in the marks that keyboards and maps give them.
+	sexagesimal = regexp.MustCompile(`([\d.]+)\s*[°º]\s*([\d.]+)\s*['′’](?:\s*([\d.]+)\s*(?:["″”]|['′’]{2}))?`)
+
 	arabicMarks = strings.NewReplacer("٫", ".", "،", ",")
 )
+
+// inDegrees rewrites minutes and seconds as a fraction. It leaves as they are any that are out of range, or follow a fraction.
+func inDegrees(angle string) string {
+	parts := slices.DeleteFunc(sexagesimal.FindStringSubmatch(angle)[1:], func(part string) bool { return part == "" })
+	degrees, unit := 0.0, 1.0
+	for i, part := range parts {
+		value, err := strconv.ParseFloat(part, 64)
+		if err != nil || (i > 0 && value >= 60) || (i < len(parts)-1 && strings.Contains(part, ".")) {
+			return angle
+		}
+		degrees, unit = degrees+value/unit, 60*unit
+	}
+	return strconv.FormatFloat(degrees, 'f', 7, 64) + "°"
+}
 
 // byCompass rewrites a place that has a point of the compass for each of its axes, and leaves any other as it is.
 func byCompass(place string) string {
@@ -44,16 +62,19 @@ func byCompass(place string) string {
 	return degrees[0] + ", " + degrees[1]
 }
 
-// ParseLocation reads a latitude, a longitude and perhaps an accuracy in metres, as a map or a geo: link
+// ParseLocation reads a latitude, a longitude and perhaps an accuracy in metres, as a map, its link or a geo: link
 // gives them. It refuses whatever could be read as two different places.
 func ParseLocation(typed string) (*device.Location, error) {
 	refusal := badRequest("%q is not a location: give degrees north and east, and perhaps metres of accuracy, as in 33.5138,36.2765,20", typed)
 	place, isLink := strings.CutPrefix(arabicMarks.Replace(text.PlainDigits(text.Name(typed))), "geo:")
 	accuracy, ok := "", true
-	if isLink {
+	switch {
+	case isLink:
 		place, accuracy, ok = splitGeoLink(place)
-	} else {
-		place = spacedPair.ReplaceAllString(byCompass(place), "$1,$2")
+	case strings.HasPrefix(place, "http"):
+		place, ok = placeInMapLink(place)
+	default:
+		place = spacedPair.ReplaceAllString(byCompass(sexagesimal.ReplaceAllStringFunc(place, inDegrees)), "$1,$2")
 	}
 	parts := strings.Split(strings.Trim(strings.ReplaceAll(place, "−", "-"), "()"), ",")
 	if (len(parts) > 2 && wholeNumbers.MatchString(place)) || paddedWhole.MatchString(place) {

@@ -261,7 +261,7 @@ func TestAPersonIsFoundAsTheStaffListNamesHer(t *testing.T) {
 	r.open(r.Bundle)
 	r.shows("#adopted", "2 of 3")
 	r.is(typing("O'Neil, Zoë"))
-	r.shows("#found", "zoe-oneil c01 unknown; unheard from")
+	r.shows("#found", "zoe-oneil c01 unknown; its present relays have not heard from it")
 	r.lacks("#found", "invit")
 	r.is(typing("Chen Wei"))
 	r.shows("#found", "chen-wei has not joined. The invitation is open")

@@ -171,6 +171,6 @@ func TestADeviceThatOnlyBurnedRelaysHaveSeenIsNotCalledOffline(t *testing.T) {
 	r.publish(r.Burn("c01-a", "c01-b", "c01-c"))
 	r.shows("#adopted", "roster 2 0 of 2")
 	r.is(typing("amina"))
-	r.shows("#found", "unheard from by its present relays")
+	r.shows("#found", "its present relays have not heard from it")
 	r.lacks("#found", "offline")
 }

@@ -283,7 +283,7 @@ func (v *view) Presence(d ops.Device) string {
 	case d.Connected:
 		return "connected; last heard " + seen
 	case d.Seen.IsZero():
-		return "unknown; unheard from by its present relays" // it may be online with those that they replaced
+		return "unknown; its present relays have not heard from it" // it may be online with those that they replaced
 	}
 	return "offline; last seen " + seen
 }

@@ -53,7 +53,7 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	warn(shown, "revoking %s is NOT finished: the relays now refuse the devices that this desk knew of, but there may be another: run driftwood-ops republish")
 	warn(noted, "%s could NOT be revoked: run driftwood-ops republish or, if this enroller is no longer active, driftwood-ops adopt --from this folder at one that is")
 	warn(unwiped, "an order to wipe has NOT reached every device of %s: run driftwood-ops republish, which names the keys")
-	warn(unpublished, "what was signed for %s is NOT published: run driftwood-ops republish")
+	warn(unpublished, "the revocation or new card of %s is NOT published: run driftwood-ops republish")
 	lost, _ := probe(ctx, b, relays, done, false)
 	missing := make(map[string][]string)
 	for range 2 {
@@ -67,7 +67,7 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	for _, cell := range b.Roster.Cells {
 		for _, relay := range cell.Relays {
 			warn(lost[relay.Name], relay.Name+" lacks the revocation or replacement of %s, and may serve an old device: run driftwood-ops republish")
-			warn(missing[relay.Name], relay.Name+" has not confirmed what was signed for %s, and may serve an old device until it has: bring it back or burn it, and if it is up, run driftwood-ops republish")
+			warn(missing[relay.Name], relay.Name+" has not confirmed the revocation or new card of %s, and may serve an old device until it has: bring it back or burn it, and if it is up, run driftwood-ops republish")
 			for _, name := range missing[relay.Name] {
 				delete(owed, name)
 			}

@@ -37,7 +37,7 @@ async function start() {
 }
 
 function join() {
-  const pasted = element("input", { id: "camp-line", required: true, dir: "ltr", spellcheck: false, autocomplete: "off" });
+  const pasted = element("input", { id: "camp-line", required: true, dir: "ltr", spellcheck: false });
   formSheet(words.joinCamp, words.joinCamp, () => post("v1/camp/join", pasted.value).then(() => toast(words.joinedCamp)), field(words.pasteCode, pasted));
 }
 

@@ -12,7 +12,7 @@ import { paced } from "./pace.js";
 import { Pane } from "./pane.js";
 import { refreshPost } from "./post.js";
 import { RollCalls } from "./rollcalls.js";
-import { route } from "./route.js";
+import { followRoute, forgetRoute, go, route } from "./route.js";
 import { Search } from "./search.js";
 import { Sender } from "./sender.js";
 import { addBridges, allowDirect, importRoster, openSettings } from "./settings.js";
@@ -160,7 +160,7 @@ async function lock(isAsked) {
   pane?.thread.close();
   pane?.view.remove();
   pane = undefined;
-  history.replaceState(null, "", location.pathname);
+  forgetRoute();
   if (isAsked) await lockProgram(saving);
   hideMail(); // whatever was read meanwhile
   if (!host.isApp && dispatchEvent(new Event("beforeunload", { cancelable: true }))) return location.reload();
@@ -190,16 +190,15 @@ function open() {
 
 /** @param {import("./api.js").Conversation} conversation */
 function searchWithin(conversation) {
-  history.pushState(null, "", "#");
-  open();
+  go("");
   search.within(conversation);
 }
 
 guardTouches();
 document.body.replaceChildren(banner, host.notices, rollCalls.view, main);
 showStatus();
-sender.recover();
-open();
+await sender.recover();
+await followRoute(open);
 follow((news, leading) => {
   if (news.status) refreshStatus();
   if (news.all || news.rollCalls) rollCalls.refresh();
@@ -213,7 +212,6 @@ follow((news, leading) => {
 });
 list.refresh();
 
-addEventListener("hashchange", open);
 addEventListener("pagehide", () => pane?.composer.draft.leave());
 addEventListener("focus", () => {
   pane?.thread.markRead();

@@ -47,6 +47,16 @@ export function textBody(content) {
   return made;
 }
 
+/**
+ * Gives a piece its true height, which it then remembers. Its guessed one would change as it came into view, and move what follows.
+ * @param {HTMLElement} piece
+ */
+function layOutNow(piece) {
+  const usual = piece.style.contentVisibility;
+  piece.style.contentVisibility = "";
+  requestAnimationFrame(() => requestAnimationFrame(() => (piece.style.contentVisibility ||= usual)));
+}
+
 /** The passage that a search has found, until its message is shown. */
 let passage = "";
 
@@ -67,9 +77,10 @@ export function unfold(sought) {
     const content = piece.firstChild;
     if (content instanceof Text && at >= 0 && at < content.length) {
       const place = element("span", {});
-      piece.style.contentVisibility = "";
+      for (const near of [piece.previousElementSibling, piece]) if (near instanceof HTMLElement) layOutNow(near);
       piece.insertBefore(place, content.splitText(at));
       place.scrollIntoView({ block: "center" });
+      place.dispatchEvent(new Event("found", { bubbles: true }));
       place.remove();
       return piece.normalize();
     }

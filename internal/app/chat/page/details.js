@@ -37,7 +37,8 @@ export function notice(conversation, eraseDraft) {
   }
   if (team?.doubts) return doubtNotice(team, team.doubts[0]);
   if (canWrite(conversation)) return box("");
-  return box("notice", team && isIn(team) ? words.onlyManagersPost : words.notMember, team?.state === "left" && button(words.joinAgain, accept), draft && box("left-draft", text("drafted", fill(words.said, { name: words.draft })), textBody(draft.body), button(words.deleteDraft, eraseDraft)));
+  const askToErase = () => confirmSheet(words.deleteDraft, words.deleteUnsent, async () => eraseDraft());
+  return box("notice", team && isIn(team) ? words.onlyManagersPost : words.notMember, team?.state === "left" && button(words.joinAgain, accept), draft && box("left-draft", text("drafted", fill(words.said, { name: words.draft })), textBody(draft.body), button(words.deleteDraft, askToErase)));
 }
 
 /**
@@ -45,7 +46,7 @@ export function notice(conversation, eraseDraft) {
  * @param {Conversation} conversation
  */
 function checkKey({ id, display_name }) {
-  const key = element("input", { id: "key", required: true, dir: "ltr", autocapitalize: "none", autocomplete: "off", spellcheck: false });
+  const key = element("input", { id: "key", required: true, dir: "ltr", autocapitalize: "none", spellcheck: false });
   formSheet(words.checkKey, words.confirm, () => post(address(`v1/contacts/${encodeURIComponent(id)}/confirm`, { key: key.value.trim() })),
     element("p", {}, fill(words.checkKeyNote, { name: nameOf(id, display_name) })), field(words.key, key));
 }

@@ -11,6 +11,8 @@
  */
 export function element(tag, properties, ...children) {
   const made = document.createElement(tag);
+  // A browser would otherwise write what a field holds to its profile, to restore the tab or to suggest it again.
+  if (["form", "input", "select", "textarea"].includes(tag)) made.setAttribute("autocomplete", "off");
   Object.assign(made, properties);
   setChildren(made, ...children);
   return made;

@@ -6,7 +6,7 @@ import { author, briefly, count, fill, firstLine, followZone, gist, headcount, n
 import { lookOf, stateOf } from "./message.js";
 import { avatar, who } from "./names.js";
 import { paced } from "./pace.js";
-import { go, linkTo, route } from "./route.js";
+import { linkTo, route } from "./route.js";
 import { words } from "./words.js";
 
 /** @import {Conversation} from "./api.js" */
@@ -60,7 +60,7 @@ export class List {
      */
     const row = (id, key, make) => ({
       key: [id],
-      make: () => element("a", { className: "row", href: linkTo(id), onclick: () => void (location.hash === linkTo(id) && go(id)) }),
+      make: () => element("a", { className: "row", href: linkTo(id) }),
       update: (/** @type {HTMLElement} */ made) => {
         made.ariaCurrent = String(id === open);
         arrange(made, [{ key: [], make: () => avatar(id) }, { key, make }]);

@@ -4,6 +4,7 @@ import { Refusal, call, post } from "./api.js";
 import { element, icon } from "./dom.js";
 import { urgencyWatch } from "./notify.js";
 import { sleep } from "./pace.js";
+import { readKeys } from "./sealed.js";
 import { field } from "./sheet.js";
 import { readStatus } from "./status.js";
 import { explain, words } from "./words.js";
@@ -31,7 +32,7 @@ export async function lockProgram(saving) {
   }
 }
 
-/** Resolves once the status has been read, which may take the passphrase in this tab or another. */
+/** Resolves once the status and the keys have been read, which may take the passphrase in this tab or another. */
 export async function untilUnlocked() {
   /** @type {(value?: unknown) => void} */
   let unlocked = () => {};
@@ -41,6 +42,7 @@ export async function untilUnlocked() {
   for (;;) {
     try {
       await readStatus();
+      await readKeys();
       return;
     } catch (error) {
       if (!isLocked(error)) document.body.replaceChildren(element("p", { id: "banner", role: "alert" }, words.stopped));
@@ -58,7 +60,7 @@ export async function untilUnlocked() {
  * @param {HTMLElement} waiting
  */
 function lockScreen(unlocked, waiting) {
-  const passphrase = element("input", { id: "passphrase", type: "password", required: true, autocomplete: "off" });
+  const passphrase = element("input", { id: "passphrase", type: "password", required: true });
   const problem = element("p", { className: "problem", role: "alert" });
   const form = element("form", { id: "locked" }, icon("lock"), element("h1", {}, words.locked), element("p", { className: "hint" }, words.lockedNote),
     waiting, field(words.passphrase, passphrase), problem, element("button", { className: "solid" }, words.unlock));

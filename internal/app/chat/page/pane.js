@@ -1,6 +1,6 @@
 // The open conversation: its heading, its messages and the message field.
 
-import { conversationPath, post } from "./api.js";
+import { call, conversationPath } from "./api.js";
 import { composerFor } from "./composer.js";
 import { canWrite, notice, openDetails } from "./details.js";
 import { arrange, box, element, icon, iconButton, text } from "./dom.js";
@@ -9,6 +9,7 @@ import { headcount, number } from "./format.js";
 import { avatar, who } from "./names.js";
 import { protectionMark } from "./protection.js";
 import { attempt } from "./sheet.js";
+import { status } from "./status.js";
 import { Thread } from "./thread.js";
 import { words } from "./words.js";
 
@@ -21,8 +22,10 @@ const recheckMs = 60_000;
 
 export class Pane {
   #nextCheck = 0;
-  /** The last look for new keys had no answer. */
-  #unchecked = false;
+  /** The last look for new keys had no answer, or the link has been down since. */
+  #unchecked = !status.connected.length;
+  /** Ends that look with the pane, since it can hold one of the browser's few connections for ten seconds. */
+  #closing = new AbortController();
   #badge = element("span", { className: "unread", hidden: true });
   #heading = element("button", { id: "peer", className: "row", title: words.details, onclick: () => this.#openDetails() });
   /** Says whom the field writes to, even if the device never answers. */
@@ -90,16 +93,22 @@ export class Pane {
 
   /** Follows each sign that the program answers. */
   keepUp() {
+    if (!status.connected.length && !this.#unchecked) {
+      this.#unchecked = true; // a phone may be replaced meanwhile
+      this.thread.refresh();
+    }
+    if (!status.connected.length) this.#nextCheck = 0;
     this.#checkKeys();
     if (this.composer.draft.hasFailed) this.composer.draft.save().catch(() => {});
   }
 
   #checkKeys() {
     const { protected: claimed, team } = this.thread.timeline.conversation ?? {};
-    if (!(claimed?.sending || claimed?.receiving) || document.hidden || performance.now() < this.#nextCheck) return;
+    if (!(claimed?.sending || claimed?.receiving) || document.hidden || !status.connected.length || performance.now() < this.#nextCheck) return;
     this.#nextCheck = performance.now() + recheckMs * (team?.size ?? 1);
-    post(`${conversationPath(this.id)}/check`).then(([checked]) => Boolean(checked.protected.unchecked), () => true).then((unchecked) => {
-      this.#unchecked = unchecked;
+    call(`${conversationPath(this.id)}/check`, { method: "POST", signal: this.#closing.signal }).then(([checked]) => Boolean(checked.protected.unchecked), () => true).then((unchecked) => {
+      if (this.#closing.signal.aborted) return;
+      this.#unchecked = unchecked || !status.connected.length;
       this.thread.refresh();
     });
   }
@@ -110,6 +119,7 @@ export class Pane {
   }
 
   close() {
+    this.#closing.abort();
     this.composer.draft.flush();
     this.thread.close();
     this.view.remove();

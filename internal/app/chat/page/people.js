@@ -4,6 +4,7 @@ import { address, call } from "./api.js";
 import { box, element, setChildren, text } from "./dom.js";
 import { fill, headcount } from "./format.js";
 import { avatar, who } from "./names.js";
+import { sheet } from "./sheet.js";
 import { explain, words } from "./words.js";
 
 /** @import {Contact, Team} from "./api.js" */
@@ -87,4 +88,13 @@ export function picker(label, pick) {
     if (exact) choose(exact);
   };
   return box("", input, results);
+}
+
+/**
+ * Asks whom a message should go to instead.
+ * @param {(to: string) => Promise<unknown>} move
+ */
+export function askWhom(move) {
+  const { attempt, dialog } = sheet(words.readdress, picker(words.search, ({ id }) => attempt(() => move(id))));
+  dialog.querySelector("input")?.focus();
 }

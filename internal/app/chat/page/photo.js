@@ -4,7 +4,8 @@ import { element } from "./dom.js";
 import { fill } from "./format.js";
 import { words } from "./words.js";
 
-const longestSide = 1600;
+/** A long picture, such as a scrolling screenshot, stays wide enough to read, up to the length that a browser can draw. */
+const [longestSide, narrowestSide, longestDrawn] = [1600, 720, 16_000];
 
 // A preview travels in the message itself, ahead of the photo. It is a tag, the width and the height
 // scaled to fit a byte, and then a small grid of red, green and blue.
@@ -37,7 +38,8 @@ export async function shrink(original) {
   });
   const longest = Math.max(photo.width, photo.height);
   const fitted = (/** @type {number} */ side) => [photo.width, photo.height].map((length) => Math.ceil((length * side) / longest));
-  const [width, height] = fitted(Math.min(longest, longestSide));
+  const readable = (longest * narrowestSide) / Math.min(photo.width, photo.height);
+  const [width, height] = fitted(Math.min(longest, Math.max(longestSide, readable), longestDrawn));
   const { canvas } = redraw(photo, width, height);
   const jpeg = await canvas.convertToBlob({ type: "image/jpeg", quality: 0.8 });
   const grid = redraw(canvas, previewSide, previewSide).getImageData(0, 0, previewSide, previewSide).data;

@@ -19,7 +19,7 @@ const pageSize = 30;
 const pauseMs = 150;
 
 export class Search {
-  #input = element("input", { id: "search", type: "search", placeholder: words.search, ariaLabel: words.search, autocapitalize: "none", autocomplete: "off" });
+  #input = element("input", { id: "search", type: "search", placeholder: words.search, ariaLabel: words.search, autocapitalize: "none" });
   #scope = box("chip");
   #people = box("");
   #messages = box("");
@@ -142,7 +142,7 @@ function hitRow(message, typed) {
   ];
   const isFromPeer = incoming?.from === id;
   const onclick = () => {
-    seek(around ?? (found ? body.slice(found.index) : ""));
+    seek(around?.replace(/^…/, "") ?? (found ? body.slice(found.index) : ""));
     go(id, order);
   };
   return element("button", { type: "button", className: "row hit", value: `${id}/${order}`, onclick },

@@ -7,6 +7,7 @@ import { inTurn } from "./draft.js";
 import { fill } from "./format.js";
 import { isLocked } from "./lock.js";
 import { sleep } from "./pace.js";
+import { seal, unseal } from "./sealed.js";
 import { status } from "./status.js";
 import { explain, words } from "./words.js";
 
@@ -21,6 +22,7 @@ import { explain, words } from "./words.js";
  * @typedef {{to: string, id: string, kept?: Unsent, handover?: Handover}} Waiting an unsent message, as the device and this tab have it
  */
 
+const storageKey = "unsent";
 const retryMs = 1000;
 /** How often a step may fail, while the device answers other calls, before its message makes way. */
 const mostFailures = 3;
@@ -31,13 +33,14 @@ const mostRemembered = 200_000;
 const isGone = (error) => error instanceof Refusal && ["id_reused", "no_unsent"].includes(error.code);
 
 export class Sender {
-  #storageKey = `unsent ${status.key}`;
   /** @type {Handover[]} the oldest first */
   #handovers = [];
   /** Messages are kept one at a time, and started one at a time in each conversation, so that they keep their order. */
   #keeping = Promise.resolve();
   /** @type {Map<string, Promise<unknown>>} */
   #sending = new Map();
+  /** The last write to the tab's storage. */
+  #remembered = Promise.resolve();
   /** Why nothing is getting through to the device, if that is so. */
   stalled = "";
 
@@ -50,15 +53,21 @@ export class Sender {
   }
 
   /** Gives the device what this tab held when it was reloaded. That stays unsent, since the user may have sent it from another tab. */
-  recover() {
+  async recover() {
+    const plainKey = `unsent ${status.key}`; // release 4.0.0 did not encrypt them
     /** @type {Handover[]} */
-    const left = JSON.parse(sessionStorage.getItem(this.#storageKey) ?? "[]");
+    const left = (await unseal("device", sessionStorage.getItem(storageKey))) ?? JSON.parse(sessionStorage.getItem(plainKey) ?? "[]");
     for (const message of left) this.#start(message, async () => {});
+    this.#remembered.then(() => sessionStorage.removeItem(plainKey));
   }
 
-  /** @param {Written} written */
-  add(written) {
+  /**
+   * Resolves once the device has all of the message, or this tab shows it as not sent.
+   * @param {Written} written
+   */
+  async add(written) {
     this.#send({ ...written, id: written.id ?? crypto.randomUUID(), unkept: written.files.length });
+    await this.#sending.get(written.to);
   }
 
   /** @param {Waiting} waiting */
@@ -185,11 +194,11 @@ export class Sender {
 
   #remember() {
     const onlyHere = this.#handovers.filter(({ keptAt, body }) => keptAt === undefined && body.length < mostRemembered);
-    try {
-      sessionStorage.setItem(this.#storageKey, JSON.stringify(onlyHere.map((message) => ({ ...message, files: [], failure: undefined }))));
-    } catch {
-      // The storage is full. The tab still warns before it is closed.
-    }
+    const store = async () => {
+      if (!onlyHere.length) return sessionStorage.removeItem(storageKey);
+      sessionStorage.setItem(storageKey, await seal("device", onlyHere.map((message) => ({ ...message, files: [], failure: undefined }))));
+    };
+    this.#remembered = this.#remembered.then(store).catch(() => {}); // if the storage is full, the tab still warns before it is closed
   }
 }
 

@@ -36,7 +36,7 @@ export function summary({ counts, asked, not_asked }) {
  */
 export function openTable(id, done) {
   const [top, filters, rows, actions] = [box("about"), box("counts"), box("people"), box("buttons")];
-  const match = element("input", { id: "roll-match", type: "search", dir: "auto", placeholder: words.findName, ariaLabel: words.findName, autocomplete: "off" });
+  const match = element("input", { id: "roll-match", type: "search", dir: "auto", placeholder: words.findName, ariaLabel: words.findName });
   const { dialog, attempt } = sheet(words.rollCall, top, filters, actions, done && element("p", { className: "hint", role: "status" }, done), match, rows);
   dialog.classList.add("table");
   /** @type {PersonState | ""} */

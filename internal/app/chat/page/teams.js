@@ -14,7 +14,7 @@ import { words } from "./words.js";
 
 /** @param {Team} [team] with its members, or none for a new one */
 export function editTeam(team) {
-  const name = element("input", { id: "team-name", required: true, value: team?.name ?? "", readOnly: !!team, autocapitalize: "none", autocomplete: "off" });
+  const name = element("input", { id: "team-name", required: true, value: team?.name ?? "", readOnly: !!team, autocapitalize: "none" });
   const unlisted = team?.unlisted_manager ? [{ name: team.manager, display_name: "" }] : [];
   const present = [...(team?.members ?? []), ...unlisted];
   const members = new Map(present.map((member) => [member.name, { ...member }]));

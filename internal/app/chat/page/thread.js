@@ -53,6 +53,7 @@ export class Thread {
     this.#down.id = "down";
     this.#down.hidden = true;
     this.#scroller.onscroll = () => this.#scrolled();
+    this.#list.addEventListener("found", () => (this.#following = false));
     this.#resizes.observe(this.#list);
     this.#resizes.observe(this.#scroller);
   }

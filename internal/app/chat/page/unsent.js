@@ -3,8 +3,10 @@
 import { download, unsentPath } from "./api.js";
 import { locationCard, textBody } from "./content.js";
 import { box, button, element, icon, text } from "./dom.js";
-import { asLocation, fill, moment } from "./format.js";
-import { attempt, confirmSheet } from "./sheet.js";
+import { asLocation, fill, firstLine, moment } from "./format.js";
+import { askWhom } from "./people.js";
+import { go } from "./route.js";
+import { attempt, closeWith, confirmSheet } from "./sheet.js";
 import { useOwnList } from "./teams.js";
 import { fromDevice, words } from "./words.js";
 
@@ -37,6 +39,9 @@ function refusalOf(waiting) {
  */
 const awaitsList = ({ kept }) => !!kept?.reason?.includes("the team's list may be old, since this device was restored");
 
+/** @param {Waiting} waiting */
+const isMisaddressed = ({ kept }) => kept?.reason === "no device is enrolled under that name";
+
 /**
  * Gathers all of a message in this tab, so that it can be edited.
  * @param {Waiting} waiting
@@ -68,6 +73,13 @@ export function unsentPart(waiting, { sender, takeBack }) {
     await sender.discard(waiting);
   };
   const useList = () => useOwnList(waiting.to).then(() => sender.retry(waiting));
+  const remove = () => closeWith(confirmSheet(words.delete, words.deleteUnsent, () => sender.discard(waiting), text("who", firstLine(body))), made);
+  const readdress = () => askWhom(async (to) => {
+    const { body, files, location, expires_in } = await written(waiting);
+    await sender.add({ to, body, files, location, expires_in });
+    await sender.discard(waiting);
+    go(to);
+  });
   const once = (/** @type {() => Promise<unknown>} */ work) => async () => {
     made.inert = true;
     await attempt(work);
@@ -83,7 +95,8 @@ export function unsentPart(waiting, { sender, takeBack }) {
       box("buttons",
         !lostFiles(waiting) && button(kept?.key_changed ? words.sendAnyway : words.tryAgain, once(async () => sender.retry(waiting))),
         awaitsList(waiting) && button(words.useThisList, () => confirmSheet(words.useThisList, words.useThisListNote, useList)),
-        button(words.edit, once(edit)), button(words.delete, once(() => sender.discard(waiting))))),
+        isMisaddressed(waiting) && button(words.readdress, readdress),
+        button(words.edit, once(edit)), button(words.delete, remove))),
     refusal && when && box("meta", fill(words.writtenAt, { when })),
     stalled && box("stuck", box("reason refused", fill(words.unconfirmed, { reason: stalled })),
       body && box("buttons", button(words.copy, () => attempt(() => navigator.clipboard.writeText(body))))),
