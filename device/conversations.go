@@ -226,7 +226,7 @@ func (c Conversations) SetTimer(ctx context.Context, id string, timer time.Durat
 	})
 }
 
-// Delete erases a conversation's draft, timer and messages, sent or not, but for those that are still to be delivered.
+// Delete erases a conversation's draft, timer and messages, sent or not, as far as DeleteSent can.
 // If there was nothing to erase, the error is ErrNoMessage.
 func (c Conversations) Delete(ctx context.Context, id string) error {
 	var inbox, outbox []uint64
@@ -250,7 +250,7 @@ func (c Conversations) Delete(ctx context.Context, id string) error {
 		_, err = c.write(ctx, id, func(x *index.Index, id string) error { x.ForgetLost(id); return nil })
 	}
 	if err == nil {
-		err = unlessNeeded(c.d.DeleteSent(ctx, outbox...))
+		err = unlessGone(c.d.DeleteSent(ctx, outbox...))
 	}
 	return err
 }

@@ -184,11 +184,15 @@ func TestAListIsSentOnceToEachNameAndCanBeFiltered(t *testing.T) {
 	if c := amina.Conversations(); len(all(c.List(0))) != 1 || !slices.Equal(texts(c.Messages("staff7", 0)), []string{string(body)}) {
 		t.Error("a list should start no conversation, and show in each")
 	}
-	if err := amina.Posts().Delete(ctx, first.ID); !errors.Is(err, device.ErrUndelivered) || len(all(amina.Sent(device.Filter{Post: first.ID}, 0))) != 1100 {
-		t.Errorf("deleting the list: %v", err)
-	}
-	if kept := dt.Must(amina.SentBody(all(amina.Sent(device.Filter{Post: first.ID}, 0))[0].Pos)); string(kept) != string(body) {
+	dt.Check(amina.DeleteSent(ctx, sent[0].Pos))
+	if kept := dt.Must(amina.SentBody(sent[1].Pos)); string(kept) != string(body) {
 		t.Errorf("the others' text is now %q", kept)
+	}
+	outcomes(ctx, names, device.Saved)
+	dt.Check(amina.Posts().Delete(ctx, first.ID))
+	left := all(amina.Sent(device.Filter{Post: first.ID}, 0))
+	if _, err := amina.SentBody(left[0].Pos); !errors.Is(err, device.ErrNoCopy) || len(left) != 1100 || !left[0].Erased || left[0].State != device.Saved {
+		t.Errorf("the deleted list has %d messages, of which the first is %+v, and gives %v", len(left), left[0], err)
 	}
 }
 

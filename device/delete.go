@@ -23,24 +23,26 @@ func (d *Device) Delete(ctx context.Context, positions ...uint64) error {
 	})
 }
 
-// DeleteSent is Delete for the outbox. A message that is neither delivered nor cancelled stays, and
-// the error is then ErrUndelivered. A send's key is remembered for half a year more.
+// DeleteSent is Delete for the outbox. A message that has left still arrives, and is listed as Erased until then. But it cannot
+// be sent again, to a new phone or after a restore of its recipient's: it is then Abandoned, and its recipient is shown a gap.
+//
+// The error is ErrUndelivered, and says why, if any text has to stay. A message that can still be cancelled is left as it is, as is
+// one of a roll call. A post's copy that has yet to be encrypted is hidden, and erased once it has been.
+// A send's key is remembered for half a year more.
 func (d *Device) DeleteSent(ctx context.Context, positions ...uint64) error {
 	return d.erase(ctx, positions, nil, d.core.DeleteSent)
 }
 
-// erase returns the first kind of refusal, with every position that it concerns. Received has the positions that are the inbox's.
+// erase returns each kind of refusal, with the positions that it concerns. Received has the positions that are the inbox's.
 func (d *Device) erase(ctx context.Context, positions, received []uint64, remove func(pos uint64, done func(error))) error {
-	var refusal error
-	var refused []uint64
+	refused := make(refusals)
 	for some := range slices.Chunk(positions, deletionsAtOnce) {
 		err := d.awaitDisk(ctx, func(done func(error)) {
 			left := len(some)
 			for _, pos := range some {
 				remove(pos, func(err error) {
-					refusal = cmp.Or(refusal, err)
-					if err != nil && err == refusal {
-						refused = append(refused, pos)
+					if err != nil {
+						refused[err] = append(refused[err], pos)
 					}
 					left--
 					if left == 0 {
@@ -56,10 +58,28 @@ func (d *Device) erase(ctx context.Context, positions, received []uint64, remove
 	if err := d.sweepFiles(func(pos uint64) bool { return slices.Contains(received, pos) }); err != nil {
 		return err
 	}
-	if err := d.scrubAll(ctx); err != nil || refusal == nil {
-		return err
+	return cmp.Or(d.scrubAll(ctx), refused.err())
+}
+
+// refusals has the positions that were not erased, by the reason.
+type refusals map[error][]uint64
+
+// err is ErrNoMessage only if nothing stays, since callers excuse that.
+func (r refusals) err() error {
+	var all []error
+	for reason, positions := range r {
+		const mostNamed = 20
+		err := fmt.Errorf("%w: %v", reason, positions[:min(len(positions), mostNamed)])
+		if len(positions) > mostNamed {
+			err = fmt.Errorf("%w and %d more", err, len(positions)-mostNamed)
+		}
+		if reason == ErrNoMessage && len(r) > 1 {
+			err = errors.New(err.Error())
+		}
+		all = append(all, err)
 	}
-	return fmt.Errorf("%w: %v", refusal, refused)
+	slices.SortFunc(all, func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) })
+	return errors.Join(all...)
 }
 
 // deletionsAtOnce keeps the loop from standing still for long, and a commit small enough for a full disk.
@@ -114,20 +134,22 @@ func (d *Device) DeleteThrough(ctx context.Context, last uint64) error {
 	return unlessGone(d.Delete(ctx, positions...))
 }
 
-// DeleteSentThrough is DeleteSent for every message up to a position that is delivered or cancelled.
+// DeleteSentThrough is DeleteSent for every message up to a position. It passes over those that the device wrote itself and has yet to deliver.
 func (d *Device) DeleteSentThrough(ctx context.Context, last uint64) error {
 	if err := d.deleteHidden(ctx, d.core.HiddenSent, d.DeleteSent, last); err != nil {
 		return err
 	}
 	var positions []uint64
-	for message, err := range d.Sent(Filter{States: []State{Delivered, Cancelled, Abandoned}}, 0) {
+	for message, err := range d.Sent(Filter{}, 0) {
 		if err != nil {
 			return err
 		}
 		if message.Pos > last {
 			break
 		}
-		positions = append(positions, message.Pos)
+		if !message.Automatic || message.State >= Delivered {
+			positions = append(positions, message.Pos)
+		}
 	}
 	return unlessGone(d.DeleteSent(ctx, positions...))
 }
@@ -148,12 +170,4 @@ func unlessGone(err error) error {
 		return nil
 	}
 	return err
-}
-
-// unlessNeeded also excuses one that is still to be delivered.
-func unlessNeeded(err error) error {
-	if errors.Is(err, ErrUndelivered) {
-		return nil
-	}
-	return unlessGone(err)
 }

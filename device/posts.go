@@ -3,7 +3,6 @@ package device
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -140,14 +139,11 @@ func (p Posts) Cancel(ctx context.Context, id string) (Post, error) {
 	return p.Find(id)
 }
 
-// Delete is DeleteSent for all of a post's messages. Its text goes with the last.
+// Delete is DeleteSent for all of a post's messages.
 func (p Posts) Delete(ctx context.Context, id string) error {
 	positions, err := p.positions(id)
 	if err != nil {
 		return err
 	}
-	if err = p.d.DeleteSent(ctx, positions...); errors.Is(err, ErrUndelivered) {
-		return ErrUndelivered
-	}
-	return unlessGone(err)
+	return unlessGone(p.d.DeleteSent(ctx, positions...))
 }

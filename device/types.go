@@ -94,7 +94,7 @@ var (
 	ErrNoRoom       = report.ErrNoRoom
 	ErrBadLife      = report.ErrBadLife
 	ErrBadLocation  = label.ErrBadLocation
-	ErrNoCopy       = errors.New("this device has no copy of that message's body, since an older version sent it or the disk has damaged it")
+	ErrNoCopy       = errors.New("this device has no copy of that message's body, since it is erased, an older version sent it, or the disk has damaged it")
 	ErrUndelivered  = report.ErrUndelivered
 	ErrNotJoined    = devicedir.ErrNotJoined
 	ErrInUse        = devicedir.ErrInUse
@@ -106,7 +106,7 @@ var (
 	// ErrBadCursor reports text that is not a message's Cursor.
 	ErrBadCursor = report.ErrBadCursor
 	ErrCancelled = errors.New("the message was cancelled")
-	ErrAbandoned = errors.New("the message was given up, or this device's copy of it was damaged, so it may or may not arrive")
+	ErrAbandoned = errors.New("the message was given up, or this device's copy of it was damaged or erased, so it may or may not arrive")
 	ErrNoDevice  = errors.New("no device holds the recipient's name, so the message waits in the outbox until one does")
 	ErrLagged    = errors.New("events were not read fast enough: read the inbox and the outbox, and watch again")
 )

@@ -131,7 +131,7 @@ func (d *Device) CancelPost(postID string) (*Post, error) {
 	return post(d.device.Posts().Cancel(context.Background(), postID))
 }
 
-// DeletePost removes each of a post's messages that is delivered or cancelled.
+// DeletePost is DeleteOutgoing for each of a post's messages.
 func (d *Device) DeletePost(postID string) error {
 	return d.device.Posts().Delete(context.Background(), postID)
 }

@@ -110,7 +110,7 @@ func (d *Device) SendExpiring(to string, body []byte, key string, expiresIn int6
 	return outgoing(d.device.SendCheckedWith(context.Background(), to, body, terms, time.Minute))
 }
 
-// DeleteOutgoing removes a message that is delivered or cancelled from the outbox.
+// DeleteOutgoing erases a sent message. One that has left still arrives. It fails with the code undelivered if any text has to stay.
 func (d *Device) DeleteOutgoing(pos int64) error {
 	return d.device.DeleteSent(context.Background(), uint64(pos))
 }

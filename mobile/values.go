@@ -71,7 +71,8 @@ type Outgoing struct {
 	Reason     string // why it waits or was not read, if that is known
 	Unreadable string // "kept", "dropped" or "garbled" if its recipient cannot read it
 	NoDevice   bool   // it waits until a device holds its recipient's name
-	Expires    int64  // when it is erased; 0 for never, and until it is delivered
+	Expires    int64  // when it is erased; 0 for never, and until it or another message of its post is delivered
+	Erased     bool   // it was deleted or has expired, and is still on its way or was given up
 	Automatic  bool   // the device wrote it: a team's list, or a report to the recipient's program
 
 	Place      string // "recipient", "courier" or "relays" if it is queued, and has gone there without a link to a relay
@@ -94,7 +95,7 @@ func outgoing(o device.Outgoing, err error) (*Outgoing, error) {
 	return &Outgoing{
 		Pos: int64(o.Pos), MessageID: o.ID, To: o.To, State: o.State.String(),
 		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason, NoDevice: o.NoDevice,
-		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, Expires: millis(o.Expires),
+		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, Expires: millis(o.Expires), Erased: o.Erased,
 		Place: localapi.WhereaboutsOf(o.Where).Place, PlaceSince: millis(o.Where.Since),
 		TeamID: o.Team, PostID: o.Post, ReplyTo: o.ReplyTo, Location: (*Location)(o.Location),
 		Attachments: int64(len(o.Attachments)), attachments: o.Attachments,

@@ -217,6 +217,9 @@ func shownMessage(m localapi.Message) string {
 		return shownIncoming(*in)
 	}
 	sent := m.Outgoing
+	if sent.Erased {
+		return "(" + sent.Reason + ")"
+	}
 	if m.Excerpt != "" {
 		return shownContent(new(m.Excerpt+"…"), "", sent.Content)
 	}

@@ -20,9 +20,9 @@ type deleteCommand struct {
 	Through   uint64   `placeholder:"POS" help:"Delete every message up to this position, that one included."`
 	ThroughID string   `placeholder:"ID" help:"Fail unless the message at --through has or had this id, and no earlier one is left. Use --cursor instead."`
 	Cursor    string   `placeholder:"CURSOR" help:"Delete every message up to the one with this cursor. It fails if the inbox has had other mail before that."`
-	Outbox    bool     `help:"Delete from the outbox, where only what is delivered, cancelled or abandoned can go."`
-	With      string   `placeholder:"NAME" help:"Delete the conversation with this name, or of this team's NAME@FOUNDER, but for what is still to be delivered."`
-	Post      string   `placeholder:"ID" help:"Delete what this device has sent as this post, but for what is still to be delivered."`
+	Outbox    bool     `help:"Delete from the outbox. A message that has left still arrives, but cannot be sent again to a new phone."`
+	With      string   `placeholder:"NAME" help:"Delete the conversation with this name, or of this team's NAME@FOUNDER."`
+	Post      string   `placeholder:"ID" help:"Delete what this device has sent as this post."`
 }
 
 func (deleteCommand) Help() string {

@@ -82,9 +82,10 @@ func TestDeleteFromTheOutboxAndByName(t *testing.T) {
 	amina.run(0, "send", "bilal", "two")
 	amina.run(0, "send", "amina", "three", "--wait", "delivered", "--expires-in", "7d")
 	amina.run(2, "send", "amina", "four", "--expires-in", "0s")
-	contains(t, amina.run(1, "delete", "--outbox", "2").remarks, "has not been delivered")
 	amina.run(0, "delete", "--outbox", "--through", "2")
 	expect(t, amina.run(0, "outbox", "--json").column("pos"), "2 3")
+	amina.run(0, "outbox").has(t, "bilal: erased here")
+	amina.run(1, "outbox", "--body", "2")
 	expect(t, amina.run(0, "send", "amina", "one", "--id", "first", "--json").column("state"), "delivered")
 	inbox := amina.run(0, "inbox", "--json")
 	expect(t, inbox.column("body"), "one three")
@@ -126,4 +127,16 @@ func TestAFolderThatCannotHoldASocketIsShared(t *testing.T) {
 	amina.run(0, "send", "amina", "From the stick", "--wait", "delivered")
 	daemon.interrupt()
 	contains(t, amina.run(0, "inbox").out, "From the stick")
+}
+
+func TestDeleteSaysWhatItHasToKeep(t *testing.T) {
+	t.Parallel()
+	amina := user{t, dt.New(t, 1).Folder("amina")}
+	amina.run(0, "send", "bilal", "The safe house is at the mill", "--wait", "queued", "--timeout", "100ms")
+	for _, which := range [][]string{{"--with", "bilal"}, {"--outbox", "--through", "9"}, {"--outbox", "1", "2"}} {
+		contains(t, amina.run(1, append([]string{"delete"}, which...)...).remarks, "cancel it first: [1]")
+	}
+	amina.run(0, "cancel", "1")
+	amina.run(0, "delete", "--with", "bilal")
+	expect(t, amina.run(0, "outbox").out, "")
 }

@@ -87,7 +87,8 @@ func TestATeamFromAStaffList(t *testing.T) {
 	}
 	amina.run(2, "outbox", "--state", "lost")
 	amina.run(1, "cancel", "--post", id).has(t, "0 of 2 cancelled")
-	amina.run(1, "delete", "--post", id).has(t, "not been delivered")
+	amina.run(0, "delete", "--post", id)
+	expect(t, amina.run(0, "search", "valley").out, "")
 	amina.run(0, "team", "end", "north").has(t, "removed")
 	amina.run(1, "send", "--team", "north", "Anyone?").has(t, "not in that team")
 }

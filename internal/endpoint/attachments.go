@@ -40,7 +40,7 @@ func (a Attachments) Sent(pos uint64, index int) (label.Attachment, error) {
 
 func (a Attachments) whole(table byte, pos uint64, index int) (label.Attachment, error) {
 	var m rows.Message
-	if !record.Get(a.e.env.Store, rows.PositionKey(table, pos), &m) || a.e.expiry.Hides(table, pos, &m) {
+	if !record.Get(a.e.env.Store, rows.PositionKey(table, pos), &m) || m.Erased || a.e.expiry.Hides(table, pos, &m) {
 		return label.Attachment{}, report.ErrNoMessage
 	}
 	found, err := m.Attachment(index)

@@ -4,8 +4,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
-// DeleteSent takes a message that is delivered or cancelled out of the outbox, and calls done once
-// that is on disk.
+// DeleteSent erases a sent message, and calls done once that is on disk.
 func (e *Endpoint) DeleteSent(pos uint64, done func(error)) {
 	err := e.outbox.Delete(pos)
 	e.env.Store.Sync(func() { done(err) })

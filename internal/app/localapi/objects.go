@@ -95,7 +95,7 @@ type Outgoing struct {
 	Unreadable string    `json:"unreadable,omitempty"` // kept, dropped or garbled, by its recipient
 	Automatic  bool      `json:"automatic,omitempty"`
 	KeyChanged bool      `json:"key_changed,omitempty"` // of its recipient; only in the answer to a send
-	Erased     bool      `json:"erased,omitempty"`      // only in the answer to a repeat
+	Erased     bool      `json:"erased,omitempty"`      // it is on its way all the same, was given up, or answers a repeat
 	OldReason  bool      `json:"old_reason,omitempty"`  // it is from an earlier run
 	NoDevice   bool      `json:"no_device,omitempty"`   // it waits until a device holds its recipient's name
 	Post       string    `json:"post,omitempty"`

@@ -192,7 +192,7 @@ func (s *server) post(c *call, t terms) error {
 	if err != nil {
 		return err
 	}
-	if first.Erased {
+	if first.Erased && first.Post == "" { // nothing of it is left to wait for
 		line := outgoing(first)
 		switch first.State {
 		case device.Cancelled:

@@ -19,6 +19,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	}
 	news, isNews := m.Fields.Team(label.TeamNews)
 	sealed, isDeal := m.Fields.Get(label.Deal)
+	erased, isErased := m.Fields.ErasedID()
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
 		in.addUnreadable(m)
@@ -28,6 +29,10 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 		in.hooks.Reported(m.Peer, r)
 	case isNews:
 		in.hooks.TeamNews(m.Peer, sender != nil && in.cards.View(m.Peer).Excludes(sender.KeyID()), news, m.Body, m.Fields.Question())
+	case isErased:
+		if !in.ledger.knows(m.Peer, erased) {
+			in.addGap(m.Peer, true)
+		}
 	case isDeal:
 		in.hooks.Deal(m.Peer, sealed)
 	case !m.Fields.Automatic():

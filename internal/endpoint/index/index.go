@@ -57,10 +57,12 @@ type entry struct {
 	conversation string // empty for an automatic message
 	cancelled    bool   // or abandoned
 	abandoned    bool
+	hidden       bool // see erased.go
+	blank        bool
 }
 
 func entryOf(table byte, pos uint64, m *rows.Message) entry {
-	return entry{table, pos, m.Order, m.ID, m.Post, longID(m), m.Peer, m.Conversation(), m.Cancelled, m.Lost}
+	return entry{table, pos, m.Order, m.ID, m.Post, longID(m), m.Peer, m.Conversation(), m.Cancelled, m.Lost, m.Hidden(), m.Blank}
 }
 
 func longID(m *rows.Message) label.PostID { return cmp.Or(m.PostID, m.LongID) }
@@ -86,6 +88,11 @@ func (x *Index) Add(table byte, pos uint64, m *rows.Message) {
 // add reports whether a conversation has changed.
 func (x *Index) add(e *entry) bool {
 	first := !e.sent() || x.addSent(e)
+	return !e.hidden && x.list(e, first)
+}
+
+// list puts a message in its conversation. Of a post to a team, that has only the first.
+func (x *Index) list(e *entry, first bool) bool {
 	if e.conversation == "" || e.toTeam() && !first {
 		return false
 	}
@@ -102,7 +109,13 @@ func (x *Index) Remove(table byte, pos uint64, m *rows.Message) {
 		e.order = x.oldOrder(table, pos)
 		x.store.Delete(oldOrderKey(table, pos))
 	}
-	last := !e.sent() || x.removeSent(&e)
+	if last := !e.sent() || x.removeSent(&e); !e.hidden {
+		x.unlist(&e, last)
+	}
+}
+
+// unlist undoes list. A post to a team goes with its last message.
+func (x *Index) unlist(e *entry, last bool) {
 	if e.conversation == "" {
 		return
 	}
@@ -111,7 +124,7 @@ func (x *Index) Remove(table byte, pos uint64, m *rows.Message) {
 		return
 	}
 	x.store.Delete(timelineKey(e.conversation, e.order))
-	x.noteRemoval(&e)
+	x.noteRemoval(e)
 	x.tell(e.conversation, e.order)
 }
 

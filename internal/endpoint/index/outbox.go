@@ -25,6 +25,8 @@ type post struct {
 	erased      int64 // and no longer
 	cancelled   int64 // of both, and with those that were abandoned
 	abandoned   int64 // of the erased
+	hidden      int64 // of those that are left; see erased.go
+	blank       int64 // likewise
 }
 
 func (p *post) Code(c *wire.Coder) {
@@ -39,6 +41,10 @@ func (p *post) Code(c *wire.Coder) {
 	if c.More() {
 		c.Count(&p.abandoned)
 	}
+	if c.More() {
+		c.Count(&p.hidden)
+		c.Count(&p.blank)
+	}
 }
 
 func postKey(id proof.MessageID) []byte { return record.Key(rows.PostTable, id[:]) }
@@ -52,7 +58,7 @@ func recipientKey(name string, pos uint64) []byte {
 	return record.Numbered(rows.NamePrefix(rows.RecipientTable, name), pos)
 }
 
-// addSent reports whether the message is the first of its post, or stands alone.
+// addSent reports whether the message is the only one of its post that is shown, or stands alone.
 func (x *Index) addSent(e *entry) (first bool) {
 	x.store.Put(recipientKey(e.peer, e.pos), []byte{1})
 	p, found := x.post(e.post)
@@ -63,14 +69,14 @@ func (x *Index) addSent(e *entry) (first bool) {
 		e.order = p.order
 	}
 	p.first, p.last = min(p.first, e.pos), max(p.last, e.pos)
-	p.left++
+	p.count(e, 1)
 	if e.post != noPost {
 		record.Put(x.store, postKey(e.post), &p)
 	}
 	if e.cancelled {
 		x.Cancelled(e.pos, e.post)
 	}
-	return !found
+	return p.shown() == 1
 }
 
 // Cancelled notes that a sent message has been.
@@ -82,27 +88,27 @@ func (x *Index) Cancelled(pos uint64, postID proof.MessageID) {
 	}
 }
 
-// removeSent reports whether the message was the last of its post, or stood alone.
+// removeSent reports whether the message leaves none of its post that is shown, or stood alone.
 func (x *Index) removeSent(e *entry) (last bool) {
 	x.store.Delete(recipientKey(e.peer, e.pos))
 	p, found := x.post(e.post)
 	if e.cancelled {
 		x.store.Delete(rows.PositionKey(rows.CancelledTable, e.pos))
 	}
-	p.left--
+	p.count(e, -1)
 	p.erased++
 	if e.abandoned {
 		p.abandoned++
 	}
 	if p.left > 0 {
 		record.Put(x.store, postKey(e.post), &p)
-		return false
-	}
-	if found {
+	} else if found {
 		x.store.Delete(postKey(e.post))
 	}
-	x.store.Delete(rows.CopyKey(cmp.Or(e.post, e.id)))
-	return true
+	if p.left <= max(p.blank, 0) {
+		x.store.Delete(rows.CopyKey(cmp.Or(e.post, e.id)))
+	}
+	return p.shown() <= 0
 }
 
 // HasPost reports whether any message of a post is in the outbox.
@@ -111,11 +117,14 @@ func (x *Index) HasPost(id proof.MessageID) bool {
 	return found
 }
 
-// FirstOfPost is the position of a post's first message that is still in the outbox, or zero.
+// FirstOfPost is the position of a post's first message that is not erased, or else of one that was erased and given up, or zero.
 func (x *Index) FirstOfPost(id proof.MessageID) (first uint64) {
 	x.eachOfPost(id, 0, func(pos uint64) bool {
-		first = pos
-		return false
+		var m rows.Message
+		if record.Get(x.store, rows.PositionKey(rows.OutboxTable, pos), &m); !m.Hidden() {
+			first = pos
+		}
+		return m.Erased
 	})
 	return first
 }
@@ -133,7 +142,7 @@ func (x *Index) NextOfPost(first uint64) (next uint64) {
 // Body is a sent message's text. It is nil for most of those that the first release sent.
 func (x *Index) Body(sent report.Outgoing) []byte {
 	id, err := rows.ParseID(cmp.Or(sent.Post, sent.ID))
-	if err != nil {
+	if err != nil || sent.Erased {
 		return nil
 	}
 	if text := x.store.Get(rows.CopyKey(id)); text != nil || sent.Size == 0 {
@@ -214,6 +223,9 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 			}
 		case sent.State == report.Saved:
 			tally.Saved++
+		case sent.State == report.Abandoned && x.store.Get(rows.PositionKey(rows.CancelledTable, pos)) == nil:
+			tally.Cancelled++ // its notice is on its way
+			p.abandoned++
 		}
 		return pos < p.last
 	})
@@ -254,7 +266,7 @@ func (x *Index) Sent(f report.Filter, after uint64, limit int) (page []report.Ou
 	case f.To != "":
 		x.positions(rows.NamePrefix(rows.RecipientTable, f.To), after, visit)
 	case rare:
-		if slices.Contains(f.States, report.Queued) || slices.Contains(f.States, report.Saved) {
+		if slices.ContainsFunc(f.States, func(s report.State) bool { return s != report.Cancelled }) {
 			x.undelivered(after, visit)
 		}
 		if slices.Contains(f.States, report.Cancelled) || slices.Contains(f.States, report.Abandoned) {

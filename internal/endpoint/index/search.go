@@ -100,7 +100,7 @@ func (s *Search) look(table byte, key, value []byte) (read int) {
 	}
 	var m rows.Message
 	record.Read(value, &m)
-	if s.conversation != "" && m.Conversation() != s.conversation {
+	if m.Erased || s.conversation != "" && m.Conversation() != s.conversation {
 		return 0
 	}
 	text := cmp.Or(m.Post, m.ID)

@@ -75,6 +75,7 @@ func (o *Outbox) Carry(name string, skip func(wire.Ref) bool, take func(*wire.Up
 			return
 		}
 		m.left = true
+		o.blankIfDue(m)
 		if m.mayBeCancelled { // a camp has no relay to ask
 			m.mayBeCancelled = false
 			m.save(o.env.Store)

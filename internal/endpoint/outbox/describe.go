@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"strings"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -28,8 +29,10 @@ func (o *Outbox) describe(m *message) report.Outgoing {
 	if m.shown == report.Queued {
 		sent.Where = m.where
 	}
-	sent.NoDevice = s.standing == denied
-	if len(m.claims) > 0 {
+	sent.NoDevice, sent.Expires = s.standing == denied, o.parts.Expiry.OnWall(sent.Expires)
+	if m.row.Erased {
+		sent.Reason = strings.TrimSuffix(m.row.Outgoing(m.pos, m.shown).Reason+"; "+sent.Reason, "; ")
+	} else if len(m.claims) > 0 {
 		o.describeClaims(m, &sent)
 	}
 	return o.withFate(sent, &m.row)

@@ -171,7 +171,7 @@ func (o *Outbox) release(s *stream, ask *wire.Ask, counted []wire.Answer) {
 func (o *Outbox) dropKept(s *stream, positions []uint64) {
 	for _, pos := range positions {
 		o.env.Store.Delete(keptKey(s.to, pos))
-		if row, found := o.rowAt(pos); found && isTransient(&row) {
+		if row, found := o.rowAt(pos); found && isSpent(&row) {
 			o.remove(pos, &row)
 		}
 	}
@@ -229,10 +229,10 @@ func (o *Outbox) reopen(m *message) {
 	if !listed {
 		return
 	}
-	if m.row.ExpiresMs != 0 {
-		o.parts.Expiry.Remove(m.row.ExpiresMs, rows.OutboxTable, m.pos)
+	if tally, _ := o.parts.Index.Post(m.row.Post); tally.Delivered <= 1 { // nobody else has it
+		o.stopLife(m.pos, &m.row)
 	}
-	m.row.ExpiresMs, m.row.Skipped = 0, 0
+	m.row.Skipped = 0
 	m.list(store)
 	o.ledger().remove(m.pos)
 	acks := slices.DeleteFunc(m.nearbyAcks, func(a wire.Answer) bool { return a.Ref.ID != m.ref.ID })

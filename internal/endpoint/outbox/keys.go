@@ -216,7 +216,7 @@ func (o *Outbox) mayServe(use keyUse, body []byte, terms report.Terms) bool {
 	if !held && use.post != noPost {
 		m, held = o.entryAt(o.parts.Index.FirstOfPost(use.post))
 	}
-	if held {
+	if held && !m.Erased {
 		return o.isText(&m, body, terms)
 	}
 	return use.count == 0 || use.shape == shapeOf(body, terms)

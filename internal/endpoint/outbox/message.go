@@ -71,6 +71,9 @@ type waitingRow struct {
 	lastChance     bool // and not merely for want of its key, so the next such letter ends it
 	mayBeCancelled bool // by another copy of the store; see cancelmarks.go
 	unspared       bool // its blobs no longer have spares on its account
+	givenUp        bool // it was erased, and its letter and id are now those of the notice of that; see blank.go
+
+	erasedID wire.ID // that it had before
 
 	after     wire.ID      // of the letter that its own names
 	beforeAck *wire.Answer // of that letter, for an owner that lacks it
@@ -88,7 +91,7 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed, &m.givenUp)
 	m.key.Code(c)
 	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])
@@ -117,6 +120,9 @@ func (m *message) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Uint(&m.backlog)
+	}
+	if m.givenUp {
+		c.Fixed(m.erasedID[:])
 	}
 }
 
@@ -165,6 +171,9 @@ func (m *message) name(from roster.Key, text []byte) (size int) {
 }
 
 func (m *message) label(text []byte) []byte {
+	if m.givenUp {
+		return m.notice().Bytes()
+	}
 	return (&label.Label{Sent: m.row.SentMs, Data: text, Fields: m.row.Fields}).Bytes()
 }
 
@@ -198,6 +207,8 @@ func (m *message) list(store host.Store) {
 // state is the message's once its latest rows are on disk.
 func (m *message) state() report.State {
 	switch {
+	case m.givenUp:
+		return report.Abandoned
 	case m.stage == acknowledged && !slices.ContainsFunc(m.claims, (*claim).open):
 		return report.Delivered
 	case m.saved:

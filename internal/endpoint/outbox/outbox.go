@@ -4,7 +4,8 @@
 // a stream for each name (stream.go, message.go). It dates and seals them as they are about to leave (dates.go,
 // seal.go), takes their recipients' answers (answers.go), and reports how far each has come (progress.go). When a name
 // passes to another phone, it first asks what the old one took (inquiry.go). Neighbours and pouches carry letters too
-// (carry.go), and what a neighbour acknowledges is kept until the owners know of that (kept.go).
+// (carry.go), and what a neighbour acknowledges is kept until the owners know of that (kept.go). A message can be erased before
+// it is delivered (erase.go, blank.go).
 //
 // The transmitter stores nothing. It schedules (transmitter.go) the uploads of letters (upload.go) and of their copies
 // (copy.go), and checks receipts (receipts.go). It tries again when those are late (retry.go, offer.go), or when links
@@ -26,6 +27,7 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -93,6 +95,9 @@ type Outbox struct {
 	waiting map[uint64]*message  // by position, until their end is on disk
 	byID    map[wire.ID]*message // those whose letters are not acknowledged
 	unsaved int                  // of the waiting
+	notices int                  // of the waiting, those that are given up
+
+	postsLeft map[proof.MessageID]bool // see hasLeft
 
 	synced  uint64 // the last position that is on disk
 	loaded  uint64 // the last position at the start
@@ -133,6 +138,10 @@ func (o *Outbox) Load() {
 		}
 		o.track(m)
 	}
+	for _, m := range loaded {
+		o.blankIfDue(m)
+	}
+	o.startOverdueLives(loaded)
 	o.takeTurns()
 	for _, s := range o.active {
 		o.inherit(s)
@@ -152,7 +161,7 @@ func (o *Outbox) Load() {
 func (o *Outbox) Last() uint64 { return o.synced }
 
 // Waiting counts the messages that are not saved, and those that are not delivered.
-func (o *Outbox) Waiting() (unsaved, undelivered int) { return o.unsaved, len(o.waiting) }
+func (o *Outbox) Waiting() (unsaved, undelivered int) { return o.unsaved, len(o.waiting) - o.notices }
 
 // Owes reports whether any letter to a name is not delivered.
 func (o *Outbox) Owes(name string) bool {

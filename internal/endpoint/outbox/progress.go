@@ -149,6 +149,12 @@ func (o *Outbox) retractUntold(s *stream) {
 
 // advance stores a change to a message's letter or claims, which may have made it saved or delivered.
 func (o *Outbox) advance(m *message) {
+	if m.givenUp && m.stage == acknowledged {
+		row := m.row
+		row.Cancelled, row.Lost = true, true
+		o.end(m, row)
+		return
+	}
 	if m.state() != report.Delivered {
 		if !o.vouch(m) {
 			m.save(o.env.Store)
@@ -178,13 +184,19 @@ func (o *Outbox) end(m *message, row rows.Message) {
 	if row.Cancelled {
 		o.parts.Index.Cancelled(m.pos, row.Post)
 	}
-	o.planExpiry(m.pos, &row)
+	if row.Erased && row.Lost {
+		o.leaveStub(m, &row)
+	}
+	firstOfPost := o.startLife(m.pos, &row) && row.Post != noPost && o.isWhole(&row)
 	row.SaltToSend = letter.Salt{}
 	record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &row)
+	if firstOfPost {
+		o.startLivesOf(row.Post)
+	}
 	m.dropFormerAcks()
 	if len(m.nearbyAcks) > 0 && !row.Cancelled {
 		o.keep(m)
-	} else if isTransient(&row) {
+	} else if isSpent(&row) {
 		o.remove(m.pos, &row)
 	}
 	store.Sync(func() {
@@ -192,6 +204,8 @@ func (o *Outbox) end(m *message, row rows.Message) {
 			o.showSaved(m) // programs may count on each state's coming in turn
 		} else if m.shown == report.Queued {
 			o.unsaved--
+		} else if m.givenUp {
+			o.notices--
 		}
 		m.shown = report.Delivered
 		if o.waiting[m.pos] == m { // or it has been recalled since

@@ -45,11 +45,11 @@ func (o *Outbox) Salvage() {
 func (o *Outbox) salvage(m *message) {
 	store, listed := o.env.Store, false
 	m.row, listed = o.rowAt(m.pos)
-	if listed && m.salt == (letter.Salt{}) { // under another id it might arrive twice
+	if m.hasOnlyItsLetter() { // an older page may have had more
+		m.salt, m.key = letter.Salt{}, letter.MessageKey{Tick: m.key.Tick}
+	} else if listed && m.salt == (letter.Salt{}) { // under another id it might arrive twice
 		m.row.Cancelled, m.row.Lost = true, true
-		if m.row.ExpiresMs == 0 {
-			o.planExpiry(m.pos, &m.row)
-		}
+		o.startLife(m.pos, &m.row)
 		m.list(store)
 	}
 	if !listed || m.row.Cancelled {
@@ -71,7 +71,10 @@ func (o *Outbox) salvage(m *message) {
 	}
 	m.left = true
 	if m.stage < acknowledged {
-		m.stage, m.saved, m.after, m.beforeAck = written, false, wire.ID{}, nil
+		m.stage, m.saved = written, false
+	}
+	if m.stage == written && !m.hasOnlyItsLetter() {
+		m.after, m.beforeAck = wire.ID{}, nil
 		m.reserveLetter(store, m.row.TextSize())
 	}
 	m.save(store)

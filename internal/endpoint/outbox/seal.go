@@ -50,6 +50,7 @@ func (o *Outbox) Denied(name, reason string) (waiting bool) {
 		}
 	}
 	o.askedAbout(s)
+	o.blankHidden(s)
 	return true
 }
 
@@ -66,6 +67,7 @@ func (o *Outbox) address(s *stream) {
 			o.inquirer.settled(s, wire.KeyID{})
 		}
 		o.parts.Cards.Search(s.to, s.priority() == ahead)
+		o.blankHidden(s)
 		return
 	}
 	key := to.KeyID()
@@ -118,7 +120,10 @@ func (o *Outbox) unseal(s *stream, from uint64) {
 
 // requeue gives up a message's letter. One that is shown as saved stays so, since its owners still hold that letter.
 func (o *Outbox) requeue(m *message) {
-	m.stage, m.after, m.beforeAck, m.where, m.receipts = written, wire.ID{}, nil, report.Whereabouts{}, receipts{}
+	m.stage, m.where, m.receipts = written, report.Whereabouts{}, receipts{}
+	if !m.hasOnlyItsLetter() {
+		m.after, m.beforeAck = wire.ID{}, nil
+	}
 	if !m.left {
 		m.ref.Date, m.toKey, m.key = 0, wire.KeyID{}, letter.MessageKey{}
 	}
@@ -233,7 +238,21 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 		o.setAside(m)
 		return true
 	}
-	box, err := o.boxFor(o.parts.Cards.Usable(s.to))
+	to := o.parts.Cards.Usable(s.to)
+	if m.hasOnlyItsLetter() {
+		switch o.judgeLetter(m, to.KeyID()) {
+		case usable:
+			m.stage, m.toKey, s.sealed = sealed, to.KeyID(), m.pos
+			m.save(o.env.Store)
+			return true
+		case usableLater:
+			o.explain(s, "it waits behind an erased message, which can go only once the mail before that is delivered")
+			return false
+		case unusable:
+			o.giveUpBlank(m)
+		}
+	}
+	box, err := o.boxFor(to)
 	if err != nil {
 		o.explain(s, "the recipient's card needs a newer Driftwood: "+err.Error())
 		return false
@@ -265,6 +284,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	m.putLetter(o.env.Store, wire.Marshal(make([]byte, 0, len(l.Seal)+letterOverhead), l))
 	m.save(o.env.Store)
 	s.sealed, s.lastDate = m.pos, max(s.lastDate, l.Date)
+	o.blankIfDue(m)
 	return true
 }
 
@@ -275,16 +295,19 @@ func (o *Outbox) readLetter(m *message, l *wire.Letter) bool {
 		o.replaceKeys(m, o.freshKey)
 		return false
 	}
-	var row sealedRow
-	if !record.Get(o.env.Store, rows.PositionKey(rows.SealedTable, m.pos), &row) {
+	found, sound := o.storedLetter(m, l)
+	if !found {
 		o.unseal(m.stream, m.pos)
-		return false
-	}
-	sound := wire.Unmarshal(row.letter, l) == nil && letter.RefOf(l) == m.ref && (!m.left || letter.Signed(o.key(), l))
-	if !sound {
+	} else if !sound {
 		o.spoil(m)
 	}
 	return sound
+}
+
+func (o *Outbox) storedLetter(m *message, l *wire.Letter) (found, sound bool) {
+	var row sealedRow
+	found = record.Get(o.env.Store, rows.PositionKey(rows.SealedTable, m.pos), &row)
+	return found, found && wire.Unmarshal(row.letter, l) == nil && letter.RefOf(l) == m.ref && (!m.left || letter.Signed(o.key(), l))
 }
 
 // spoil follows a letter that its recipient has refused, or that the disk has damaged. A second sealing may mend that.

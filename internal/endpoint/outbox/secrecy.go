@@ -24,7 +24,7 @@ func (o *Outbox) keyFor(m *message, route wire.Route, now wire.Date) letter.Mess
 func (o *Outbox) replaceKeys(first *message, next func(*message) letter.MessageKey) {
 	s := first.stream
 	for _, m := range s.queue[search(s.queue, first.pos-1):] {
-		if !m.key.IsZero() {
+		if !m.key.IsZero() && !m.hasOnlyItsLetter() {
 			m.key = next(m)
 			m.save(o.env.Store)
 		}
@@ -48,7 +48,7 @@ func (o *Outbox) keyTime() wire.Date {
 
 // hasStaleKey reports whether a letter has been unsaved for so long that its recipient might prune its key before it came.
 func (o *Outbox) hasStaleKey(m *message) bool {
-	return !m.key.IsZero() && m.stage < vouchedFor && m.key.Tick < letter.TickOf(o.keyTime().Add(-timers.StaleKey))
+	return !m.key.IsZero() && !m.hasOnlyItsLetter() && m.stage < vouchedFor && m.key.Tick < letter.TickOf(o.keyTime().Add(-timers.StaleKey))
 }
 
 // takeRefusal gives up the grant if the letter had a key, since its recipient may have lost her seed. That is no fault of the

@@ -218,6 +218,8 @@ func (o *Outbox) track(m *message) {
 	m.shown = m.state()
 	if m.shown == report.Queued {
 		o.unsaved++
+	} else if m.givenUp {
+		o.notices++
 	}
 }
 

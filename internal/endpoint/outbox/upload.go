@@ -42,6 +42,7 @@ func (x *transmitter) upload(s *stream) {
 		s.beginWait(x.env.Now())
 	}
 	m.left, s.sent, s.via, s.roomMade, s.wait.latest.outcome = true, m.pos, p, false, unanswered
+	x.outbox.blankIfDue(m)
 	if retrying {
 		x.repeat(p, frame)
 	} else {

@@ -4,6 +4,7 @@ package report
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/label"
@@ -29,7 +30,10 @@ var (
 // Errors of other calls.
 var (
 	ErrNoMessage    = errors.New("there is no message at that position")
-	ErrUndelivered  = errors.New("the message has not been delivered, so the device still needs it: wait, or cancel it")
+	ErrUndelivered  = errors.New("not everything is erased")
+	ErrQueued       = fmt.Errorf("%w, since a message has yet to leave this device: wait, or cancel it first", ErrUndelivered)
+	ErrHidden       = fmt.Errorf("%w: a message is hidden, and its text stays until it can be encrypted for its recipient, or is cancelled", ErrUndelivered)
+	ErrStillNeeded  = fmt.Errorf("%w, since a message of a roll call, or one that the device wrote itself, has not been delivered", ErrUndelivered)
 	ErrLeft         = errors.New("the message may have left this device, so it cannot be cancelled")
 	ErrBadCursor    = errors.New("a cursor is the 32 hexadecimal digits that came with a message")
 	ErrVoidPosition = errors.New("that position is not from this inbox, which may have been restored or replaced: read it from the start, and skip the ids that you have handled")
@@ -59,7 +63,7 @@ const (
 	Saved                  // on the disks of two of the recipient's relays
 	Delivered              // in the recipient's inbox
 	Cancelled              // taken back before it left this device
-	Abandoned              // given up for damage to this device's copy; some or all of it may still arrive
+	Abandoned              // given up, since this device's copy was damaged or erased; some or all of it may still arrive
 )
 
 func (s State) String() string {
@@ -93,7 +97,7 @@ type Outgoing struct {
 	Size   int
 	Relays []string // whose receipts counted; only in the event that reports Saved
 	Reason string   // why it waits or was not read, if anything is known
-	Erased bool     // it answers a repeat, and is no longer there to be compared with that
+	Erased bool     // it was deleted or has expired: it is still on its way, was given up, or answers a repeat
 
 	OldReason bool // Reason is from an earlier run, and may no longer hold
 	NoDevice  bool // two relays have said that no device holds its recipient's name, so it waits for one
@@ -101,7 +105,7 @@ type Outgoing struct {
 	Where Whereabouts // of a queued message that a neighbour or a courier has
 
 	ExpiresIn time.Duration // as it was sent with
-	Expires   time.Time     // when it is erased; zero for never, and until it is delivered
+	Expires   time.Time     // when it is erased; zero for never, and until it or another message of its post is delivered
 
 	Unreadable Unreadable // as its recipient has reported
 	Automatic  bool       // the device wrote it: a team's list, or a report to the recipient's program

@@ -34,7 +34,9 @@ func EraseAgain(store host.Store) {
 				if record.Number(key) > s.last {
 					break
 				}
-				back = append(back, key)
+				if !m.Erased { // one that was erased on its way keeps its row
+					back = append(back, key)
+				}
 				if box == OutboxTable {
 					texts[m.textID()] = true
 				}
@@ -45,7 +47,9 @@ func EraseAgain(store host.Store) {
 		}
 	}
 	for _, m := range record.Values[Message](store, []byte{OutboxTable}, nil) {
-		delete(texts, m.textID())
+		if !m.Blank {
+			delete(texts, m.textID())
+		}
 	}
 	for id := range texts {
 		store.Delete(CopyKey(id))

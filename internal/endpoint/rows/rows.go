@@ -126,6 +126,8 @@ type Message struct {
 	Lost      bool // it is cancelled because damage has cost some of its letters, or all word of its fate
 	// SaltToSend is the salt of its id, until it ends. With it, this row and the text are enough to send it again.
 	SaltToSend letter.Salt
+	Erased     bool // it was deleted, or it expired, before it had ended; nothing that it says may be shown
+	Blank      bool // and nothing of that is left, since no letter will be made of it any more
 }
 
 func (m *Message) Code(c *wire.Coder) {
@@ -169,7 +171,7 @@ func (m *Message) Code(c *wire.Coder) {
 	}
 	long, trailed, underWay := m.LongID != [16]byte{}, m.Trail != [8]byte{}, m.SaltToSend != letter.Salt{}
 	if c.More() {
-		c.Flags(&long, &trailed, &m.Nearby, &underWay)
+		c.Flags(&long, &trailed, &m.Nearby, &underWay, &m.Erased, &m.Blank)
 	}
 	if long {
 		c.Fixed(m.LongID[:])
@@ -187,6 +189,9 @@ func (m *Message) Code(c *wire.Coder) {
 
 // Kept reports whether the message waits for an upgrade.
 func (m *Message) Kept() bool { return m.Fate == label.Kept }
+
+// Hidden reports whether a sent message is left out of its conversation. One that was erased shows there only that it was given up.
+func (m *Message) Hidden() bool { return m.Erased && !m.Lost }
 
 // Incoming describes a row of the inbox.
 func (m *Message) Incoming(pos uint64) report.Incoming {
@@ -221,7 +226,23 @@ func (m *Message) Outgoing(pos uint64, state report.State) report.Outgoing {
 	if m.Lost {
 		sent.Reason = "you gave it up, or this device's copy was damaged, so no more of it is sent: it may or may not arrive"
 	}
+	if m.Erased {
+		sent.Erased, sent.Reason = true, m.erasedReason(state)
+		sent.ExpiresIn, sent.ReplyTo, sent.Location, sent.Attachments = 0, "", nil, nil
+	}
 	return sent
+}
+
+func (m *Message) erasedReason(state report.State) string {
+	switch {
+	case state == report.Abandoned:
+		return "it was erased here before it arrived, so it could not be sent again, and is given up"
+	case state >= report.Delivered:
+		return ""
+	case m.Blank:
+		return "erased here"
+	}
+	return "hidden here, and erased as soon as it has been encrypted for its recipient"
 }
 
 // timeOf is zero for zero.

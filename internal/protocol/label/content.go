@@ -91,7 +91,7 @@ func (f Fields) Question() uint64 {
 
 // Automatic reports whether a message is from one program to another. It enters no inbox.
 func (f Fields) Automatic() bool {
-	return f.Has(Unread) || f.Has(TeamNews) || f.Has(RollCallNote) || f.Has(Deal)
+	return f.Has(Unread) || f.Has(TeamNews) || f.Has(RollCallNote) || f.Has(Deal) || f.Has(Erased)
 }
 
 // Urgent reports whether a message goes ahead of its sender's mail to other people. Those of a roll call do.

@@ -46,11 +46,13 @@ const (
 	Deal Kind = 25
 	// GivenUp holds the id of a long text that its sender has given up. An empty Unread stands beside it, which hides the message from release 3.0.0 too.
 	GivenUp Kind = 26
+	// Erased holds the id of a message that its sender had erased when it had to be sealed again. It enters no inbox, and leaves a gap there.
+	Erased Kind = 27
 	// Question holds a random number beside TeamNews. A restored device asks for a list with it, and the answer repeats it.
 	Question Kind = 28
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Question}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

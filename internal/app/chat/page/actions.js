@@ -1,6 +1,6 @@
 // What the user can do with a message.
 
-import { call, download, erase, mailOf, mailPath, post, textOf } from "./api.js";
+import { Refusal, call, download, erase, mailOf, mailPath, post, textOf } from "./api.js";
 import { element } from "./dom.js";
 import { asLocation, coordinates, fill, moment } from "./format.js";
 import { picker } from "./people.js";
@@ -54,12 +54,13 @@ async function copy(message) {
 
 /** @param {Message} message */
 async function remove(message) {
-  // A post goes whole or not at all, since its text stays as long as any copy must.
+  // What nobody has yet is taken back. A post that has left for anybody goes on to all.
   const [tally] = message.post ? await call(pathOf(message)) : [];
-  if (tally?.saved) throw new Error(words.errors.undelivered);
-  const [cancelled] = (tally ? tally.queued : canCancel(message)) ? await post(`${pathOf(message)}/cancel`) : [];
-  if (cancelled?.queued || cancelled?.saved) throw new Error(words.partlyCancelled);
+  const hasLeft = (/** @type {unknown} */ error) => (error instanceof Refusal && error.code === "left" ? [] : Promise.reject(error));
+  const isHeld = tally ? tally.queued && !tally.saved && !tally.delivered : canCancel(message);
+  const [cancelled] = isHeld ? await post(`${pathOf(message)}/cancel`).catch(hasLeft) : [];
   await erase(pathOf(message));
+  if (cancelled?.cancelled && (cancelled.queued || cancelled.saved)) throw new Error(words.partlyCancelled);
 }
 
 /**

@@ -65,7 +65,7 @@ export function messagePart(message, continues, context) {
         mail.reply_to && { key: ["quote", quote], make: () => quotation(message) },
         ...(mail.attachments ?? []).map((attachment, i) => attachmentPart(attachment, `${mailPath(message)}/attachments/${i}`, !!incoming)),
         location && { key: ["location"], make: () => locationCard(location) },
-        (mail.size > 0 || incoming?.unreadable) && { key: ["body"], make: () => body(message) },
+        (mail.size > 0 || incoming?.unreadable) && !message.outgoing?.erased && { key: ["body"], make: () => body(message) },
         incoming?.late && { key: ["late"], make: () => box("remark", words.late) },
         incoming?.order_unknown && { key: ["order"], make: () => box("remark", words.placeUnknown) },
         incoming?.may_repeat && { key: ["repeat"], make: () => box("remark", words.mayRepeat) },
@@ -100,6 +100,7 @@ function quotation({ conversation, quote }) {
  * @param {Message} message
  */
 function reasonOf(message) {
+  if (message.outgoing?.erased) return fromDevice(message.outgoing.reason ?? "");
   const given = !message.post && message.outgoing?.reason;
   const state = stateOf(message);
   const where = !message.post && message.outgoing && whereabouts(message.outgoing);
