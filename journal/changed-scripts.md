@@ -285,3 +285,14 @@ Another 171 were [deleted, since a Go test has their fault](quick-ci.md#the-case
 - The rig ends `inbox --follow` to upgrade a device, and now starts it again from its cursor. The check of what it printed is unchanged.
 - The causes that only a camp can give are accepted only in a run with a camp. So a run without one is judged as `load-and-repeat` judged it.
 - An order's file is read again at the end, like any other. A thread of the rig that fails, or a run without arrivals, fails the run.
+
+## False marks
+
+Nobody else has checked these yet.
+
+- [No phone's clock earns `late`](order.md#no-clock-earns-late). So `TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate` requires `order_unknown` where the sender had rebooted, and `TestABackupsTextIsMarkedThoughTheRelaysNeverTimedIt` takes either mark. The model of places excuses fewer runs.
+- For the same reason `cases/bug-known-old-order-comes-again-as-new` takes `order_unknown` on the old order, except in its control. Its steps are unchanged.
+- `TestASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace` has [a link that really is thin](bugs/a-liar-trickles-an-unsaved-body.md). The expected failure of that name only spaced its chunks out.
+- `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate` is gone with [the polling that it tested](bugs/hasty-burns-and-a-move-delay-a-gap.md). It handed over no mail, and two tests with real burns keep its limit.
+- The test of [a thin start](bugs/a-thin-start-earns-a-mark.md) now requires the stated limit, and no mark on later mail.
+- The simulation [is told which messages a recovery took](bugs/the-check-missed-a-recovered-message.md).

@@ -25,7 +25,7 @@ A new phone writes a message offline, and is backed up and restored. The message
 In one run the clock was right, and the lost store cancelled the message and wrote the other. In the second the clock was an hour slow, and the former phone wrote the other. The two look the same to the recipient.
 
 Release 4.0.0 said `late` in both, which was false in the second. Now it is `order_unknown` in both: a message's time earns it `late` only if relays gave that time.
-The price is a weaker mark on a cancelled text that a backup sends, if it was written after a reboot with no relay in reach. A phone's clock is still reason enough to ask the owners whether a letter is a replay (`wouldBeLate`).
+The price is a weaker mark on a cancelled text that a backup sends, if it was written after a reboot with no relay in reach. The first new message behind it shares that doubt. A phone's clock is still reason enough to ask the owners whether a letter is a replay (`wouldBeLate`).
 
 The model then showed the mirror image: a backup's offline text is shown first, and its clock's time makes the lost store's later message `late`. So such a time counts for nothing on that side either (`highestSure`).
 I first required the relays' time of the shown message too. That took a true `late` from a lost store's saved mail behind its successor's nearby mail, the common case in a camp (`TestNearbyMailAfterABreakWaitsForSavedMail`).
