@@ -127,11 +127,13 @@ func TestATouchReachesARowOfALongList(t *testing.T) {
 		}
 		p.run(`const real = setInterval(() => {}); for (let id = 0; id <= real; id++) clearInterval(id)`) // a tick would redraw the page
 		p.talkTo("north@amina")
-		p.click("#peer", "")
-		p.choose("Change members")
-		p.touch(`find(".member", "chen").querySelector("button")`)
-		p.shows("#dropped", "chen")
-		p.click("dialog header button", "Close")
+		for range 2 { // any other change of the page can hide the fault
+			p.click("#peer", "")
+			p.touch(`((e) => (e.scrollIntoView({block: "nearest"}), e))(find(".choices button", "Change members"))`)
+			p.touch(`find(".member", "chen").querySelector("button")`)
+			p.shows("#dropped", "chen")
+			p.click("dialog header button", "Close")
+		}
 
 		p.home()
 		p.click("nav header button", "Roll calls")

@@ -139,10 +139,10 @@ func TestACallForHelpOutlastsItsRollCallUntilItIsPutAway(t *testing.T) {
 			for _, end := range []*page{p, caller} {
 				end.click("#rollcalls .row:has(.help)", "Flood")
 				end.choose("Put away")
-				end.lacks("dialog", "")
-				end.reload()
-				end.shows("#conversations a, #messages li", "")
-				end.lacks("#rollcalls .row", "")
+				end.lacks("dialog, #rollcalls .row", "")
+			}
+			if !dt.Must(amina.RollCalls().Find(id)).PutAway || !dt.Must(bilal.RollCalls().Find(id)).PutAway {
+				t.Error("only the pages know that it is put away")
 			}
 			answer(t, amina, id, device.Safe, "")
 		}
