@@ -193,6 +193,7 @@ func (c *bridgesDealCommand) Run(ctx context.Context) error {
 	if err := checkStaffIDs(c.Dir, d.bundle, list, withID); err != nil {
 		return err
 	}
+	remarkLeavers(list)
 	if teams == nil && len(names) > 1 {
 		cli.Remarkf(`Warning: no column is headed "team", so newcomers are dealt to one by one. A raid on one team then shows many more bridges. See --team-column.`)
 	}

@@ -20,9 +20,9 @@ type leaversCommand struct {
 	Column string   `placeholder:"HEADING" help:"The column with the names, as for invite."`
 	Keep   []string `placeholder:"NAME" help:"Leave this name alone although the list lacks it, as for a dispatcher's laptop. May be repeated."`
 	Revoke bool     `help:"Revoke them, after listing them."`
-	Wipe   bool     `help:"With --revoke, also tell their devices to erase themselves."`
-	Yes    bool     `help:"With --revoke, do not ask."`
-	Count  int      `placeholder:"N" help:"With --revoke, how many names you expect to revoke. A script needs it for more than 20."`
+	Wipe   bool     `needs:"revoke" help:"With --revoke, also tell their devices to erase themselves."`
+	Yes    bool     `needs:"revoke" help:"With --revoke, do not ask."`
+	Count  *int     `needs:"revoke" placeholder:"N" help:"With --revoke, how many names you expect to revoke. A script needs it for more than 20."`
 	List   string   `arg:"" help:"The whole staff list, as CSV."`
 }
 
@@ -34,9 +34,6 @@ func (*leaversCommand) Help() string {
 }
 
 func (c *leaversCommand) Run(ctx context.Context) error {
-	if (c.Wipe || c.Count != 0) && !c.Revoke {
-		return cli.Usagef("--wipe and --count need --revoke")
-	}
 	data, err := cli.ReadFile(c.List, staff.MaxSize)
 	if err != nil {
 		return err
@@ -98,11 +95,11 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 func (c *leaversCommand) confirm(leavers int) error {
 	question := fmt.Sprintf("Revoke %s? A revoked device can never be used again without new keys.", count(leavers, "name"))
 	switch {
-	case c.Count != 0 && c.Count != leavers:
-		return fmt.Errorf("nobody was revoked, because the list would revoke %s and --count says %d", count(leavers, "name"), c.Count)
-	case c.Count == 0 && leavers > mostUncounted && cli.Attended():
+	case c.Count != nil && *c.Count != leavers:
+		return fmt.Errorf("nobody was revoked, because the list would revoke %s and --count says %d", count(leavers, "name"), *c.Count)
+	case c.Count == nil && leavers > mostUncounted && cli.Attended():
 		return cli.ConfirmCount("Is the list whole? "+question, leavers)
-	case c.Count == 0 && leavers > mostUncounted:
+	case c.Count == nil && leavers > mostUncounted:
 		return fmt.Errorf("nobody was revoked, because the list would revoke %d names, as one that was cut short might. If they have all left, add --count %[1]d", leavers)
 	case c.Yes:
 		return nil

@@ -49,6 +49,7 @@ func (c *namesCommand) Run(ctx context.Context) error {
 	if err := checkStaffIDs(c.Dir, e.bundle, list, withID); err != nil {
 		return err
 	}
+	remarkLeavers(list)
 	outcomes, err := e.SetDisplayNames(ctx, e.bundle, displayNames)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/staff"
@@ -45,5 +46,8 @@ func (e *enroller) noteStaffIDs(list *staff.List, wanted map[string]bool) error 
 func remarkLeavers(list *staff.List) {
 	if len(list.Left) > 0 {
 		cli.Remarkf("Passed over %s that the list marks as having left.", count(len(list.Left), "row"))
+	}
+	if both := list.Returners(); len(both) > 0 {
+		cli.Remarkf("Warning: kept those whom it also has as present staff: %s. If one has left, delete her other row.", strings.Join(both, ", "))
 	}
 }

@@ -13,14 +13,13 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/app/localapi"
-	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
 )
 
 // alert sends one body to a list, and prints each recipient's state as soon as it is final.
 func (c *sendCommand) alert(ctx context.Context) error {
 	debug.SetGCPercent(40) // each recipient stays in memory, and by default as much garbage would too
-	unreported, err := cli.ReadAs(c.ToFile, 8<<20, staff.ReadNames)
+	unreported, err := readRecipients(c.ToFile)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}

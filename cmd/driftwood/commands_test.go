@@ -243,8 +243,16 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 	for _, list := range []string{
 		"\ufeffAl\r\n\r\n bo \r\n", "al\rbo", "\u200fal\u200e\n“bo”", "\"al\",,\n\"bo\",,\n,,\n", "# team\nal # driver\nbo\u00a0\nal", "\xff\xfea\x00l\x00\n\x00b\x00o\x00",
 	} {
-		if names, err := staff.ReadNames([]byte(list)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
+		if names, _, err := staff.ReadNames([]byte(list)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
 			t.Errorf("%q: %v, %v", list, names, err)
 		}
+	}
+}
+
+func TestAFlagThatWouldDoNothingIsRefused(t *testing.T) {
+	t.Parallel()
+	amina := user{t, dt.New(t, 1).Folder("amina")}
+	for _, line := range []string{"inbox --into photos", "inbox --body 1 --cursor 1", "inbox --decline 1 --after 1", "outbox --body 1 --to bilal", "team set north bilal --column name"} {
+		amina.run(2, strings.Fields(line)...)
 	}
 }

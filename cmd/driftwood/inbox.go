@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ type inboxCommand struct {
 	Body    *uint64 `xor:"mode" placeholder:"POS" help:"Write just this message's body, byte for byte."`
 
 	Save    *uint64       `xor:"mode" placeholder:"POS" help:"Write this message's attachments under their own names, made safe. It fetches those that have not come."`
-	Into    string        `default:"." placeholder:"DIR" help:"The folder for --save. No file in it is replaced."`
+	Into    string        `default:"." needs:"save" placeholder:"DIR" help:"The folder for --save. No file in it is replaced."`
 	Timeout time.Duration `default:"1m" help:"With --save, stop with exit status 4 once nothing has come for this long."`
 	Decline *uint64       `xor:"mode" placeholder:"POS" help:"Give up those of this message's attachments that have not come."`
 
@@ -44,6 +45,9 @@ func (*inboxCommand) Help() string {
 }
 
 func (c *inboxCommand) Run(ctx context.Context) error {
+	if cmp.Or(c.Body, c.Save, c.Decline) != nil && (c.After != 0 || c.AfterID != "" || c.Cursor != "") {
+		return cli.Usagef("--body, --save and --decline go by a position alone, so leave out --after, --after-id and --cursor")
+	}
 	if c.Body != nil {
 		return c.writeBody(ctx, *c.Body)
 	}

@@ -33,6 +33,9 @@ func (outboxCommand) Help() string {
 }
 
 func (c *outboxCommand) Run(ctx context.Context) error {
+	if c.Body != nil && (c.After != 0 || c.Undelivered || c.State+c.To+c.Post != "") {
+		return cli.Usagef("--body goes by a position alone, so leave out the flags that choose messages")
+	}
 	if c.Body != nil {
 		return c.writeBody(ctx)
 	}

@@ -17,7 +17,6 @@ import (
 
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
-	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
 )
@@ -114,7 +113,7 @@ func (a audience) read() (localapi.Audience, error) {
 	if a.ToFile == "" {
 		return localapi.Audience{Team: a.Team}, nil
 	}
-	names, err := cli.ReadAs(a.ToFile, 8<<20, staff.ReadNames)
+	names, err := readRecipients(a.ToFile)
 	if err != nil {
 		return localapi.Audience{}, fmt.Errorf("nothing was sent: %w", err)
 	}

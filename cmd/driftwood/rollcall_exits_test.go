@@ -86,3 +86,14 @@ func TestAStandDownNamesARevokedPhoneThatHadCalledForHelp(t *testing.T) {
 	desk.awaitColumn("revoked", "true", "rollcall", "show", id)
 	contains(t, desk.run(4, "rollcall", "close", id, "Stay where you are").remarks, "The stand-down for amina waits")
 }
+
+func TestThoseWhomAListMarksAsLeaversAreNamedWhenTheyAreLeftOut(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk := user{t, n.Folder("desk")}
+	n.Absent("amina")
+	list := file(t, []byte("name,contract end\namina,\nbilal,2020-01-31\n"))
+	for _, command := range [][]string{{"rollcall", "start", "Are you safe?", "--to-file"}, {"send", "Leave now", "--to-file"}, {"team", "set", "north", "--from"}} {
+		contains(t, desk.run(0, append(command, list)...).remarks, "as having left: bilal")
+	}
+}

@@ -146,8 +146,8 @@ func (c *teamSetCommand) Run(ctx context.Context) error {
 		return err
 	case c.All == (c.Name != ""):
 		return cli.Usagef("give a team's name, or --all, but not both")
-	case c.From == "" && (c.All || c.TeamColumn != ""):
-		return cli.Usagef("--all and --team-column need a staff list: give it with --from")
+	case c.From == "" && (c.All || c.Column != "" || c.TeamColumn != ""):
+		return cli.Usagef("--all, --column and --team-column need a staff list: give it with --from")
 	case c.From != "" && len(c.Members) == 0:
 		return c.setFromList(ctx, change)
 	case c.From != "" || (len(c.Members) == 0 && managers == nil && c.Announcements == nil):
@@ -189,7 +189,9 @@ func (c *teamSetCommand) readList(data []byte) (map[string]device.TeamUpdate, er
 		return nil, fmt.Errorf("%w\n--column is for the devices' names: if %q has the teams, give it with --team-column", err, c.Column)
 	case err != nil:
 		return nil, err
-	case c.All:
+	}
+	remarkLeavers(list.Leavers())
+	if c.All {
 		return list.Teams(c.TeamColumn)
 	}
 	name, _, _ := strings.Cut(c.Name, "@")

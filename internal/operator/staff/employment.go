@@ -22,19 +22,26 @@ const (
 
 // These match the words of a heading or a status, as spell writes them.
 var (
-	idHeading     = whole(`(employee|emp|staff|personnel|worker|associate|payroll|person|hr) ?(id|number|no|nr|num|code)|matricule`)
-	statusHeading = whole(`((employment|employee|emp|staff|worker|hr|contract|account|user|position|assignment|current) ?)?status|statut|estatus`)
+	idHeading     = whole(`(employee|empl?|staff|personnel|worker|associate|payroll|person|hr) ?(id|number|no|nr|num|code)|matricule`)
+	statusHeading = whole(`((employment|employee|empl?|staff|worker|hr|contract|account|user|position|assignment|current) ?)?status( name| code| description)?|statut|estatus`)
 	yesIfWorking  = whole(`(is ?|currently |account ?)?(active|enabled|employed)( status)?`)
-	yesIfGone     = whole(`(is ?|has |account ?)?(terminated|inactive|disabled|left|leaver)`)
-	exitHeading   = whole(`(date (of )?)?(termination|terminated|separation|exit|leaving|left|resignation)( ?date| on)?|term date|last (working )?day( of work| worked)?`)
+	yesIfGone     = whole(`(is ?|has |account ?)?(terminated|inactive|left|leaver)|account ?disabled`)
+	exitHeading   = whole(`(actual |effective |employment )?(date (of )?)?(termination|terminated|separation|exit|leaving|relieving|left|resignation)(( effective)? ?date| on)?|term date|last (working )?(day|date)( of work| of employment| worked)?`)
 	endHeading    = whole(`(contract |employment )?end ?date|(contract|employment) end|end of (contract|employment)`)
 	startHeading  = whole(`(date (of )?)?(re ?hire|hire|start|joining)( ?date)?`)
 
 	workingStatus = whole(`(active|current|employed|enabled|working|in post|actif|activo|activa)( employee| staff| payroll eligible| (full|part) time| on leave)?|(on )?(\w+ )?leave( of absence)?|on (probation|notice)|probation(ary)?|notice period|new hire|pre ?hire|onboarding`)
 	goneStatus    = whole(`(terminated|termed|resigned|dismissed|retired|deceased|separated|departed|left|leaver|former|ex employee|inactive|inactif|inactivo|inactiva|disabled|offboarded)( employee| staff| voluntary| involuntary)?|(contract )?ended|end of contract`)
 	contractKind  = whole(`((full|part) ?time|permanent|regular|temporary|temp|fixed term|contract|contractor|consultant|volunteer|intern|casual|seasonal|employee|staff|national|international| )*`)
-	// Under a heading that may be about something else, these still look like a leaver's.
-	suspectStatus = whole(`terminated|resigned|dismissed|deceased|leaver|left|inactive`)
+
+	// These headings may be about something else, such as a disability or a journey. What looks like a leaver's there stops the command.
+	suspectHeading     = whole(`.*(status|employ).*|state|estado|situation|etat`)
+	suspectYesHeading  = whole(`(is ?)?disabled`)
+	suspectDateHeading = whole(`.*(terminat|separation|leaving|departure|offboard|last day|sortie|baja|fin de contrat).*`)
+	suspectStatus      = whole(`(terminated|termed|resigned|dismissed|deceased|leaver|left|former|offboarded|withdrawn|inacti(ve|f|vo|va)|sortie?|baja)( .*)?`)
+
+	// hint matches the brackets in which a heading says how to fill its column in.
+	hint = regexp.MustCompile(`(?i)[(\[][^()\[\]]*(yy|active|y/n|yes|read only)[^()\[\]]*[)\]]`)
 )
 
 func whole(pattern string) *regexp.Regexp { return regexp.MustCompile(`^(` + pattern + `)$`) }
@@ -48,9 +55,10 @@ type employment struct {
 	header []string
 	today  time.Time
 
-	id                            int   // or -1
-	statuses, ifWorking, ifGone   []int // the last two hold yes or no
-	exits, ends, starts, doubtful []int // the first three hold dates
+	id                                int   // or -1
+	statuses, ifWorking, ifGone       []int // the last two hold yes or no
+	exits, ends, starts               []int // these hold dates
+	suspect, suspectYes, suspectDates []int
 }
 
 func (l *List) employmentColumns(now time.Time) *employment {
@@ -59,7 +67,7 @@ func (l *List) employmentColumns(now time.Time) *employment {
 		return e
 	}
 	for column, typed := range l.Header {
-		switch heading := spell(typed); {
+		switch heading := spell(hint.ReplaceAllString(typed, " ")); {
 		case idHeading.MatchString(heading) || heading == "id":
 			if e.id < 0 || spell(l.Header[e.id]) == "id" {
 				e.id = column
@@ -76,8 +84,13 @@ func (l *List) employmentColumns(now time.Time) *employment {
 			e.ends = append(e.ends, column)
 		case startHeading.MatchString(heading):
 			e.starts = append(e.starts, column)
-		case strings.Contains(heading, "status") || strings.Contains(heading, "employ") || heading == "state":
-			e.doubtful = append(e.doubtful, column)
+		case suspectYesHeading.MatchString(heading):
+			e.suspectYes = append(e.suspectYes, column)
+		case suspectDateHeading.MatchString(heading):
+			e.suspectDates = append(e.suspectDates, column)
+			fallthrough
+		case suspectHeading.MatchString(heading):
+			e.suspect = append(e.suspect, column)
 		}
 	}
 	return e
@@ -91,11 +104,18 @@ func (e *employment) read(p *Person) (left bool, err error) {
 		}
 		p.ID = plainID(p.Fields[e.id])
 	}
-	status, err := e.status(p.Fields)
+	lastDay, exits := e.lastDayToCome(p.Fields), e.exits
+	if lastDay >= 0 { // she is serving her notice
+		exits = slices.DeleteFunc(slices.Clone(exits), func(column int) bool { return strings.Contains(spell(e.header[column]), "resignation") })
+	}
+	status, err := e.status(p.Fields, lastDay >= 0)
+	if err == nil && status == gone && lastDay >= 0 {
+		return false, fmt.Errorf("its status is that of a leaver, but its %q is still to come: correct one of them", e.header[lastDay])
+	}
 	if err != nil || status == gone {
 		return status == gone, err
 	}
-	exit, err := e.passed(p.Fields, e.exits)
+	exit, err := e.passed(p.Fields, exits)
 	switch {
 	case err != nil:
 		return false, err
@@ -109,12 +129,44 @@ func (e *employment) read(p *Person) (left bool, err error) {
 	if end, err := e.passed(p.Fields, e.ends); err != nil || end >= 0 {
 		return err == nil, err
 	}
-	for _, column := range e.doubtful {
-		if suspectStatus.MatchString(spell(p.Fields[column])) {
-			return false, fmt.Errorf(`its %q is %q: if that column says who has left, head it "status", and if not, delete it`, e.header[column], p.Fields[column])
+	return false, e.checkSuspects(p.Fields)
+}
+
+// lastDayToCome returns a column with an exit that is ahead by every reading, or -1. A year such as 9999 stands for none.
+func (e *employment) lastDayToCome(row []string) int {
+	for _, column := range e.exits {
+		readings, _ := readDate(row[column])
+		if readings != nil && slices.MinFunc(readings, time.Time.Compare).After(e.today) && readings[0].Before(e.today.AddDate(10, 0, 0)) {
+			return column
 		}
 	}
-	return false, nil
+	return -1
+}
+
+func (e *employment) checkSuspects(row []string) error {
+	doubt := func(column int, heading string) error {
+		return fmt.Errorf(`its %q is %q: if that column says who has left, head it %q, and if not, delete it`, e.header[column], row[column], heading)
+	}
+	for _, column := range e.suspect {
+		if suspectStatus.MatchString(spell(row[column])) {
+			return doubt(column, "status")
+		}
+	}
+	for _, column := range e.suspectYes {
+		if isYes(row[column]) {
+			return doubt(column, "account disabled")
+		}
+	}
+	for _, column := range e.suspectDates {
+		if readings, _ := readDate(row[column]); slices.ContainsFunc(readings, e.today.After) && !e.hiredAfter(row, readings) {
+			return doubt(column, "termination date")
+		}
+	}
+	return nil
+}
+
+func isYes(field string) bool {
+	return slices.Contains([]string{"yes", "y", "true", "1"}, strings.ToLower(field))
 }
 
 // plainID overlooks the zeros and the apostrophe that a spreadsheet takes away or adds.
@@ -124,14 +176,14 @@ func plainID(typed string) string {
 }
 
 // status is what a row's statuses agree on.
-func (e *employment) status(row []string) (status standing, err error) {
+func (e *employment) status(row []string, onNotice bool) (status standing, err error) {
 	first := -1
 	for _, column := range slices.Concat(e.statuses, e.ifWorking, e.ifGone) {
 		said, known := e.standing(column, row[column])
 		switch {
 		case !known:
 			return unstated, fmt.Errorf(`it is not clear whether %q, in the column %q, means that this person has left: write "active" or "terminated", or delete the column`, row[column], e.header[column])
-		case said == unstated:
+		case said == unstated, onNotice && spell(row[column]) == "resigned":
 		case status == unstated:
 			status, first = said, column
 		case said != status:
@@ -150,7 +202,7 @@ func (e *employment) standing(column int, field string) (s standing, known bool)
 	switch {
 	case isBlank(field):
 		return unstated, true
-	case isYesOrNo && slices.Contains([]string{"yes", "y", "true", "1"}, typed):
+	case isYesOrNo && isYes(field):
 		return yes, true
 	case isYesOrNo && slices.Contains([]string{"no", "n", "false", "0"}, typed):
 		return no, true
@@ -194,12 +246,16 @@ var (
 )
 
 // readDate returns each day that a field may mean. That is none for a blank, and for the ancient dates that databases write for one.
+// A year of two digits that is not of this century may be 9999 cut short, and one from 1300 to 1599 is of a Hijri calendar.
 func readDate(field string) (readings []time.Time, ok bool) {
 	plain := strings.Join(strings.FieldsFunc(timeOfDay.ReplaceAllString(field, ""), func(r rune) bool { return strings.ContainsRune(" -/.,", r) }), " ")
 	ok = isBlank(field) || strings.Trim(plain, "0 ") == ""
 	for _, layout := range dateLayouts {
 		day, err := time.Parse(layout, plain)
-		if ok = ok || err == nil; err == nil && day.Year() > 1970 {
+		if year := day.Year(); err != nil || year <= 2000 && !strings.Contains(layout, "2006") || year >= 1300 && year < 1600 {
+			continue
+		}
+		if ok = true; day.Year() > 1970 {
 			readings = append(readings, day)
 		}
 	}

@@ -55,6 +55,34 @@ func TestAnExportsStatusesAndDatesSayWhoHasLeft(t *testing.T) {
 		{"Status;Termination Date", "Active;2026-12-31", "correct one of them"},
 		{"Status;Termination Date;Rehire Date", "Active;2024-12-31;2026-01-15", "stays"},
 		{"Termination Date;Hire Date", "2026-12-31;2020-01-15", "left"},
+		{"Status (Active/Inactive)", "Inactive", "left"},
+		{"Status [READ ONLY]", "Suspended", "not clear"},
+		{"Status (marital)", "Separated", "stays"},
+		{"EMPL_STATUS", "T", "not clear"},
+		{"Employment Status Description", "Terminated", "left"},
+		{"Job Status", "Terminated - Voluntary", `head it "status"`},
+		{"Estado", "Baja", `head it "status"`},
+		{"Disabled", "Yes", `head it "account disabled"`},
+		{"Disabled", "No", "stays"},
+		{"Status;Disabled", "Active;Yes", "stays"},
+		{"Account Disabled", "TRUE", "left"},
+		{"Termination Date (dd/mm/yyyy)", "30/11/2026", "left"},
+		{"Actual Termination Date", "2026-11-30", "left"},
+		{"Termination Effective Date", "2026-11-30", "left"},
+		{"Relieving Date", "2026-11-30", "left"},
+		{"Last Day of Employment", "2026-11-30", "left"},
+		{"Departure Date", "2026-11-30", `head it "termination date"`},
+		{"Date de sortie", "30/11/2026", `head it "termination date"`},
+		{"Departure Date", "2027-11-30", "stays"},
+		{"Termination Reason", "n/a", "stays"},
+		{"Resignation Date", "2027-03-01", "left"},
+		{"Resignation Date;Last Working Day", "2027-03-01;2027-03-31", "stays"},
+		{"Status;Last Working Day", "Resigned;2027-03-31", "stays"},
+		{"Status;Last Working Day", "Resigned;2027-02-28", "left"},
+		{"Status;Termination Date", "Terminated;2027-03-31", "is still to come"},
+		{"Status;Termination Date", "Terminated;9999-12-31", "left"},
+		{"End Date", "12/31/99", "not a date"},
+		{"End Date", "1405/09/30", "not a date"},
 		{"Employee ID", "1.23457E+11", "lost or rounded"},
 	} {
 		if got := fate(c.headings, c.fields); !strings.Contains(got, c.want) || len(c.want) < 6 && got != c.want {
@@ -72,7 +100,7 @@ func TestLeaversAreInNoTeamAndNeedNoNameOfTheirOwn(t *testing.T) {
 	if teams, err := list.Teams(""); err != nil || len(teams) != 1 || len(teams["south"].Add) != 1 {
 		t.Errorf("the teams are %v, %v", teams, err)
 	}
-	if names, err := ReadNames([]byte(export)); err != nil || len(names) != 1 || !names["amina"] {
+	if names, _, err := ReadNames([]byte(export)); err != nil || len(names) != 1 || !names["amina"] {
 		t.Errorf("an alert would go to %v, %v", names, err)
 	}
 }

@@ -3,7 +3,33 @@ package staff
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"tideline.example/driftwood/roster"
 )
+
+// Leavers returns, in order, the names that have only leavers' rows.
+func (l *List) Leavers() []string { return l.marked(false) }
+
+// Returners returns those that have a present row too. They count as present, though the leaver's row may be the later one.
+func (l *List) Returners() []string { return l.marked(true) }
+
+func (l *List) marked(alsoPresent bool) (names []string) {
+	if len(l.Left) == 0 {
+		return nil
+	}
+	present := make(map[string]bool, len(l.People))
+	for _, p := range l.People {
+		present[p.Name] = true
+	}
+	for _, p := range l.Left {
+		if roster.CheckName(p.Name) == nil && present[p.Name] == alsoPresent {
+			names = append(names, p.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
 
 // IDs returns the id of each present person who has one, by her device's name.
 func (l *List) IDs() map[string]string {

@@ -10,24 +10,24 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// ReadNames returns the devices in a file that has a name on each line, or is a staff list.
-func ReadNames(data []byte) (map[string]bool, error) {
+// ReadNames returns the devices in a file that has a name on each line, or is a staff list, and the Leavers whom it passes over.
+func ReadNames(data []byte) (names map[string]bool, leavers []string, err error) {
 	names, plainErr := readLines(data)
 	if plainErr == nil {
-		return names, nil
+		return names, nil, nil
 	}
 	list, err := Read(data, "")
 	if list == nil || len(list.Header) == 1 && (err != nil || list.mayHideNames()) {
-		return nil, plainErr
+		return nil, nil, plainErr
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	names = make(map[string]bool)
 	for _, p := range list.People {
 		names[p.Name] = true
 	}
-	return names, nil
+	return names, list.Leavers(), nil
 }
 
 // mayHideNames is for a single column, in which what looks like a title may be a name, and a row may list several people.

@@ -14,11 +14,11 @@ func TestAHeadingIsNoName(t *testing.T) {
 		"name\nal\nname\nbo\n",
 		"Staff in the valley\n\nteam;name\nnorth;Al\nsouth;Bo\n",
 	} {
-		if names, err := ReadNames([]byte(file)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
+		if names, _, err := ReadNames([]byte(file)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
 			t.Errorf("%q gives %v, %v", file, names, err)
 		}
 	}
-	if names, err := ReadNames([]byte("name\ndevice\n")); !names["device"] {
+	if names, _, err := ReadNames([]byte("name\ndevice\n")); !names["device"] {
 		t.Errorf("a device that is named like a heading gives %v, %v", names, err)
 	}
 }
@@ -31,7 +31,7 @@ func TestAListOfNamesThatIsInDoubtIsRefused(t *testing.T) {
 		"name\nal, bo\n":       "line 2",
 		"al\nbo cy\n":          "line 2",
 	} {
-		if names, err := ReadNames([]byte(file)); err == nil || !strings.Contains(err.Error(), cause) {
+		if names, _, err := ReadNames([]byte(file)); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gives %v, %v", file, names, err)
 		}
 	}

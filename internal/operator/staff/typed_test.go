@@ -4,7 +4,7 @@ import "testing"
 
 func TestOneColumnGivesTheSamePeopleToEveryCommand(t *testing.T) {
 	for _, file := range []string{"Name\nAmina Yusuf\nZoë\n", "Valley staff\nName\namina-yusuf\nzoe\n", "sep=,\nName\namina-yusuf\nzoe\n"} {
-		if names, err := ReadNames([]byte(file)); len(names) != 2 || !names["amina-yusuf"] || !names["zoe"] {
+		if names, _, err := ReadNames([]byte(file)); len(names) != 2 || !names["amina-yusuf"] || !names["zoe"] {
 			t.Errorf("%q gives %v, %v", file, names, err)
 		}
 	}

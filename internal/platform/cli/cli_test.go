@@ -82,3 +82,29 @@ func TestJSONCannotControlATerminal(t *testing.T) {
 		t.Errorf("got %q, %v", &out, err)
 	}
 }
+
+type saveCommand struct {
+	Save bool
+	Into string `default:"." needs:"save"`
+	Host string `arg:"" optional:""`
+}
+
+func (saveCommand) Run() error { return nil }
+
+func TestNoFlagIsDroppedBesideAnotherOrBeforeADefaultCommand(t *testing.T) {
+	for line, want := range map[string]int{
+		"box show --into a": WrongCall, "box --into a": WrongCall, "box --save --into a --into b": WrongCall,
+		"box h --save --into a --into b": WrongCall, "box --save --into=": WrongCall,
+		"box": Done, "box h": Done, "box --into a h --save": Done, "box show --save --into a": Done, "box burn a": Done,
+	} {
+		var program struct {
+			Box struct {
+				Show saveCommand `cmd:"" default:"withargs"`
+				Burn burnCommand `cmd:""`
+			} `cmd:""`
+		}
+		if status := Run("p", "", &program, strings.Fields(line)); status != want {
+			t.Errorf("%s gave status %d", line, status)
+		}
+	}
+}
