@@ -82,3 +82,24 @@ func TestALaterHandOverMakesNoLostStoreGoodWhileAnEarlierRelayIsGone(t *testing.
 		return dead.SafeToDestroy || dead.Replaced
 	})
 }
+
+// The daemon removes a store that it has set aside, for room, once the cellmates are sound.
+func TestCellmatesAreNotSoundWhileABurnedRelayMayHaveTheOtherCopy(t *testing.T) {
+	for _, settledBetween := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		_, home, _ := saveForAbsent(n, from, to)
+		if !settledBetween {
+			home[0].Kill()
+		}
+		home[1].Kill()
+		n.Burn(home[1])
+		n.Publish()
+		n.Run(minute)
+		home[0].LoseDisk()
+		home[0].Start()
+		n.Run(minute)
+		if sound := home[0].Machine.MatesAreSound(); sound != settledBetween {
+			t.Errorf("with the cell settled between the faults %v, the cellmates are sound: %v", settledBetween, sound)
+		}
+	}
+}

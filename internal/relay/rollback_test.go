@@ -32,7 +32,10 @@ func rollBackAsTheOtherHolderIsBurned(t *testing.T, age time.Duration) {
 	rewound.Start()
 	third.Start()
 	n.Publish(n.Seated()...)
-	n.Never("the only holder was called safe to destroy", minute, func() bool { return n.Survey().Relay(burned.Name).SafeToDestroy })
+	n.Never("the only holder was called safe to destroy, or not waited for after a rollback that shows", minute, func() bool {
+		holder := n.Survey().Relay(burned.Name)
+		return holder.SafeToDestroy || age > 0 && holder.Replaced
+	})
 	burned.Start()
 	to.Start()
 	n.AwaitReceived(minute, m)

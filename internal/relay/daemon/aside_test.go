@@ -7,10 +7,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster/rostertest"
 )
 
 // spoilTables is for a relay that has stopped.
@@ -103,4 +105,69 @@ func TestARelayThatLosesItsFolderOfRostersMakesItAgain(t *testing.T) {
 		return err == nil
 	})
 	victim.awaitLetters(5)
+}
+
+// A jammedDisk takes no new file while anything is set aside.
+type jammedDisk struct {
+	vfs.FS
+	aside string
+}
+
+func (d jammedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if names, _ := d.List(d.aside); len(names) > 0 {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, category)
+}
+
+func TestARelayWithNoRoomForANewStoreKeepsWhatItSetAside(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	victim, log := c.seats[1], new(logged)
+	disk := jammedDisk{vfs.NewMem(), victim.path(dataDir, asideDir)}
+	c.seats[0].start(vfs.NewMem())
+	victim.start(disk)
+	c.seats[2].start(vfs.NewMem())
+	c.save(c.join(0), 1, 5)
+	victim.stop()
+	victim.spoilTables(disk)
+	victim.config.Log = slog.New(slog.NewTextHandler(log, nil))
+	victim.start(disk)
+	eventually(t, "a complaint", func() bool { return log.find("cannot use its disk") != nil })
+	if aside, _ := disk.List(disk.aside); len(aside) != 1 {
+		t.Errorf("set aside: %q", aside)
+	}
+	must(t, disk.RemoveAll(disk.aside))
+	victim.awaitLetters(5)
+}
+
+func TestARelayThatLosesItsRostersWhileItIsStoppedDoesNotGoBack(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	s, newer := c.seats[0], c.authority.Sign(rostertest.Next(c.bundle, time.Now()))
+	s.start(nil)
+	s.awaitStatus("runs", func(*wire.Status) bool { return true })
+	vault := s.path(dataDir, "trust")
+	s.stop()
+	older := t.TempDir()
+	must(t, os.CopyFS(older, os.DirFS(vault)))
+	s.start(nil)
+	c.seats[1].config.Roster = newer.Bytes()
+	c.seats[1].start(nil)
+	s.awaitStatus("has the newer roster", func(status *wire.Status) bool { return status.Version == newer.Roster.Version })
+	c.seats[1].stop()
+	for _, restored := range []bool{false, true} {
+		s.stop()
+		must(t, os.RemoveAll(vault))
+		if restored {
+			must(t, os.CopyFS(vault, os.DirFS(older)))
+		}
+		s.start(nil)
+		s.awaitStatus("runs again", func(status *wire.Status) bool {
+			if status.Version != newer.Roster.Version {
+				t.Errorf("it has gone back to version %d", status.Version)
+			}
+			return true
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/roster"
 )
 
 // With less room than this a relay refuses mail, unless its limits say otherwise.
@@ -23,11 +24,14 @@ func (d *daemon) watchFolder(ctx context.Context, in *instance) {
 		}
 		d.findUnmerged()
 		mayLackMail, matesHaveIt := true, false
+		var held *roster.Bundle
 		in.host.Do(func() {
+			held = in.relay.Bundle()
 			in.relay.AwaitMerge(d.unmerged.Load())
 			mayLackMail = !in.relay.Status().LostStore.IsZero()
 			matesHaveIt = in.relay.MatesAreSound()
 		})
+		d.folder.KeepAsStart(held)
 		d.folder.Tidy(mayLackMail)
 		if !mayLackMail || matesHaveIt { // or what was set aside may be the last copy of saved mail
 			d.folder.MakeRoom(2 * d.reserve())

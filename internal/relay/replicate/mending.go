@@ -40,8 +40,10 @@ func (r *Replicator) tellMatesAgain() {
 }
 
 // MatesAreSound reports whether the relay has a seat, and both cellmates have said that they have lost nothing.
+// A replacement says that too, while the relay before it may have the only other copy of some mail.
 func (r *Replicator) MatesAreSound() bool {
-	return r.node.Seated() && !slices.ContainsFunc(r.mates, func(c *courier) bool { return c.heard.Version == 0 || c.heard.LostStore })
+	unsound := func(c *courier) bool { return c.heard.Version == 0 || c.heard.LostStore }
+	return r.node.Seated() && !slices.ContainsFunc(r.mates, unsound) && !slices.ContainsFunc(r.node.Roster().Removed, r.awaits)
 }
 
 // checkMended is for a relay that has just been found settled, or is settled still.

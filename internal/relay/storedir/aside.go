@@ -19,7 +19,7 @@ const keptAside = 3
 // SetStoreAside gives up the relay's own store, which is closed and damaged. The next Prepare makes another.
 func (f *Folder) SetStoreAside(cause error) error { return f.setAside(f.FS, f.note.Store, cause) }
 
-// SetVaultAside gives up a damaged vault. The relay then starts from its first roster, and learns the rest.
+// SetVaultAside gives up a damaged vault. The relay then starts from the roster beside its key.
 func (f *Folder) SetVaultAside(cause error) error {
 	return f.setAside(vfs.Default, filepath.Join(dataDir, vaultDir), cause)
 }

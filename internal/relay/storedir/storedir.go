@@ -31,7 +31,7 @@ import (
 const (
 	noteFile    = "stores.toml"
 	stampFile   = "store.stamp"
-	startFile   = "start.roster" // where to begin when data is empty
+	startFile   = "start.roster" // where to begin when data is empty or old
 	volumesFile = "volumes"
 
 	dataDir  = "data"
@@ -70,6 +70,7 @@ type Folder struct {
 
 	locks     []io.Closer
 	note      note
+	start     *roster.Bundle // that startFile holds
 	setAsides atomic.Uint64
 }
 

@@ -21,8 +21,8 @@ func HasRoster(dir string) bool {
 	})
 }
 
-// openVault returns the relay's trust state, and the roster in it. It is pinned to the roster that an
-// earlier start left, if it is empty, and then advanced to the one that this start was given.
+// openVault returns the relay's trust state, and the roster in it. It is brought up to the roster that an
+// earlier run left beside the key, and then to the one that this start was given.
 func (f *Folder) openVault(given *roster.Bundle) (host.Vault, *roster.Bundle, error) {
 	if err := durable.MkdirAll(f.path(dataDir, vaultDir)); err != nil {
 		return nil, nil, err
@@ -40,6 +40,8 @@ func (f *Folder) openVault(given *roster.Bundle) (host.Vault, *roster.Bundle, er
 		if err := trust.Pin(vault, first, f.Clock()); err != nil {
 			return nil, nil, err
 		}
+	case firstErr == nil:
+		f.TakeRoster(first)
 	case held == nil && given == nil && errors.Is(firstErr, fs.ErrNotExist):
 		return nil, nil, errors.New("this relay has no roster yet: give it one with --roster")
 	case held == nil && given == nil:
@@ -51,10 +53,26 @@ func (f *Folder) openVault(given *roster.Bundle) (host.Vault, *roster.Bundle, er
 		}
 	}
 	held, err = trust.Stored(vault)
-	if err == nil && firstErr != nil {
-		err = durable.WriteFile(startPath, held.Bytes(), 0o600)
+	if f.start = first; err == nil && firstErr != nil {
+		err = f.writeStart(held)
 	}
 	return vault, held, err
+}
+
+// KeepAsStart copies a newer roster beside the key, so that the loss of the vault cannot seat a burned relay again.
+// It may be given nil. If the disk refuses, the next call tries again.
+func (f *Folder) KeepAsStart(held *roster.Bundle) {
+	if held != nil && f.start != nil && held.Rank() > f.start.Rank() {
+		f.writeStart(held)
+	}
+}
+
+func (f *Folder) writeStart(b *roster.Bundle) error {
+	err := durable.WriteFile(f.path(startFile), b.Bytes(), 0o600)
+	if err == nil {
+		f.start = b
+	}
+	return err
 }
 
 // checkVault returns durable.ErrGone once the vault has no file left. It mends the loss of one by itself, but
