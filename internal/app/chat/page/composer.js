@@ -184,14 +184,14 @@ class Composer {
 
   /**
    * @param {File[]} files
-   * @param {boolean} [asPhotos] by default, those that are
+   * @param {boolean} [asPhotos] by default, those that are. With false, the files go byte for byte
    */
   attach(files, asPhotos) {
     const tooLarge = files.find((file) => file.size > mostFileBytes && !(asPhotos ?? isPhoto(file)));
     if (tooLarge) return toast(fill(words.fileTooLarge, { name: tooLarge.name, n: mostFileBytes >> 20 }));
     for (const file of files) {
       /** @type {Staged} */
-      const upload = { file, id: crypto.randomUUID() };
+      const upload = { file, id: crypto.randomUUID(), original: asPhotos === false };
       if (asPhotos ?? isPhoto(file)) upload.ready = reducing = reducing.then(() => this.#reduce(upload));
       this.#uploads.push(upload);
     }

@@ -13,7 +13,7 @@ import { explain, words } from "./words.js";
 
 /** @import {Conversation, Unsent} from "./api.js" */
 /**
- * @typedef {{file: File, preview?: string, ready?: Promise<unknown>, failure?: string}} Upload ready ends its reduction
+ * @typedef {{file: File, preview?: string, original?: boolean, ready?: Promise<unknown>, failure?: string}} Upload ready ends its reduction
  * @typedef {{to: string, body: string, files: Upload[], location?: string, reply_to?: string, expires_in?: string,
  *   id?: string, drafts?: string[], wasWarned?: boolean}} Written drafts has the ids and tags of those that it was written in.
  *   Unless its writer wasWarned of a new key, the device looks for one first
@@ -240,7 +240,7 @@ async function uploadFile(upload) {
   if (failure) throw new UnreadableFile(failure);
   // A browser reads a file only as it was when it was chosen.
   await file.slice(0, 1).arrayBuffer().catch(() => Promise.reject(new UnreadableFile(fill(words.fileChanged, { name: file.name }))));
-  const [{ token }] = await post(address("v1/attachments", { name: file.name, type: file.type, preview }), file);
+  const [{ token }] = await post(address("v1/attachments", { name: file.name, type: file.type, preview, original: upload.original ? "true" : undefined }), file);
   return /** @type {string} */ (token);
 }
 

@@ -168,7 +168,7 @@ export default {
   sendFailed: "Driftwood did not take it.",
   filesLost: "Its files have not reached Driftwood. Choose Edit, and attach them again.",
   fileChanged: "{name} has been changed or moved. Choose Edit, and attach it again.",
-  partlyCancelled: "The copies that had not left are cancelled. The message can be deleted once the others are delivered.",
+  partlyCancelled: "The copies that had not left are cancelled. The others had left, and will still arrive.",
   edit: "Edit",
   sendAnyway: "Send anyway",
   wouldGoToNewKey: "It would go to a new key, or without the protection that was shown. Check the key before you send a secret.",
@@ -246,7 +246,7 @@ export default {
   checkKeyNote: "Ask {name}, by another way than Driftwood, for the key in their settings.",
   confirm: "Confirm",
   deleteConversation: "Delete conversation",
-  deleteConversationNote: "Delete all of it from this device? Messages that are still on their way stay.",
+  deleteConversationNote: "Delete all of it from this device? Messages that have left will still arrive, unless the other phone is replaced first.",
 
   newTeam: "New team",
   teamName: "Team name",
@@ -377,17 +377,19 @@ export default {
   errors: {
     bad_camp_code: "That is not a camp's code, or part of it is mistyped or missing.",
     expired: "The roster has expired.",
+    has_place: "This photo or video may tell where it was taken. To send it anyway, attach it as a file with its metadata.",
     left: "It is too late: the message may have left this device.",
     needs_help: "Someone has just called for help in this roll call.",
     not_a_key: "A key has 16 digits and letters. Check what you have typed.",
     old_list: "Nothing was sent, because this phone's list of the team may be old.",
     other_key: "That is not the key that holds this name. Tell your operator.",
     team_changed: "This team has been changed since you opened it. Close this, and open it again.",
-    undelivered: "A message can be deleted once it is delivered or cancelled.",
+    undelivered: "Not everything is erased. What has yet to leave stays until it has, or you cancel it. A roll call's messages stay until they arrive.",
     wrong_passphrase: "That is not the passphrase.",
   },
   /** @type {Record<string, string>} translations of the device's warnings and reasons, by their English text */
   device: {
+    "it was erased here before it arrived, so it could not be sent again, and is given up": "This was erased here before it arrived, so it could not be sent again.",
     "the roster has expired, so this device sends nothing until it has a newer one": "The roster had expired. This leaves only if you try again, with a newer one.",
     "this device was restored, copied or repaired, so the message may have been sent already":
       "This device was restored, copied or repaired, so this may have been sent already. Ask before you try again.",
