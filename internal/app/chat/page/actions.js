@@ -3,7 +3,7 @@
 import { Refusal, call, download, erase, mailOf, mailPath, post, textOf } from "./api.js";
 import { element } from "./dom.js";
 import { asLocation, coordinates, fill, moment } from "./format.js";
-import { picker } from "./people.js";
+import { askWhom } from "./people.js";
 import { openPost } from "./post.js";
 import { go } from "./route.js";
 import { attempt, choices, closeWith, confirmSheet, sheet } from "./sheet.js";
@@ -82,6 +82,5 @@ export function readdress(message, { sender }) {
     sender.add({ to, body: body ?? "", files, location: location && asLocation(location), expires_in: message.outgoing?.expires_in });
     go(to);
   };
-  const { attempt, dialog } = sheet(words.readdress, picker(words.search, ({ id }) => attempt(() => move(id))));
-  dialog.querySelector("input")?.focus();
+  askWhom(move);
 }
