@@ -60,3 +60,12 @@ A successor also needs every other manager's answer first, so one lost phone wou
 
 So the three bugs were mended in place: [a late removal](bugs/a-late-removal-loses-to-an-appointment.md), [a farewell](bugs/a-cut-dropped-a-farewell.md) and [an old manager's addition](bugs/old-phones-miss-an-old-managers-addition-after-a-cut.md).
 The random tests had reached cuts only with constants changed by hand. `team.Hastened` now lets one of them cut after every few changes.
+A list that the code of 4.0.0 has cut twice is kept in `protocol/team/testdata`.
+
+**What stays for phones of 3.0.0.** They are no longer supported, but nothing in their mail tells them from 4.0.0, so they cannot be refused. Three clauses were looked at, and all stay.
+
+| Clause | Without it |
+| --- | --- |
+| `latestOut` | Its comment named 3.0.0, but today's phones need it too. With it taken out, a member who was restored from before her removal never learned of that (`TestAFarewellAfterACutNamesNobodyWhoCameLater`). |
+| `Readmitting` | A post from such a phone [exits with 0, and misses a member](bugs/old-phone-stays-out-after-a-cut.md). |
+| The farewell beside a withdrawal | Such a phone would keep a removed founder's list, and post by it. This was only read. |
