@@ -24,3 +24,16 @@ func TestADeviceThatHearsOfItsStandbySendsNothingThatWasCancelledThere(t *testin
 	newcomer.Start()
 	w.Never("the text", 5*spread, func() bool { _, count := received(newcomer, "Come at six"); return count > 0 })
 }
+
+func TestADeviceThatHearsOfItsStandbyWarnsOfAnUnsentMessageFromThisRun(t *testing.T) {
+	w := startCrew(t)
+	w.On(w.manager, func() {
+		w.Must(w.manager.Endpoint.Unsent().Keep(w.id, report.Unsent{Text: "Come at six", Terms: report.Terms{Key: "six"}}))
+		w.manager.Endpoint.Sync(func() {})
+	})
+	w.Run(minute)
+	w.sleepBesideAStandby(w.manager.Snapshot(), func(*sim.Device) {})
+	if kept, _ := w.manager.Endpoint.Unsent().Find(w.id, "six"); kept.Refusal != report.ErrMayHaveLeft.Error() {
+		t.Errorf("it is %+v", kept)
+	}
+}
