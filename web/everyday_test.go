@@ -6,7 +6,11 @@ import (
 	"bytes"
 	"image/jpeg"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tideline.example/driftwood/device"
@@ -53,6 +57,9 @@ func photos(p *pair) {
 	dt.Must(p.bilal.SendWith(ctx, "farah", []byte("And from here"), device.Terms{Attachments: []device.File{file.File}}))
 	p.phone.Until(`find("li:not(.mine) .picture img").naturalWidth === 640`)
 	p.phone.Look("photos")
+	if asked := webtest.Get[[]string](p.phone, `performance.getEntriesByType("resource").map(({name}) => name).filter((name) => name.includes("/v1/"))`); len(asked) > 0 {
+		p.Errorf("the browser was sent to the site for %q", asked)
+	}
 }
 
 func rollCall(p *pair) {
@@ -70,6 +77,64 @@ func rollCall(p *pair) {
 		people := dt.Must(p.bilal.RollCalls().People(call.ID, device.Selection{}))
 		return len(people) == 1 && people[0].State.String() == "safe"
 	})
+}
+
+func TestAVoiceNoteAndHerPlace(t *testing.T) {
+	p := startPair(t)
+	p.phone.TalkTo("bilal")
+	p.phone.Tap("#compose button", "Attach")
+	p.phone.Tap("dialog button", "Voice note")
+	p.phone.Until(`parseInt(find(".recording").textContent) >= 1`)
+	p.phone.Tap("dialog form .solid", "")
+	p.phone.Shows("#extras .chip", "")
+	p.phone.Tap("#compose button", "Attach")
+	p.phone.Tap("dialog button", "Location")
+	p.phone.Type("#place", "33.51, 36.27")
+	p.phone.Tap("dialog form .solid", "")
+	p.phone.Write("I am here")
+	if got := dt.Next(t, p.bilal, 0); got.Location == nil || len(got.Attachments) != 1 || !strings.HasPrefix(got.Attachments[0].Type, "audio/") {
+		t.Errorf("Bilal has %+v", got)
+	}
+	p.phone.Until(`find(".voice audio").readyState > 0`)
+}
+
+func TestARosterThatOnlyAMirrorHas(t *testing.T) {
+	t.Parallel()
+	var renewed atomic.Pointer[[]byte]
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Relays ask mirrors too, and only a browser says where its page is from.
+		if roster := renewed.Load(); roster == nil || r.Header.Get("Origin") == "" || r.Method != http.MethodGet {
+			http.NotFound(w, r)
+		} else {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.Write(*roster)
+		}
+	}))
+	defer mirror.Close()
+	net := webtest.Start(t, func(n *webtest.Network) { n.Mirror = mirror.URL + "/roster" })
+	link := net.Link("farah")
+	renewed.Store(new(dt.Must(net.Renew(dt.Context(t)))))
+	webtest.Chromium(t).Tab().Join(link).Until(`(await api("v1/status"))[0].version === 2`)
+}
+
+func TestThePassphraseCanBeChanged(t *testing.T) {
+	p := startPair(t)
+	p.talk("Before")
+	p.openSettings()
+	p.phone.Tap("dialog button", "Change the passphrase")
+	const next = "ثماني عنزات تعبر الوادي"
+	for id, typed := range map[string]string{"#present": webtest.Passphrase, "#next": next, "#again": next} {
+		p.phone.Type(id, typed)
+	}
+	p.phone.Until(`find("#next").minLength === 10`)
+	p.phone.Tap("dialog form .solid", "")
+	p.phone.Shows("#toast", "The passphrase is set")
+	p.phone.Kill()
+	p.phone = p.phone.Tab()
+	p.phone.Go(p.net.Site)
+	p.phone.Type("#unlocking #passphrase", next)
+	p.phone.Tap("#unlocking .solid", "")
+	p.phone.Shows("#conversations", "Before")
 }
 
 func TestASecondTabTakesOverOnlyWhenAsked(t *testing.T) {

@@ -1,6 +1,7 @@
 // Says when the device has not run for a while. A browser stops it when the app is closed, and a phone soon after it leaves the screen.
 
 import { fill, moment } from "./format.js";
+import { hadDevice } from "./keeping.js";
 import { notice } from "./notices.js";
 import { phrases } from "./phrases.js";
 
@@ -10,6 +11,7 @@ const beatMs = 10_000;
 const key = "last-ran";
 
 function beat() {
+  if (!hadDevice()) return; // it has just been erased
   const [last, now] = [Number(localStorage.getItem(key)), Date.now()];
   if (last && now - last > longMs) notice("absence", fill(phrases.wasClosed, { when: moment(last) }));
   try {

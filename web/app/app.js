@@ -59,6 +59,18 @@ function followLink(event) {
   toast(phrases.hasDevice);
 }
 
+/** A phone may have frozen a page that was out of sight, and its links are then dead though nothing says so. */
+function watchNetwork() {
+  const awayMs = 20_000;
+  const moved = () => post("v1/network-changed").catch(() => {});
+  let hiddenAt = Infinity;
+  addEventListener("online", moved);
+  document.addEventListener("visibilitychange", () => {
+    if (document.hidden) hiddenAt = Date.now();
+    else if (Date.now() - hiddenAt > awayMs) moved();
+  });
+}
+
 export async function run() {
   takeLink();
   addEventListener("hashchange", followLink);
@@ -84,9 +96,7 @@ export async function run() {
     const code = error instanceof Refusal && error.code;
     if (code !== "stopped") end(code === "wiped" ? "wiped" : "failed", error.message);
   });
-  const moved = () => document.hidden || post("v1/network-changed").catch(() => {});
-  addEventListener("online", moved);
-  document.addEventListener("resume", moved);
+  watchNetwork();
 
   const updates = new Updates(stopGently);
   hostChatPage(updates, await release);

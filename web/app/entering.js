@@ -15,7 +15,7 @@ import { field } from "./sheet.js";
 import { words } from "./words.js";
 
 /** Guessing a passphrase from a copy of the phone's files is slow, but nothing limits the tries. */
-const leastPassphrase = 10;
+export const leastPassphrase = 10;
 
 /** @type {PromiseWithResolvers<void>} */
 const opened = Promise.withResolvers();

@@ -4,6 +4,7 @@ import { download } from "./api.js";
 import { backUp } from "./backups.js";
 import { fact } from "./details.js";
 import { box, button, element } from "./dom.js";
+import { leastPassphrase } from "./entering.js";
 import { askToErase } from "./erasing.js";
 import { host } from "./host.js";
 import { notices } from "./notices.js";
@@ -13,7 +14,7 @@ import { words } from "./words.js";
 
 /** @import {Updates} from "./updates.js" */
 
-/** @type {Map<HTMLElement, string>} the address of the copy that each picture or sound shows, if it has one yet */
+/** @type {Map<HTMLElement, string>} the address of the copy that each picture or sound shows */
 const sources = new Map();
 /** @type {WeakMap<Element, () => unknown>} */
 const loaders = new WeakMap();
@@ -30,7 +31,6 @@ function dropUnused() {
   for (const [shown, source] of sources) {
     if (shown.isConnected) continue;
     sources.delete(shown);
-    inView.unobserve(shown);
     URL.revokeObjectURL(source);
   }
 }
@@ -59,7 +59,6 @@ function point(target, url) {
     if (target.isConnected) sources.set(target, (target.src = URL.createObjectURL(new Blob([copy], { type }))));
   };
   loaders.set(target, () => load().catch(() => target.dispatchEvent(new Event("error"))));
-  sources.set(target, "");
   inView.observe(target);
   return target;
 }
@@ -93,7 +92,7 @@ export function hostChatPage(updates, release) {
     fact(phrases.release, String(release)),
     box("buttons", button(phrases.lookForUpdate, lookForUpdate)),
   ];
-  Object.assign(host, { isApp: true, point, notify, notices, settings });
+  Object.assign(host, { isApp: true, leastPassphrase, point, notify, notices, settings });
   Object.assign(words, phrases.chat);
   words.device["This device's disk takes no writes, so it can neither send nor receive:"] = phrases.diskFull;
   new MutationObserver(dropUnused).observe(document.documentElement, { childList: true, subtree: true });

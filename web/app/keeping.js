@@ -49,6 +49,8 @@ export function forgetDevice() {
   localStorage.clear();
   sessionStorage.clear();
   if (made) localStorage.setItem(madeKey, made);
+  // They name those who wrote.
+  navigator.serviceWorker.ready.then((registration) => registration.getNotifications?.()).then((shown = []) => shown.forEach((each) => each.close()));
 }
 
 /** Is for a volume that the device cannot open. */

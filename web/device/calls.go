@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log"
 	"net/http"
 	"syscall/js"
 )
@@ -23,11 +24,10 @@ func serveCall(handler http.Handler, request, tell js.Value) any {
 		defer cancel()
 		w := &answer{tell: tell, header: make(http.Header)}
 		defer func() {
-			// Any other panic ends the program, as it does a native one whose own loop has met it.
-			if cause := recover(); cause == http.ErrAbortHandler {
+			// As under package http, a panic costs only its call. One on the device's loop ends the program all the same.
+			if cause := recover(); cause != nil {
+				log.Println("a call was broken off:", cause)
 				tell.Invoke(map[string]any{"broken": true, "last": true})
-			} else if cause != nil {
-				panic(cause)
 			}
 		}()
 		if r, err := readRequest(ctx, request); err != nil {

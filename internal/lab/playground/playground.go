@@ -26,6 +26,7 @@ type Network struct {
 	Chats   map[string]string // each person's link
 	Console string
 	Site    string // the web app's, if it has one
+	Mirror  string // for the roster to name, if it is set before the start
 
 	dir, programs string
 	fingerprint   string
@@ -84,6 +85,15 @@ func (n *Network) Status(ctx context.Context) (string, error) {
 	return n.run(ctx, "driftwood-ops status --dir desk --roster "+n.roster())
 }
 
+// Renew signs the next roster, and hands it to nobody.
+func (n *Network) Renew(ctx context.Context) ([]byte, error) {
+	n.version++
+	if _, err := n.run(ctx, "driftwood-root renew --dir signer --yes --out "+n.roster()+unlocked); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(n.path(n.roster()))
+}
+
 // Operate runs one of the desk's commands that sign, such as "revoke amina", and returns what it printed.
 func (n *Network) Operate(ctx context.Context, command string) (string, error) {
 	return n.run(ctx, "driftwood-ops "+command+" --dir desk --roster "+n.roster()+unlocked)
@@ -106,6 +116,9 @@ func (n *Network) signFirstRoster(ctx context.Context) error {
 		return err
 	}
 	plan := fmt.Sprintf("enrollers = [%q]\n", enroller)
+	if n.Mirror != "" {
+		plan += fmt.Sprintf("mirrors = [%q]\n", n.Mirror)
+	}
 	if n.Site != "" {
 		plan += fmt.Sprintf("site = %q\n", n.Site)
 	}

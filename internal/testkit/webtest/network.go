@@ -54,19 +54,22 @@ type Network struct {
 var atOnce = make(chan struct{}, 6)
 
 // Start runs a network until the test ends.
-func Start(t testing.TB) *Network {
-	n := StartWithoutDesk(t)
+func Start(t testing.TB, prepare ...func(*Network)) *Network {
+	n := StartWithoutDesk(t, prepare...)
 	dt.Check(n.StartDesk())
 	return n
 }
 
 // StartWithoutDesk is Start for a test that starts the desk itself.
-func StartWithoutDesk(t testing.TB) *Network {
+func StartWithoutDesk(t testing.TB, prepare ...func(*Network)) *Network {
 	app := App(t)
 	atOnce <- struct{}{}
 	t.Cleanup(func() { <-atOnce })
 	n := &Network{playground.New(t.TempDir(), built), t}
 	t.Cleanup(n.Close)
+	for _, change := range prepare {
+		change(n)
+	}
 	dt.Check(n.OpenSite())
 	dt.Check(n.StartRelays(dt.Context(t)))
 	dt.Check(n.Release(dt.Context(t), app))

@@ -27,6 +27,9 @@ export const host = {
     };
   },
 
+  /** The fewest characters of a new passphrase. */
+  leastPassphrase: 1,
+
   /** Stands above the conversations. */
   notices: /** @type {Node | string} */ (""),
 

@@ -70,6 +70,7 @@ export function importRoster() {
 /** @param {() => unknown} changed */
 function setPassphrase(changed) {
   const [present, next, again] = ["present", "next", "again"].map((id) => element("input", { id, type: "password", required: true }));
+  next.minLength = host.leastPassphrase;
   const save = async () => {
     if (next.value !== again.value) throw new Error(words.passphrasesDiffer);
     await post("v1/passphrase", JSON.stringify({ passphrase: present.value, new_passphrase: next.value }));
