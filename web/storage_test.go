@@ -108,6 +108,7 @@ func TestABackupRestoresTheDeviceInAnotherBrowser(t *testing.T) {
 	if !bytes.Equal(p.download("a.card", "survey.csv"), survey) {
 		t.Error("the file has changed")
 	}
+	p.phone.Shows("#peer", "bilal")
 }
 
 func TestAFullQuotaRefusesMailAndLosesNone(t *testing.T) {

@@ -73,7 +73,7 @@ function watchNetwork() {
 
 export async function run() {
   takeLink();
-  addEventListener("hashchange", followLink);
+  addEventListener("popstate", followLink);
   // A page that the browser keeps for its back button must keep neither the device nor its file.
   addEventListener("pagehide", stop);
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

@@ -44,6 +44,7 @@ function point(target, url) {
     target.href = "#";
     target.onclick = (event) => {
       event.preventDefault();
+      event.stopPropagation(); // the chat page would take it for a link to the list
       attempt(async () => {
         // As any other type, a file that a stranger has sent could be opened as a page of the app's.
         const href = URL.createObjectURL(new Blob([await download(url)], { type: "application/octet-stream" }));
