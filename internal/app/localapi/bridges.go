@@ -80,8 +80,7 @@ func (s *server) allowDirect(c *call) error {
 func (s *server) sendDeals(c *call) error {
 	const mostBytesEach = 2048
 	var deals []device.Deal
-	body, err := c.body(MaxDeals * mostBytesEach)
-	if err != nil || json.Unmarshal(body, &deals) != nil || len(deals) > MaxDeals {
+	if c.readJSON(MaxDeals*mostBytesEach, &deals, "") != nil || len(deals) > MaxDeals {
 		return badRequest(`the body must be a JSON list of up to %d objects, each with "to" and "link"`, MaxDeals)
 	}
 	for i := range deals {

@@ -32,9 +32,10 @@ func (c *call) secrets() (present, next device.Secret, none bool, err error) {
 		return present, next, false, err
 	}
 	var s Secrets
-	decoder := json.NewDecoder(bytes.NewReader(text.Decode(data)))
+	data = text.Decode(data)
+	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	if decoder.Decode(&s) != nil { // its message could quote a secret
+	if decoder.Decode(&s) != nil || checkRepeats(data) != nil { // its message could quote a secret
 		return present, next, false, badRequest(`expected JSON such as {"passphrase":"the present one","new_passphrase":"the next"}`)
 	}
 	present, next = device.Secret{Passphrase: s.Passphrase, Key: s.Key}, device.Secret{Passphrase: s.NewPassphrase, Key: s.NewKey}

@@ -1,10 +1,6 @@
 package localapi
 
-import (
-	"encoding/json"
-
-	"tideline.example/driftwood/device"
-)
+import "tideline.example/driftwood/device"
 
 // Lending says who has used how much of the device's uplink today.
 type Lending = device.Lending
@@ -14,8 +10,7 @@ func (s *server) lend(c *call) error {
 	var wish struct {
 		Cap *int64 `json:"cap"`
 	}
-	body, err := c.body(mostBytes)
-	if err != nil || json.Unmarshal(body, &wish) != nil || wish.Cap == nil {
+	if c.readJSON(mostBytes, &wish, "") != nil || wish.Cap == nil {
 		return badRequest(`the body must be a JSON object with "cap", in bytes a day`)
 	}
 	if err := s.device.Lend(*wish.Cap); err != nil {

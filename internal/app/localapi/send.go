@@ -260,7 +260,7 @@ func (c *call) readJSON(limit int64, object any, example string) error {
 	if decoder.More() {
 		return badRequest("a call takes one object, and there is more after it")
 	}
-	return nil
+	return checkRepeats(data)
 }
 
 // unread stands for a value that is skipped.
@@ -287,6 +287,9 @@ func (c *call) readAlert() (names []string, body []byte, err error) {
 		if !slices.Contains([]string{"to", "body", "body_base64"}, strings.ToLower(field)) {
 			return nil, nil, badRequest("%s: unknown field %q", expected, field)
 		}
+	}
+	if err := checkRepeats(data); err != nil {
+		return nil, nil, err
 	}
 	names, body = slices.Compact(slices.Sorted(slices.Values(alert.To))), alert.Bytes()
 	switch {
