@@ -305,6 +305,13 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) (err error) {
 			cli.Remarkf("Warning: %s is down, and is dealt only because the reserve has none that is up. Mend it, or retire it too.", host)
 		}
 	}
+	retired, _ := findBridges(d.ledger, c.Bridges) // they have been found above
+	for _, b := range retired {
+		if !d.ledger.GateIsInUse(b) {
+			cli.Remarkf("Warning: the gate at %s has no bridge left, so it is not told, and a restored desk could believe it. "+
+				"Once the new deals have arrived, stop it, or run driftwood-ops bridges shut %s.", b.Gate.Address, b.Host)
+		}
+	}
 	isRetired := func(host string) bool { return d.ledger.Bridges[host].Use == bridges.Retired }
 	holders := d.ledger.Names(func(last *bridges.Dealt) bool { return slices.ContainsFunc(last.Hosts, isRetired) })
 	// An earlier run may have been cut off after it had logged their deals.

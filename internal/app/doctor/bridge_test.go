@@ -54,3 +54,12 @@ func TestAServiceThatLacksTheShellsProxyIsNoFreeze(t *testing.T) {
 		t.Errorf("it found %+v", found)
 	}
 }
+
+func TestAShellsProxyThatReachesOnlyHomeRelaysHidesNoFreeze(t *testing.T) {
+	held := rosterWithAMirror()
+	e := Evidence{Newest: held, Now: held.Roster.Issued, LacksProxy: true, Probes: []Probe{{Kind: HomeRelay, Outcome: Genuine}, {Kind: OtherRelay, Outcome: Silent}}}
+	e.Status.CutOff, e.Status.Connected = true, []string{"a", "b", "c"}
+	if found := e.Findings()[0]; found.Code != "freeze" {
+		t.Errorf("it found %+v", found)
+	}
+}

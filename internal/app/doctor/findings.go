@@ -167,8 +167,9 @@ func (e Evidence) path() *Finding {
 	}
 	const move = "Messages that do not show as saved are not safe yet. Try another network, or ask a colleague nearby to be your --neighbour. " + fetchRoster
 	proxy, byProxy := errors.AsType[*egress.ProxyError](e.failures())
+	proxyWouldHelp := relays > 0 && len(e.Status.Connected) == 0 || e.Status.CutOff && e.count(Genuine, OtherRelay) > 0
 	switch {
-	case e.LacksProxy && relays > 0 && (len(e.Status.Connected) == 0 || e.Status.CutOff) && !e.Status.Revoked:
+	case e.LacksProxy && proxyWouldHelp && !e.Status.Revoked:
 		return &Finding{"proxy", "Relays answer through this shell's proxy, but the running device has no proxy, and does not get through.",
 			"Set HTTPS_PROXY where the device is started, and restart it. For its service, run 'systemctl --user edit driftwood', and add Environment=HTTPS_PROXY=URL under [Service]."}
 	case unreached && byProxy:

@@ -37,6 +37,9 @@ func (l *Ledger) gatesInUse() (gates []Gate) {
 	return gates
 }
 
+// GateIsInUse reports whether a bridge's gate is still asked and told.
+func (l *Ledger) GateIsInUse(b *Bridge) bool { return slices.Contains(l.gatesInUse(), b.Gate) }
+
 func (w Witnesses) hear(ctx context.Context, l *Ledger, also ...Gate) (h hearing) {
 	for _, g := range union(also, l.gatesInUse()) {
 		h = append(h, witness{Gate: g})
