@@ -94,6 +94,9 @@ func showChanges(review *ops.Review, next *roster.Roster) bool {
 		return false
 	}
 	changes := next.Changes(review.Live.Roster)
+	if next.Version/roster.Window > review.Live.Roster.Version/roster.Window {
+		changes = append(changes, "a new root replaces the one that signed the live roster, for good")
+	}
 	if len(changes) == 0 {
 		cli.Remarkf("Roster %d only renews the live one, version %d.", next.Version, review.Live.Roster.Version)
 		return false
