@@ -63,3 +63,24 @@ func TestAShellsProxyThatReachesOnlyHomeRelaysHidesNoFreeze(t *testing.T) {
 		t.Errorf("it found %+v", found)
 	}
 }
+
+func TestADeviceWhoseLenderHasJustGoneProbesItsOwnNetwork(t *testing.T) {
+	held, lent := rosterWithAMirror(), true
+	synctest.Test(t, func(t *testing.T) {
+		e, err := Examine(t.Context(), Patient{
+			Roster: held.Bytes(),
+			Proxy:  "wrong://so-nothing-is-dialled",
+			Status: func() (status localapi.Status, _ error) {
+				if lent {
+					status.Way, status.Connected = device.ByLender, []string{"r1", "r2", "r3"}
+				}
+				return status, nil
+			},
+			AskRelays:      func(time.Duration) ([]string, error) { lent = false; return nil, nil },
+			NetworkChanged: func() {},
+		}, 15*time.Second)
+		if err != nil || e.tried(HomeRelay) != 3 {
+			t.Errorf("%s %v", e.Summary(), err)
+		}
+	})
+}

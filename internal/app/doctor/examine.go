@@ -37,9 +37,10 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	}
 
 	// No probe takes the device's way, so it asks by itself. If its links are dead it finds that out meanwhile, and tries others.
+	// If that leaves it with none, its own network is probed after all.
 	var answered []string
 	if e.indirect() && len(e.Status.Connected) > 0 {
-		if answered, err = p.AskRelays(3 * timeout); err != nil {
+		if answered, err = p.AskRelays(3 * timeout); err != nil || readStatus() != nil {
 			return e, err
 		}
 	}
