@@ -96,4 +96,6 @@ func TestThoseWhomAListMarksAsLeaversAreNamedWhenTheyAreLeftOut(t *testing.T) {
 	for _, command := range [][]string{{"rollcall", "start", "Are you safe?", "--to-file"}, {"send", "Leave now", "--to-file"}, {"team", "set", "north", "--from"}} {
 		contains(t, desk.run(0, append(command, list)...).remarks, "as having left: bilal")
 	}
+	list = file(t, []byte("name,team,status\namina,South,active\nchen,south,left\nbilal,north,left\n"))
+	contains(t, desk.run(0, "team", "set", "--all", "--from", list).remarks, `only leavers are in ["north"]`)
 }

@@ -192,6 +192,9 @@ func (c *teamSetCommand) readList(data []byte) (map[string]device.TeamUpdate, er
 	}
 	remarkLeavers(list.Leavers())
 	if c.All {
+		if deserted := list.Deserted(c.TeamColumn); len(deserted) > 0 {
+			cli.Remarkf("Warning: only leavers are in %q. If you have such a team, it keeps its members until 'driftwood team end' or 'team remove'.", deserted)
+		}
 		return list.Teams(c.TeamColumn)
 	}
 	name, _, _ := strings.Cut(c.Name, "@")

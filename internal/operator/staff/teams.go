@@ -100,6 +100,22 @@ func (l *List) Teams(heading string) (map[string]team.Update, error) {
 	return updates, errors.Join(problems...)
 }
 
+// Deserted returns the teams that only leavers' rows name, and that Teams therefore leaves as they are.
+func (l *List) Deserted(heading string) []string {
+	columns, _ := l.teamColumns(heading) // Teams has the error
+	named := func(people []Person) map[string]bool {
+		teams := make(map[string]bool)
+		for _, p := range people {
+			for _, typed := range teamsOf(p, columns...) {
+				teams[plainTeam(typed)] = true
+			}
+		}
+		return teams
+	}
+	staffed := named(l.People)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(named(l.Left))), func(name string) bool { return staffed[name] })
+}
+
 // teamColumns also takes "Team(s)", or "Region 1" and "Region 2". It is nil only if no heading was asked for.
 func (l *List) teamColumns(heading string) (columns []int, err error) {
 	wanted := teamColumns
