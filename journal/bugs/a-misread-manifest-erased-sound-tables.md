@@ -19,7 +19,7 @@ Covers `v4-disk-a-misread-manifest-erases-sound-tables` and `v4-disk-store-in-a-
 **The same mistake elsewhere.**
 
 - What was set aside was deleted within a second on a disk with under 512 MiB free, even if all three relays had just set their stores aside. While a relay may lack mail, it now deletes that only once both
-  cellmates say that they have lost nothing. A relay that cannot even make a new store for want of room still deletes it, since it could otherwise never run.
+  cellmates say that they have lost nothing. A relay that cannot even make a new store for want of room [keeps it, and waits](../second-look-at-disks-and-the-desk.md).
 - Older damage was deleted before the new had been moved. It now goes afterwards.
 - No file can be renamed out of a btrfs subvolume, which is no mount point, so the relay exited at every start. It now tries the move, and on `EXDEV` sets the store aside within its own folder.
   Comparing device numbers would have missed a folder with a project quota, which fails in the same way.
