@@ -116,7 +116,7 @@ func JoinByInvitationOn(ctx context.Context, dir, invitation, fingerprint string
 	case confined: // the device has joined before, and one direct call could give its user away
 		ways = slices.Concat(first.Bridges, held)
 	}
-	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial}), ways, parsed, identity)
+	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial, Web: s.Web}), ways, parsed, identity)
 	if err != nil {
 		return err
 	}

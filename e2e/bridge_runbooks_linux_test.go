@@ -15,7 +15,7 @@ eval "ours_$(declare -f apt)"
 apt() {
 	[[ $* == "install nginx certbot" ]] || { ours_apt "$@"; return; }
 	mkdir -p /etc/nginx/conf.d
-	printf '%s\n' 'daemon off; master_process off; pid pid;' 'events {' 'worker_connections 768; }' 'http { include conf.d/*.conf;' \
+	printf '%s\n' 'daemon off; master_process off; pid pid; user root;' 'events {' 'worker_connections 768; }' 'http { include conf.d/*.conf;' \
 		{client_body,proxy,fastcgi,uwsgi,scgi}'_temp_path temp;' 'access_log off; }' > /etc/nginx/nginx.conf
 }
 eval "ours_$(declare -f install)"

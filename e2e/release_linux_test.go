@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 )
 
@@ -62,6 +63,21 @@ func TestReleaseIsReproducibleAndItsPackageWorks(t *testing.T) {
 	inCheckout(t, nil, "systemd-analyze", "security", "--offline=true", "--threshold=20", in.unit)
 	mainJob(t, in.programs)
 	rehearse(t, in)
+	checkPackagedApp(t, in)
+}
+
+// checkPackagedApp has the package's signer write a site with no more than its own files, and weighs what a phone fetches from that.
+func checkPackagedApp(t *testing.T, in installation) {
+	r := newRehearsal(t, in)
+	r.play("Day one")
+	r.on("desk", "driftwood-ops plan inventory.csv --roster v1.roster --site https://app.example.org --out network.toml")
+	r.on("signer", "driftwood-root sign --plan network.toml --out v2.roster; driftwood-root site --out site")
+	size, err := strconv.Atoi(r.run(`cd site; for f in release index.html sw.js files/*; do
+		case $f in *.br | *.gz) ;; *) cat "$f.br" 2>/dev/null || cat "$f" ;; esac; done | wc -c`))
+	t.Logf("the web app's download is %d bytes", size)
+	if err != nil || size > 6_500_000 {
+		t.Errorf("the web app's download has grown to %d bytes (%v)", size, err)
+	}
 }
 
 // checkNotices compares each file with what the linker recorded in the programs.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"tideline.example/driftwood/internal/app/invite"
@@ -31,20 +32,24 @@ func (r *rehearsal) startCaddy(machine string) *daemon {
 	return r.start("%s run --adapter caddyfile --config %s.caddy", caddy, machine)
 }
 
-func TestTheRunbooksForTheWebApp(t *testing.T) {
+// newWebRehearsal plays day one in a network of the test's own, which has an authority. It returns nil outside that.
+// Build writes the app into a folder, for the signer.
+func newWebRehearsal(t *testing.T, build func(dir string) error, machines ...string) (*rehearsal, *pebbletest.Authority) {
 	t.Parallel()
 	need(t, "caddy", "pebble")
-	// The programs are built out here, where the modules can be fetched.
-	const handedOn = "PROGRAMS_FOR_OWN_NETWORK"
-	bin := os.Getenv(handedOn)
-	if bin == "" {
-		bin = programs(t)
+	// All is built out here, where the modules can be fetched.
+	if !ownnet.Inside() {
+		app := t.TempDir()
+		if err := build(app); err != nil {
+			t.Fatal(err)
+		}
+		ownnet.Enter(t, "BUILT_PROGRAMS="+programs(t), "BUILT_APP="+app)
+		return nil, nil
 	}
-	if !ownnet.Enter(t, handedOn+"="+bin) {
-		return
-	}
-	r := newRehearsal(t, installation{bin, "../packaging/debian/driftwood-relay.service", "../packaging/debian/relay.env"})
-	r.certify("mirror", "app", "new-app")
+	ownnet.Enter(t)
+	r := newRehearsal(t, installation{os.Getenv("BUILT_PROGRAMS"), "../packaging/debian/driftwood-relay.service", "../packaging/debian/relay.env"})
+	r.must(os.Symlink(os.Getenv("BUILT_APP"), filepath.Join(r.dir, "built")))
+	r.certify(append(machines, "mirror", "app")...)
 	authority := pebbletest.New(t, 160*time.Hour)
 	r.write("roots.pem", r.read("fullchain.pem")+string(authority.Start())+r.contents(os.Getenv("SSL_CERT_FILE")))
 	r.env = append(r.env, "SSL_CERT_FILE="+filepath.Join(r.dir, "roots.pem"))
@@ -54,7 +59,15 @@ func TestTheRunbooksForTheWebApp(t *testing.T) {
 		text = strings.ReplaceAll(text, "https://authority.example.org/dir", pebbletest.Directory)
 		r.runbooks[heading] = strings.ReplaceAll(text, "driftwood-root site ", "driftwood-root site --app built ")
 	}
-	r.run("mkdir built; echo page > built/index.html; echo one > built/device.wasm; echo packed > built/device.wasm.br")
+	return r, authority
+}
+
+func TestTheRunbooksForTheWebApp(t *testing.T) {
+	app := fstest.MapFS{"index.html": {}, "device.wasm": {Data: []byte("one\n")}, "device.wasm.br": {Data: []byte("packed")}}
+	r, authority := newWebRehearsal(t, func(dir string) error { return os.CopyFS(dir, app) }, "new-app")
+	if r == nil {
+		return
+	}
 
 	// A browser would make its keys, and redeem its link, just so.
 	join := func(name, site string) {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds the shipped programs, their licence notices and the Debian packages into
-# a folder. The same commit and Go version give the same bytes on any machine.
+# Builds the shipped programs, the web app, their licence notices and the Debian
+# packages into a folder. The same commit and Go version give the same bytes on any machine.
 #
 #   packaging/release.sh                    every system, into dist/
 #   packaging/release.sh out linux/arm64    the named systems, into out/
@@ -25,11 +25,21 @@ VERSION=$(git describe --tags --exact-match --match 'v[0-9]*' 2>/dev/null ||
 VERSION=${VERSION#v}$([[ -z $(git status --porcelain --untracked-files=no) ]] || echo +modified)
 export SOURCE_DATE_EPOCH VERSION
 
+# Every setting that a builder's environment could change is fixed here.
+fixed=(CGO_ENABLED=0 GOAMD64=v1 GOARM64=v8.0 GOWASM= GOFIPS140=off GOWORK=off GOFLAGS=-mod=readonly)
+
+echo "building the web app, which takes some minutes to compress" >&2
+export WEB=$out/web
+notices=$(env "${fixed[@]}" GOOS=js GOARCH=wasm packaging/notices.sh ./web/device)
+env "${fixed[@]}" go run -trimpath ./web/build "$WEB"
+cat >"$WEB/THIRD-PARTY-NOTICES.txt" <<<"$notices"
+env "${fixed[@]}" go run -trimpath ./web/pack "$WEB" >&2
+find "$WEB" -type d -exec chmod 755 {} + -o -exec chmod 644 {} +
+
 for target in "${targets[@]}"; do
 	echo "building $VERSION for $target" >&2
 	export ARCH=${target#*/} PROGRAMS=$out/${target/\//-}
-	# Every setting that a builder's environment could change is fixed here.
-	settings=(CGO_ENABLED=0 "GOOS=${target%/*}" "GOARCH=$ARCH" GOAMD64=v1 GOARM64=v8.0 GOFIPS140=off GOWORK=off GOFLAGS=-mod=readonly)
+	settings=("${fixed[@]}" "GOOS=${target%/*}" "GOARCH=$ARCH")
 	# The notices come first, so that no program is left without them.
 	notices=$(env "${settings[@]}" packaging/notices.sh "${shipped[@]}")
 	env "${settings[@]}" go build -trimpath -buildvcs=false -o "$PROGRAMS/" \

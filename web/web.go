@@ -45,7 +45,8 @@ func Build(ctx context.Context, dir string) error {
 	if err := os.WriteFile(filepath.Join(dir, "wasm_exec.js"), runtime, 0o644); err != nil {
 		return err
 	}
-	_, err = runGo(ctx, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-tags=nethttpomithttp2",
+	// Without inlining the download is a sixth smaller. See journal/the-web-apps-download.md.
+	_, err = runGo(ctx, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-gcflags=all=-l", "-tags=nethttpomithttp2",
 		"-o", filepath.Join(dir, site.Program), "tideline.example/driftwood/web/device")
 	return err
 }

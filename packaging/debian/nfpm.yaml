@@ -10,7 +10,7 @@ maintainer: Driftwood maintainers <driftwood@tideline.example>
 description: |-
   messaging network whose relays can be burned and replaced
   The relay, the device, the operator's tool and the offline signer, with
-  service units and alert rules.
+  service units, alert rules and the files of the web app.
 depends:
   - adduser
 scripts:
@@ -57,6 +57,11 @@ contents:
   - src: packaging/prometheus/alerts.yml
     dst: /usr/share/driftwood/alerts.yml
     file_info: { mode: 0644 }
+  # The script has set these modes.
+  - src: ${WEB}
+    dst: /usr/share/driftwood/web
+    type: tree
+    expand: true
   - src: docs/*
     dst: /usr/share/doc/driftwood/
     file_info: { mode: 0644 }

@@ -23,11 +23,11 @@ function end(ending, cause) {
 
 /**
  * A page without HTTPS is on the user's own machine, and so are its relays.
- * @param {string} address
+ * @param {string} address a relay's HOST:PORT, or a bridge's whole URL
  * @param {(event: string, data?: Uint8Array) => void} hear
  */
 function openSocket(address, hear) {
-  const socket = new WebSocket(`${location.protocol === "http:" ? "ws" : "wss"}://${address}/`);
+  const socket = new WebSocket(address.startsWith("wss://") ? address : `${location.protocol === "http:" ? "ws" : "wss"}://${address}/`);
   socket.binaryType = "arraybuffer";
   socket.onopen = () => hear("open");
   socket.onmessage = ({ data }) => typeof data !== "string" && hear("data", new Uint8Array(data));

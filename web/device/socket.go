@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall/js"
 	"time"
+
+	"tideline.example/driftwood/internal/platform/egress"
 )
 
 const (
@@ -23,7 +25,9 @@ var errNoSocket = errors.New("the browser gave no connection, and does not say w
 
 // dialWebSocket is the device's Dial. The link's own TLS runs inside, pinned by the roster as ever.
 func dialWebSocket(ctx context.Context, network, address string) (net.Conn, error) {
-	if network != "tcp" {
+	if network == egress.WebSocket {
+		loadRoots()
+	} else if network != "tcp" {
 		return nil, errors.ErrUnsupported
 	}
 	s := &socket{opened: make(chan struct{}), arrived: make(chan struct{}, 1), ended: make(chan struct{})}

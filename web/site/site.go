@@ -1,6 +1,8 @@
 package site
 
 import (
+	"bytes"
+	"compress/gzip"
 	"crypto/ed25519"
 	"crypto/sha256"
 	_ "embed"
@@ -35,8 +37,8 @@ var (
 // Program is the app's file that holds the device.
 const Program = "device.wasm"
 
-// packedEndings mark a file's compressed copies, which a web server sends in its place.
-var packedEndings = []string{".br", ".gz"}
+// Packed ends the name of a file's Brotli copy, which a web server sends in its place.
+const Packed = ".br"
 
 // An App is the web app's files by name, with any compressed copies.
 type App map[string][]byte
@@ -61,7 +63,9 @@ func ReadApp(folder fs.FS) (App, error) {
 		app[name], err = fs.ReadFile(folder, name)
 		return err
 	})
+	// This one must fit the service worker, which is this program's. So a packed copy from another would be wrong.
 	app["release.js"] = []byte(releaseScript)
+	delete(app, "release.js"+Packed)
 	return app, err
 }
 
@@ -81,21 +85,28 @@ func Sign(app App, t Terms, root ed25519.PrivateKey) *Site {
 	s.files[Installer], s.files[Worker] = []byte(installer), worker(roster.KeyOf(root), installer)
 	release.Front = []File{describe(Installer, s.files[Installer]), describe(Worker, s.files[Worker])}
 	for _, name := range slices.Sorted(maps.Keys(app)) {
-		if slices.Contains(packedEndings, path.Ext(name)) {
+		if path.Ext(name) == Packed {
 			continue
 		}
 		file := describe(name, app[name])
 		release.Files, s.files[file.Path()] = append(release.Files, file), app[name]
-		for _, ending := range packedEndings {
-			if packed, has := app[name+ending]; has {
-				s.files[file.Path()+ending] = packed
-			}
+		// Not every web server can send Brotli. The other copy is quick to make, so no package need carry it.
+		if packed, has := app[name+Packed]; has {
+			s.files[file.Path()+Packed], s.files[file.Path()+".gz"] = packed, gzipped(app[name])
 		}
 	}
 	note := roster.Note{Text: release.text()}
 	note.SignAsRoot(root)
 	s.Note = note.Bytes()
 	return s
+}
+
+func gzipped(body []byte) []byte {
+	var out bytes.Buffer // which takes every write
+	w := gzip.NewWriter(&out)
+	w.Write(body)
+	w.Close()
+	return out.Bytes()
 }
 
 // installer is one file, so that the service worker can hold a copy and never needs the site's again.

@@ -63,8 +63,8 @@ func TestASiteHoldsWhatItsReleaseListsAndNoEarlierFile(t *testing.T) {
 	if !release.Front[1].Is(firstWorker) {
 		t.Error("the service worker changed with the app")
 	}
-	if held, _ := os.ReadDir(filepath.Join(dir, filesFolder)); len(held) != 6 {
-		t.Errorf("five files and one packed copy are wanted, and the site has %v", held)
+	if held, _ := os.ReadDir(filepath.Join(dir, filesFolder)); len(held) != 7 {
+		t.Errorf("five files and two packed copies are wanted, and the site has %v", held)
 	}
 	if _, err := Open(note, roster.KeyOf(newRoot())); !errors.Is(err, ErrNotSigned) {
 		t.Errorf("under another root: %v", err)

@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/protocol/deal"
 )
 
 // joinTime is enough for a pass on a thin link. The user can then try again.
@@ -32,7 +33,15 @@ func readInvitation(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return map[string]string{"name": invitation.Name, "network": invitation.Fingerprint, "invitation": invitation.Text()}, nil
+	text := invitation.Text()
+	if deal.Appears(f.Invitation) { // under a block she pastes her bridge link too
+		bridges, err := deal.ParseLink(f.Invitation)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errBadInvitation, err)
+		}
+		text += " " + bridges.Link()
+	}
+	return map[string]string{"name": invitation.Name, "network": invitation.Fingerprint, "invitation": text}, nil
 }
 
 // join makes no device without a passphrase, since a browser has no key store and a phone is easily taken.
@@ -47,6 +56,9 @@ func (a *app) join(r *http.Request) error {
 	}
 	if _, err := parseInvitation(f.Invitation); err != nil {
 		return err
+	}
+	if deal.Appears(f.Invitation) {
+		options.BridgeLink = f.Invitation
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), joinTime)
 	defer cancel()

@@ -81,14 +81,22 @@ func (a *Authority) Start() []byte {
 	a.process.Env = append(os.Environ(), "PEBBLE_VA_NOSLEEP=1", "PEBBLE_WFE_NONCEREJECT=0", "PEBBLE_AUTHZREUSE=0")
 	a.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	a.must(a.process.Start())
+	root := a.fetch("roots")
+	a.Roots.AppendCertsFromPEM(root)
+	return root
+}
+
+// Issuer returns, in PEM, the certificate that comes with each that the authority gives.
+func (a *Authority) Issuer() []byte { return a.fetch("intermediates") }
+
+func (a *Authority) fetch(kind string) []byte {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		response, err := http.Get("https://127.0.0.1:15000/roots/0")
+		response, err := http.Get("https://127.0.0.1:15000/" + kind + "/0")
 		if err == nil {
 			defer response.Body.Close()
-			root, err := io.ReadAll(response.Body)
+			certificate, err := io.ReadAll(response.Body)
 			a.must(err)
-			a.Roots.AppendCertsFromPEM(root)
-			return root
+			return certificate
 		}
 		if time.Since(began) > 2*time.Minute {
 			a.t.Fatalf("pebble does not answer: %v", err)

@@ -13,15 +13,22 @@ import (
 )
 
 // Chromium returns a browser with a new profile.
-func Chromium(t testing.TB) *Browser {
+func Chromium(t testing.TB) *Browser { return ChromiumWith(t, nil) }
+
+// ChromiumWith is Chromium with more flags, which are read at each start.
+func ChromiumWith(t testing.TB, flags map[string]string) *Browser {
 	path := find(t, "chromium", "chromium-browser", "google-chrome")
 	return newBrowser(t, func(b *Browser) (func() driver, func()) {
+		var more []chromedp.ExecAllocatorOption
+		for name, value := range flags {
+			more = append(more, chromedp.Flag(name, value))
+		}
 		// The default options turn the browser's background networking off.
 		allocator, hangUp := chromedp.NewExecAllocator(context.Background(), slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
 			chromedp.ExecPath(path), chromedp.UserDataDir(b.Profile), chromedp.ModifyCmdFunc(b.own), chromedp.WSURLReadTimeout(dt.Patience),
 			chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.DisableGPU,
 			chromedp.Flag("use-fake-device-for-media-stream", true), chromedp.Flag("use-fake-ui-for-media-stream", true),
-		})...)
+		}, more)...)
 		first, _ := chromedp.NewContext(allocator)
 		dt.Check(chromedp.Do(first))
 		return func() driver {

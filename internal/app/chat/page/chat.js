@@ -135,7 +135,7 @@ function showBanner(warning, offerImport) {
   arrange(banner, [
     { key: [warning], make: () => text("", warning) },
     offerImport && { key: [], make: () => button(words.importRoster, importRoster) },
-    offerImport && !host.isApp && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
+    offerImport && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
     offerImport && !!status.bridges_cautious && (status.cut_off || !!status.bridges_blocked) && { key: ["direct"], make: () => button(words.allowDirect, allowDirect) },
   ]);
 }
