@@ -7,13 +7,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/security"
 	"github.com/chromedp/chromedp"
 
+	"tideline.example/driftwood/internal/app/invite"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 	"tideline.example/driftwood/internal/testkit/webtest"
 )
@@ -68,7 +69,6 @@ func TestJoiningByALink(t *testing.T) {
 	other := webtest.Chromium(t).Tab()
 	other.Go(link)
 	other.Tap("#installing button", "Try it")
-	other.AgeVolume()
 	other.ChoosePassphrase(webtest.Passphrase)
 	other.Shows(".problem", "Another device has used this invitation")
 }
@@ -97,7 +97,6 @@ func TestAJoinThatAKillCutShortCanBeFinished(t *testing.T) {
 	link := net.Link("farah")
 	phone.Go(link)
 	phone.Tap("#installing button", "Try it")
-	phone.AgeVolume()
 	phone.ChoosePassphrase(webtest.Passphrase)
 	phone.Until(`(await api("life/stage"))[0].stage === "unfinished"`)
 	phone.Kill()
@@ -107,7 +106,6 @@ func TestAJoinThatAKillCutShortCanBeFinished(t *testing.T) {
 	phone.Go(link)
 	phone.Tap("#installing button", "Try it")
 	phone.Shows("#joining", "Joining was not finished")
-	phone.AgeVolume()
 	phone.ChoosePassphrase("another passphrase")
 	phone.Shows(".problem", "That is not the passphrase")
 	phone.ChoosePassphrase(webtest.Passphrase)
@@ -129,7 +127,6 @@ func TestItsScreensInArabic(t *testing.T) {
 	look("#installing", "installing")
 	phone.Tap("#installing .plain", "")
 	look("#joining", "joining")
-	phone.AgeVolume()
 	phone.ChoosePassphrase(webtest.Passphrase)
 	phone.Connected()
 	phone.Tap("nav header button:last-child", "")
@@ -140,7 +137,43 @@ func TestItsScreensInArabic(t *testing.T) {
 	look("#evicted", "evicted")
 }
 
-// The app's files are served as they are, so that its worker can be given a browser that lacks something.
+// plainApp serves the app's files with no service worker, and a script at the head of one.
+func plainApp(t *testing.T, file, script string) http.Handler {
+	app, mux := webtest.App(t), http.NewServeMux()
+	mux.Handle("/", http.FileServer(http.Dir(app)))
+	mux.Handle("/release.js", http.FileServer(http.Dir("site")))
+	mux.Handle("/app.webmanifest", http.NotFoundHandler()) // so the browser makes no offer of its own to install it
+	mux.HandleFunc("/"+file, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/javascript")
+		w.Write(append([]byte(script+";\n"), dt.Must(os.ReadFile(filepath.Join(app, file)))...))
+	})
+	return mux
+}
+
+// A browser with no user keeps nothing for a site, just as a private window does not.
+func TestOnARealSiteNothingGetsPastTheInstalling(t *testing.T) {
+	t.Parallel()
+	start := func(script string) *webtest.Tab {
+		phone, site := webtest.Chromium(t).Tab(), httptest.NewTLSServer(plainApp(t, "boot.js", script))
+		t.Cleanup(site.Close)
+		dt.Must(chromedp.Call(phone.DevTools(), security.SetIgnoreCertificateErrors, security.SetIgnoreCertificateErrorsParams{Ignore: true}))
+		phone.Go(site.URL + "/#" + (&invite.Invitation{Name: "farah", Fingerprint: "abcd", Addresses: []string{"127.0.0.1:1"}, Web: true}).Text())
+		phone.Shows("#installing", "")
+		return phone
+	}
+	android := start(`dispatchEvent(Object.assign(new Event("beforeinstallprompt"), {prompt: () => dispatchEvent(new Event("appinstalled"))}))`)
+	android.Tap("#installing button", "Keep it in this browser")
+	android.Shows(".problem", "will not promise")
+	android.Look("installing-android")
+	android.Tap("#installing .solid", "Install")
+	android.Shows("#installed", "Open it from your home screen")
+
+	iPhone := start(`navigator.standalone = false`)
+	iPhone.Shows("#installing li", "Add to Home Screen")
+	iPhone.Until(`find("button", "Copy the invitation") && !find(".plain")`)
+	iPhone.Look("installing-iphone")
+}
+
 func TestABrowserThatLacksWhatTheStoreNeedsIsRefused(t *testing.T) {
 	t.Parallel()
 	for name, without := range map[string]struct{ file, script string }{
@@ -151,19 +184,7 @@ func TestABrowserThatLacksWhatTheStoreNeedsIsRefused(t *testing.T) {
 		"a prompt flush":  {"worker.js", `FileSystemSyncAccessHandle.prototype.getSize = async () => 0`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			phone, app := webtest.Chromium(t).Tab(), webtest.App(t)
-			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				w.Header().Set("Content-Type", "text/javascript")
-				switch file := strings.TrimPrefix(r.URL.Path, "/"); file {
-				case without.file:
-					w.Write(append([]byte(without.script+";\n"), dt.Must(os.ReadFile(filepath.Join(app, file)))...))
-				case "release.js":
-					http.ServeFile(w, r, "site/release.js")
-				default:
-					w.Header().Del("Content-Type")
-					http.FileServer(http.Dir(app)).ServeHTTP(w, r)
-				}
-			}))
+			phone, site := webtest.Chromium(t).Tab(), httptest.NewServer(plainApp(t, without.file, without.script))
 			defer site.Close()
 			phone.Go(site.URL)
 			phone.Shows("#unfit", "This browser cannot run Driftwood")

@@ -47,7 +47,6 @@ func (p *pair) restore(backup []byte, passphrase string) {
 	p.Helper()
 	p.phone.Choose("#restoring #backup", "backup.zip", "application/zip", backup)
 	p.phone.Type("#restoring #passphrase", passphrase)
-	p.phone.AgeVolume()
 	p.phone.Tap("#restoring .solid", "")
 }
 

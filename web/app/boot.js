@@ -1,5 +1,6 @@
 // Refuses a browser that lacks what the device needs. It loads the rest only then, since an old one could not even read that.
 
+import "./offer.js";
 import { showEnd } from "./endings.js";
 
 const needs = [

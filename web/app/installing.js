@@ -1,16 +1,11 @@
 // Has the app installed before it holds a device.
 
 import { button, element } from "./dom.js";
-import { isKept, standalone } from "./keeping.js";
+import { isKept, keepAsTrial, standalone } from "./keeping.js";
+import { offer } from "./offer.js";
 import { phrases } from "./phrases.js";
 import { say, show, steps } from "./screen.js";
 import { words } from "./words.js";
-
-/** @type {Promise<{prompt(): Promise<unknown>}>} Only some browsers offer this. */
-const offer = new Promise((resolve) => addEventListener("beforeinstallprompt", (event) => {
-  event.preventDefault();
-  resolve(/** @type {any} */ (event));
-}));
 
 /** There an installed app has storage of its own, and the browser's is cleared after a week without use. */
 const isSafari = "standalone" in navigator;
@@ -35,7 +30,8 @@ export async function untilKept(invitation) {
     const byHand = steps(isSafari ? phrases.installInSafari : phrases.installByMenu);
     const copy = button(phrases.copyInvitation, () => navigator.clipboard.writeText(invitation).then(() => words.copied, () => words.notCopied).then((said) => (copy.textContent = said)), "solid");
     const keep = button(isTrial ? phrases.tryHere : phrases.keepHere, async () => {
-      if (isTrial || (await navigator.storage.persist?.())) resolve();
+      if (isTrial) resolve(keepAsTrial());
+      else if (await navigator.storage.persist?.()) resolve();
       else outcome.textContent = phrases.notKept;
     });
     install.hidden = true;

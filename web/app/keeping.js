@@ -10,6 +10,13 @@ import { sleep } from "./pace.js";
 const settleMs = 60_000;
 const madeKey = "volume-made";
 
+let isTrial = false;
+
+/** A trial's network is deleted when it ends, so its device need be neither installed nor durable. */
+export function keepAsTrial() {
+  isTrial = true;
+}
+
 /** @param {boolean} isNew */
 export function noteVolume(isNew) {
   if (isNew || !localStorage.getItem(madeKey)) localStorage.setItem(madeKey, String(Date.now()));
@@ -17,7 +24,7 @@ export function noteVolume(isNew) {
 
 /** @param {(seconds: number) => void} waiting is told how long is left */
 export async function untilVolumeIsDurable(waiting) {
-  for (;;) {
+  while (!isTrial) {
     const age = Date.now() - Number(localStorage.getItem(madeKey) ?? Infinity);
     if (age >= settleMs) return;
     if (age < 0) noteVolume(true); // the clock was set back
@@ -29,7 +36,7 @@ export async function untilVolumeIsDurable(waiting) {
 export const standalone = matchMedia("(display-mode: standalone)");
 
 /** A browser clears other sites' files when it likes, and a private window's are only in memory. That can be neither installed nor kept. */
-export const isKept = async () => standalone.matches || (await navigator.storage.persisted?.()) === true;
+export const isKept = async () => isTrial || standalone.matches || (await navigator.storage.persisted?.()) === true;
 
 // An eviction takes all of a site's storage but its cookies. Those are shared between ports.
 const mark = `device${location.port}=1`;

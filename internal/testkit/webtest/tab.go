@@ -152,7 +152,6 @@ func (t *Tab) Join(link string) *Tab {
 	t.t.Helper()
 	t.Go(link)
 	t.Tap("#installing button", "Try it without installing")
-	t.AgeVolume()
 	t.ChoosePassphrase(Passphrase)
 	t.Connected()
 	return t
