@@ -19,7 +19,7 @@ type (
 	// Conversation is the mail with one name or in one team: its ID, which is that name or the team's id;
 	// its Order in the list; a person's DisplayName and KeyChanged, or the Team; how many messages are
 	// Unread, and the Order of the last that is Read; the Last message; the Draft; how many messages
-	// are Unsent; the Timer; and which ways it is Protected.
+	// are Unsent; the Timer, with the SharedTimer and who set that, TimerBy; and which ways it is Protected.
 	Conversation = report.Conversation
 	// Secrecy says whether Sending and Receiving have forward secrecy yet. If not, sending waits for a second
 	// message to be delivered or, once the device has Asked, for the other phone. On an upgraded device, receiving
@@ -214,31 +214,25 @@ func (c Conversations) ReplaceDraft(ctx context.Context, id, tag string, draft D
 	return changed, err
 }
 
-// SetTimer keeps the user's choice of disappearing messages, or ends it with 0. The device does not apply it:
-// an app passes it as the ExpiresIn of what the user writes there.
+// SetTimer has the messages that are written from now on disappear so long after their delivery, in both directions, or ends
+// that with 0. Either of two people may set it, and a team's managers. Another member's timer covers only what she posts, and
+// cannot be longer than the team's. A roll call's messages have no timer.
 func (c Conversations) SetTimer(ctx context.Context, id string, timer time.Duration) (Conversation, error) {
-	if timer != 0 && (timer < time.Second || timer > LongestLife) {
-		return Conversation{}, ErrBadLife
-	}
-	return c.write(ctx, id, func(x *index.Index, id string) error {
-		x.SetTimer(id, timer)
-		return nil
-	})
+	return c.write(ctx, id, func(_ *index.Index, id string) error { return c.d.core.SetTimer(id, timer) })
 }
 
-// Delete erases a conversation's draft, timer and messages, sent or not, as far as DeleteSent can.
+// Delete erases a conversation's draft and messages, sent or not, as far as DeleteSent can. Its timer stays.
 // If there was nothing to erase, the error is ErrNoMessage.
 func (c Conversations) Delete(ctx context.Context, id string) error {
 	var inbox, outbox []uint64
 	_, err := c.write(ctx, id, func(x *index.Index, id string) error {
 		inbox, outbox = x.Positions(id)
-		if found := x.Conversation(id); len(inbox)+len(outbox) == 0 && found.Order == 0 && found.Timer == 0 && !x.Wrote(id) {
+		if found := x.Conversation(id); len(inbox)+len(outbox) == 0 && found.Order == 0 && !x.Wrote(id) {
 			return cmp.Or(c.mistakenTeam(id), fmt.Errorf("there is no conversation with %s: %w", id, ErrNoMessage))
 		}
 		for _, key := range c.d.core.Unsent().Keys(id) {
 			c.d.core.Unsent().Remove(id, key)
 		}
-		x.SetTimer(id, 0)
 		x.Disown(id)
 		x.Tidy(id)
 		return nil

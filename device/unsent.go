@@ -112,8 +112,8 @@ func (u Unsent) Open(m UnsentMessage, index int) (*io.SectionReader, error) {
 	return u.d.Attachments().open(func() (label.Attachment, error) { return m.Terms.Attachments[index].Attachment, nil })
 }
 
-// Send moves a message to the outbox in one transaction, as SendWith or Teams.Post would store it. It expires by
-// its own terms, or by the conversation's timer if that is shorter. A message that is refused stays, with its
+// Send moves a message to the outbox in one transaction, as SendWith or Teams.Post would store it.
+// A message that is refused stays, with its
 // Refusal. One that has been sent or deleted gives ErrNoUnsent.
 func (u Unsent) Send(ctx context.Context, conversation, key string) (Outgoing, error) {
 	id, err := u.d.Conversations().storedID(conversation)
@@ -174,10 +174,6 @@ func (u Unsent) move(s *startedSend, done func(Outgoing, error)) {
 	case s.check && u.d.hasNewKey(id):
 		refuse(ErrKeyChanged)
 		return
-	}
-	timer := u.d.core.Conversation(id).Timer
-	if timer != 0 && (m.Terms.ExpiresIn == 0 || timer < m.Terms.ExpiresIn) {
-		m.Terms.ExpiresIn = timer
 	}
 	refused := false
 	send(id, []byte(m.Text), m.Terms, func(sent Outgoing, err error) {

@@ -21,8 +21,10 @@ type Conversation struct {
 	Last           *Message // or nil
 	Draft          string
 	DraftReplyTo   string
-	Unsent         int64 // how many messages wait for their user's word
-	TimerMs        int64 // after which what the user writes here is to expire, or 0
+	Unsent         int64  // how many messages wait for their user's word
+	TimerMs        int64  // after which what the user writes here expires, or 0
+	SharedTimerMs  int64  // the same for everybody's messages
+	TimerBy        string // who last set or ended that
 
 	SendingProtected    bool  // the next message from this device will have forward secrecy
 	ReceivingProtected  bool  // the last one that came had it
@@ -34,6 +36,7 @@ func conversation(c device.Conversation) *Conversation {
 	shown := &Conversation{
 		ConversationID: c.ID, Order: int64(c.Order), DisplayName: c.DisplayName, DeskName: c.DeskName, KeyChanged: c.KeyChanged,
 		Unread: int64(c.Unread), Read: int64(c.Read), Draft: c.Draft.Text, DraftReplyTo: c.Draft.ReplyTo, TimerMs: c.Timer.Milliseconds(),
+		SharedTimerMs: c.SharedTimer.Milliseconds(), TimerBy: c.TimerBy,
 		Unsent: int64(c.Unsent), SendingProtected: c.Protected.Sending, ReceivingProtected: c.Protected.Receiving,
 		ProtectionAsked: c.Protected.Asked, ProtectionNotBefore: millis(c.Protected.NotBefore),
 	}
@@ -150,7 +153,7 @@ func (c *Conversations) SetDraft(conversationID, text, replyTo string) (*Convers
 	return oneConversation(c.device.Conversations().SetDraft(context.Background(), conversationID, device.Draft{Text: text, ReplyTo: replyTo}))
 }
 
-// SetTimer keeps the user's choice of disappearing messages, or ends it with 0. The app applies it to each send.
+// SetTimer has new messages disappear, in both directions, or ends that with 0. In a team that the user does not manage, it covers only hers.
 func (c *Conversations) SetTimer(conversationID string, timerMs int64) (*Conversation, error) {
 	return oneConversation(c.device.Conversations().SetTimer(context.Background(), conversationID, time.Duration(timerMs)*time.Millisecond))
 }

@@ -41,6 +41,7 @@ type commands struct {
 	Secrecy       secrecyCommand       `cmd:"" help:"Say whether a conversation has forward secrecy yet, or why not."`
 	Search        searchCommand        `cmd:"" help:"Print the messages that have some words in them."`
 	Draft         draftCommand         `cmd:"" help:"Keep or print a conversation's draft."`
+	Timer         timerCommand         `cmd:"" help:"Set or print after how long a conversation's messages disappear."`
 
 	Passphrase passphraseCommand `cmd:"" help:"Set or change what locks this device's folder."`
 	Backup     backupCommand     `cmd:"" help:"Write this device to one file, even while it runs."`

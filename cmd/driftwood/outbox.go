@@ -92,6 +92,9 @@ func (f format) printOutgoing(w io.Writer, o localapi.Outgoing) error {
 	case o.Team != "":
 		line += " in " + o.Team
 	}
+	if o.ExpiresIn != "" {
+		line += " (disappears after " + plainLife(o.ExpiresIn) + ")"
+	}
 	if o.Where.Words != "" {
 		line += ": " + o.Where.Words
 	}

@@ -284,6 +284,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		TeamNews: e.teams.TakeNews,
 		Deal:     e.ways.TakeMessage,
 		Annotate: e.teams.Annotate,
+		Timer:    e.heedTimer,
 		Taking:   e.rollCalls.Take,
 		Gap: func(from string) {
 			e.rollCalls.Gap(from)

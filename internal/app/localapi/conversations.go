@@ -32,6 +32,8 @@ type Conversation struct {
 	Draft       *Draft   `json:"draft,omitempty"`
 	Unsent      int      `json:"unsent,omitempty"`
 	Timer       string   `json:"timer,omitempty"`
+	SharedTimer string   `json:"shared_timer,omitempty"`
+	TimerBy     string   `json:"timer_by,omitempty"`
 	Last        *Message `json:"last,omitempty"`
 
 	Protected device.Secrecy `json:"protected"`
@@ -77,6 +79,7 @@ type Quote struct {
 func conversation(c device.Conversation) Conversation {
 	shown := Conversation{ID: c.ID, Order: c.Order, Name: teamName(c.ID), Unread: c.Unread, Read: c.Read, KeyChanged: c.KeyChanged, Unsent: c.Unsent, Protected: c.Protected}
 	shown.DisplayName, shown.DeskName, shown.Timer = shownAs(shown.Name, c.DisplayName), c.DeskName, seconds(c.Timer)
+	shown.SharedTimer, shown.TimerBy = seconds(c.SharedTimer), c.TimerBy
 	if c.Team.ID != "" {
 		shown.Team = new(briefTeam(c.Team))
 	}

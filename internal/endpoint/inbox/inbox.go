@@ -52,6 +52,7 @@ type Hooks struct {
 	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte, question uint64)
 	Deal     func(from string, sealed []byte)
 	Annotate func(*report.Incoming) // adds what teams say of a message
+	Timer    func(*rows.Message)    // a new message that can be read, from a phone that has its name; it may be given a life
 
 	Taking   func(m *rows.Message, by wire.KeyID) // a new message that can be read; it may cease to be automatic
 	Gap      func(from string)

@@ -17,12 +17,16 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	if plate, found := m.Fields.Get(label.Nameplate); found {
 		in.cards.TakeNameplate(m.Peer, plate)
 	}
+	if readable(m) && sender != nil && in.hooks.Timer != nil && !in.cards.View(m.Peer).Excludes(sender.KeyID()) {
+		in.hooks.Timer(m)
+	}
 	news, isNews := m.Fields.Team(label.TeamNews)
 	sealed, isDeal := m.Fields.Get(label.Deal)
 	erased, isErased := m.Fields.ErasedID()
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
 		in.addUnreadable(m)
+	case isReport && m.Fields.Has(label.Timer):
 	case isReport:
 		var r label.Report
 		record.Read(value, &r)
@@ -109,7 +113,7 @@ func (in *Inbox) Find(pos uint64) (report.Incoming, bool) {
 func (in *Inbox) describe(pos uint64, m *rows.Message) report.Incoming {
 	described := m.Incoming(pos)
 	described.Cursor, described.Attachments, described.Expires = in.cursorOf(pos, m), in.files.describe(m), in.expiry.OnWall(described.Expires)
-	if life := m.Fields.Life(); life > 0 && m.ExpiresMs == 0 { // the soonest that it could go
+	if life := m.Life(); life > 0 && m.ExpiresMs == 0 { // the soonest that it could go
 		described.Expires = in.env.Host.Clock().Wall.Add(life).Truncate(time.Millisecond)
 	}
 	in.hooks.Annotate(&described)
@@ -148,7 +152,7 @@ func (in *Inbox) erase(pos uint64, m *rows.Message) {
 
 // planExpiry starts a message's life, unless some of its attachments are still to come.
 func (in *Inbox) planExpiry(pos uint64, m *rows.Message) {
-	life := m.Fields.Life()
+	life := m.Life()
 	if life == 0 || in.files.awaited(m) {
 		m.ExpiresMs = 0
 		return
@@ -165,7 +169,7 @@ func (in *Inbox) reviewLife(pos uint64) {
 		in.files.judgeLater(pos)
 	}
 	var m rows.Message
-	if !in.find(pos, &m) || m.Fields.Life() == 0 || (m.ExpiresMs == 0) == in.files.awaited(&m) {
+	if !in.find(pos, &m) || m.Life() == 0 || (m.ExpiresMs == 0) == in.files.awaited(&m) {
 		return
 	}
 	if m.ExpiresMs != 0 {

@@ -3,7 +3,6 @@ package index
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -44,8 +43,6 @@ func (d *draft) Code(c *wire.Coder) {
 const mostUnkept = 1 << 16
 
 func draftKey(id string) []byte { return record.Key(rows.DraftTable, id) }
-
-func timerKey(id string) []byte { return record.Key(rows.TimerTable, id) }
 
 // rankKey sorts the newest first, since a store scans only upwards.
 func rankKey(rank uint64, id string) []byte {
@@ -171,8 +168,8 @@ func (x *Index) Conversation(id string) report.Conversation {
 	s, _ := x.summary(id)
 	c := report.Conversation{ID: id, Order: s.rank, Unread: int(s.unread), Read: s.read, Unsent: x.countUnsent(id)}
 	record.Get(x.store, draftKey(id), (*draft)(&c.Draft))
-	seconds, _ := binary.Uvarint(x.store.Get(timerKey(id)))
-	c.Timer = time.Duration(seconds) * time.Second
+	timer := x.Timer(id)
+	c.Timer, c.SharedTimer, c.TimerBy = timer.ForSending(), timer.Life, timer.By
 	if last := x.Messages(id, 0, 1); len(last) > 0 {
 		c.Last = last[0]
 	}
@@ -248,16 +245,6 @@ func (x *Index) EndDraft(id string, terms report.Terms) {
 	if d := report.Draft(stored); d.Tag() == terms.EndsDraft || d.Key != "" && d.Key == terms.Key {
 		x.Tidy(id)
 	}
-}
-
-// SetTimer stores a conversation's timer, or erases it if it is zero. It outlasts the messages.
-func (x *Index) SetTimer(id string, timer time.Duration) {
-	if timer == 0 {
-		x.store.Delete(timerKey(id))
-	} else {
-		x.store.Put(timerKey(id), binary.AppendUvarint(nil, uint64(timer/time.Second)))
-	}
-	x.tell(id)
 }
 
 // Tidy erases a conversation's draft, and the conversation itself if it has nothing else.

@@ -26,7 +26,7 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 	}
 	keys, err := o.keysFor(to, listed, body, terms)
 	if err == nil {
-		err = o.mayAccept(body, terms, 1)
+		err = o.mayAccept(to, body, terms, 1)
 	}
 	if err == nil {
 		err = roster.CheckName(to)
@@ -38,7 +38,7 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 		done(report.Outgoing{}, err)
 		return
 	}
-	m := o.enter(to, parcel{body: body, fields: append(fieldsOf(terms), o.onceField(to, terms)...), post: post})
+	m := o.enter(to, parcel{body: body, fields: append(o.fieldsIn(to, terms), o.onceField(to, terms)...), post: post})
 	if terms.Key != "" {
 		o.remember(m.pos, &m.row, to, body, terms, keys...)
 	}
@@ -51,7 +51,7 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 	})
 }
 
-func (o *Outbox) mayAccept(body []byte, terms report.Terms, recipients int) error {
+func (o *Outbox) mayAccept(conversation string, body []byte, terms report.Terms, recipients int) error {
 	_, badID := rows.ParseShownID(terms.ReplyTo)
 	switch {
 	case len(body) > report.MaxBody:
@@ -65,7 +65,7 @@ func (o *Outbox) mayAccept(body []byte, terms report.Terms, recipients int) erro
 	case terms.Location != nil && terms.Location.Check() != nil:
 		return label.ErrBadLocation
 	}
-	if err := o.bodies.mayAttach(terms.Attachments, append(fieldsOf(terms), o.onceField("", terms)...)); err != nil {
+	if err := o.bodies.mayAttach(terms.Attachments, append(o.fieldsIn(conversation, terms), o.onceField("", terms)...)); err != nil {
 		return err
 	}
 	if o.bodies.isSealed(body) {

@@ -203,7 +203,7 @@ func (o *Outbox) survivor(use keyUse) (entry, bool) {
 func (o *Outbox) isText(m *entry, body []byte, terms report.Terms) bool {
 	sent, to := m.Outgoing(m.pos, report.Queued), m.Conversation()
 	replyTo, _ := rows.ParseShownID(terms.ReplyTo)
-	if sent.Size != len(body) || sent.ExpiresIn != lifeOf(terms) || sent.ReplyTo != hex.EncodeToString(replyTo) {
+	if sent.Size != len(body) || m.Fields.AskedLife() != lifeOf(terms) || sent.ReplyTo != hex.EncodeToString(replyTo) {
 		return false
 	}
 	sum := o.env.Store.Get(sumKey(m.pos))

@@ -26,7 +26,7 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 	}
 	keys, err := o.keysFor(ref.String(), false, body, terms)
 	if err == nil {
-		err = o.mayAccept(body, terms, len(to))
+		err = o.mayAccept(ref.ID.String(), body, terms, len(to))
 	}
 	if err == nil {
 		err = o.makeWay(to...)
@@ -36,7 +36,7 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 		return
 	}
 	// The letters share a salt, from which each member works out the same id for the post.
-	p := parcel{body: body, fields: append(fieldsOf(terms), label.TeamField(label.Post, ref)), salt: o.newSalt()}
+	p := parcel{body: body, fields: append(o.fieldsIn(ref.ID.String(), terms), label.TeamField(label.Post, ref)), salt: o.newSalt()}
 	p.fields = append(p.fields, o.onceField(ref.ID.String(), terms)...)
 	p.postID = label.NamePost(o.env.Identity.Name, proof.MessageID(p.salt[:]), p.fields, body)
 	p.post = p.postID.Short()

@@ -51,7 +51,8 @@ func (o *Outbox) Denied(name, reason string) (waiting bool) {
 	}
 	o.askedAbout(s)
 	o.blankHidden(s)
-	return true
+	o.dropTimerNotices(s)
+	return !s.empty()
 }
 
 // address works out a stream's standing from its recipient's card.

@@ -33,7 +33,9 @@ type Conversation struct {
 	Last        Message // with no Order if there is none
 	Draft       Draft
 	Unsent      int           // how many messages wait for their user's word
-	Timer       time.Duration // the ExpiresIn that the user has chosen for what they write here
+	Timer       time.Duration // the longest ExpiresIn of what the user writes here, or zero
+	SharedTimer time.Duration // the same for everybody's messages; it differs only if she has a shorter one in a team that she does not manage
+	TimerBy     string        // who last set or ended that one
 }
 
 // A Draft is what the user has begun to write.

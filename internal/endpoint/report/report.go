@@ -43,7 +43,7 @@ var (
 type Terms struct {
 	// Key, if it is not empty, makes a repeated send store nothing new.
 	Key string
-	// ExpiresIn, if it is not zero, has both devices erase the message so long after its delivery.
+	// ExpiresIn, if it is not zero, has both devices erase the message so long after its delivery. A conversation's timer may shorten it.
 	ExpiresIn time.Duration
 	// ReplyTo, if it is not empty, is the id of the message that this one answers.
 	ReplyTo string

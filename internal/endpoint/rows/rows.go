@@ -117,6 +117,8 @@ type Message struct {
 	ConfirmedMs  int64
 	Trail        [8]byte // the running hash of the ids up to this one, for its cursor
 
+	TimerLife time.Duration // that its conversation's timer has given it here, since its sender did not know of that
+
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
 	Salt      [8]byte
@@ -170,8 +172,9 @@ func (m *Message) Code(c *wire.Coder) {
 		c.Fixed(m.Letter[:])
 	}
 	long, trailed, underWay := m.LongID != [16]byte{}, m.Trail != [8]byte{}, m.SaltToSend != letter.Salt{}
+	timed := m.TimerLife != 0
 	if c.More() {
-		c.Flags(&long, &trailed, &m.Nearby, &underWay, &m.Erased, &m.Blank)
+		c.Flags(&long, &trailed, &m.Nearby, &underWay, &m.Erased, &m.Blank, &timed)
 	}
 	if long {
 		c.Fixed(m.LongID[:])
@@ -185,7 +188,13 @@ func (m *Message) Code(c *wire.Coder) {
 	if underWay {
 		c.Fixed(m.SaltToSend[:])
 	}
+	if timed {
+		label.CodeLife(c, &m.TimerLife)
+	}
 }
+
+// Life is how long after its delivery a received message is erased, or zero for never.
+func (m *Message) Life() time.Duration { return label.Shorter(m.Fields.Life(), m.TimerLife) }
 
 // Kept reports whether the message waits for an upgrade.
 func (m *Message) Kept() bool { return m.Fate == label.Kept }

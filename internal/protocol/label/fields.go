@@ -50,9 +50,11 @@ const (
 	Erased Kind = 27
 	// Question holds a random number beside TeamNews. A restored device asks for a list with it, and the answer repeats it.
 	Question Kind = 28
+	// Timer holds a TimerNote. In a message that says nothing else, an empty Unread stands beside it, as beside GivenUp.
+	Timer Kind = 32
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

@@ -71,7 +71,11 @@ func Gist(fields Fields, body []byte) []byte {
 	var said Fields
 	for _, field := range fields {
 		switch field.Kind {
-		case LargeBody, Nameplate, Forgetful:
+		case LargeBody, Nameplate, Forgetful, Timer:
+		case Expires: // a copy may know of another timer
+			if asked := fields.AskedLife(); asked > 0 {
+				said = append(said, ExpiresIn(asked))
+			}
 		case Post: // a copy may have an older list of the team
 			ref, _ := fields.Team(Post)
 			said = append(said, Field{Post, []byte(ref.ID.String())})

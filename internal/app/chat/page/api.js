@@ -30,7 +30,7 @@ import { host } from "./host.js";
  * @typedef {{id: string, body: string, written: string, reply_to?: string, location?: Place, expires_in?: string,
  *   attachments?: Attachment[], unkept?: number, reason?: string, key_changed?: boolean, started?: boolean}} Unsent
  * @typedef {{id: string, order: number, name: string, display_name: string, desk_name?: string, team?: Team, unread: number,
- *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, last?: Message,
+ *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, timer_by?: string, last?: Message,
  *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string, unchecked?: boolean}}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],

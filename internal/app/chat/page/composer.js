@@ -7,6 +7,7 @@ import { author, coordinates, count, duration, fill, gist, size } from "./format
 import { shrink } from "./photo.js";
 import { placeField } from "./place.js";
 import { attempt, choices, formSheet, sheet, toast } from "./sheet.js";
+import { status } from "./status.js";
 import { recordVoice } from "./voice.js";
 import { explain, words } from "./words.js";
 
@@ -65,6 +66,9 @@ class Composer {
   timer = "";
   /** That of a message which was taken back. The device applies the shorter of the two. */
   #ownTimer = "";
+  /** Who else has last set or ended the conversation's timer. */
+  #timerBy = "";
+  #isTeam = false;
   /** @type {"none" | "some" | "deleted"} the conversation's mail, when it was last read */
   #mail = "none";
   /** Whether the user was shown the conversation's new key, or a team's lack of protection, before she began this message. */
@@ -115,6 +119,8 @@ class Composer {
     const isDeleted = this.#mail === "some" && !conversation.order;
     this.#mail = conversation.last ? "some" : isDeleted ? "deleted" : "none";
     this.timer = conversation.timer ?? "";
+    this.#timerBy = conversation.timer_by === status.name ? "" : (conversation.timer_by ?? "");
+    this.#isTeam = !!conversation.team;
   }
 
   /**
@@ -221,6 +227,7 @@ class Composer {
   /** @param {string} timer or none, to turn it off */
   #setTimer(timer) {
     this.timer = timer; // for a message that is sent before the device has answered
+    this.#timerBy = "";
     attempt(() => inTurn(() => call(address(`${conversationPath(this.id)}/timer`, { expires_in: timer }), { method: "PUT" })));
   }
 
@@ -278,7 +285,8 @@ class Composer {
     const choice = (/** @type {string} */ timer) => /** @type {Choice} */ (
       [timer === this.timer ? "saved" : "timer", timer ? duration(timer) : words.timerOff, () => this.#setTimer(timer)]
     );
-    sheet(words.timer, element("p", { className: "hint" }, words.timerNote), choices(...["", ...timers].map(choice)));
+    const note = [this.#isTeam ? words.teamTimerNote : words.timerNote, this.#timerBy && fill(words.timerBy, { name: this.#timerBy })];
+    sheet(words.timer, element("p", { className: "hint" }, note.join(" ")), choices(...["", ...timers].map(choice)));
   }
 
   #askLocation() {
@@ -303,6 +311,7 @@ class Composer {
     };
     arrange(this.#extras, [
       this.timer && this.#chip(["timer", this.timer], () => this.#setTimer(""), () => icon("timer"), fill(words.timerSet, { duration: duration(this.timer) })),
+      !this.timer && !this.#isTeam && this.#timerBy && this.#chip(["ended"], () => this.#setTimer(""), () => icon("timer"), fill(words.timerEnded, { name: this.#timerBy })),
       this.#ownTimer && this.#chip(["own", this.#ownTimer], editing(() => (this.#ownTimer = "")), () => icon("timer"), fill(words.timerSet, { duration: duration(this.#ownTimer) })),
       this.#replyTo && this.#chip(["reply", this.#replyTo, replying, answered?.rollcall], editing(() => (this.#replyTo = "")), () => icon("reply"), replying, answered && gist(answered)),
       this.#location && this.#chip(["location", this.#location], editing(() => (this.#location = "")), () => icon("location"), words.location, this.#place),

@@ -1,0 +1,52 @@
+package index
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A Timer is what the device knows of a conversation's disappearing messages. It outlasts the messages, and the conversation too.
+type Timer struct {
+	label.Setting               // that all in the conversation share
+	By            string        // who set it
+	Since         wire.Date     // when this device took it
+	Own           time.Duration // for what the user posts to a team that she does not manage
+}
+
+// Code starts with the only field that releases up to 4.0.0 had.
+func (t *Timer) Code(c *wire.Coder) {
+	label.CodeLife(c, &t.Own)
+	if c.More() {
+		t.Setting.Code(c)
+		c.Name(&t.By)
+		t.Since.Code(c)
+	}
+}
+
+// ForSending is the life of what the user writes, or zero.
+func (t Timer) ForSending() time.Duration { return label.Shorter(t.Life, t.Own) }
+
+func timerKey(id string) []byte { return record.Key(rows.TimerTable, id) }
+
+// Timer returns a conversation's. One that an earlier release kept for a person is now shared with her, and yields to any other.
+func (x *Index) Timer(id string) (t Timer) {
+	record.Get(x.store, timerKey(id), &t)
+	if t.Own != 0 && !isTeam(id) {
+		return Timer{Setting: label.Setting{Life: t.Own, Version: 1}, By: x.env.Identity.Name}
+	}
+	return t
+}
+
+// SetTimer stores a conversation's timer.
+func (x *Index) SetTimer(id string, t Timer) {
+	if t == (Timer{}) {
+		x.store.Delete(timerKey(id))
+	} else {
+		record.Put(x.store, timerKey(id), &t)
+	}
+	x.tell(id)
+}

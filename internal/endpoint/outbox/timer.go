@@ -1,0 +1,37 @@
+package outbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+)
+
+// fieldsIn is fieldsOf for a message to a conversation, whose timer may shorten its life. The message also tells of that
+// timer, so that a new or restored phone learns it.
+func (o *Outbox) fieldsIn(conversation string, terms report.Terms) label.Fields {
+	timer := o.parts.Index.Timer(conversation)
+	if timer.Version == 0 && timer.Own == 0 {
+		return fieldsOf(terms)
+	}
+	note := label.TimerNote{Setting: timer.Setting, Asked: terms.ExpiresIn}
+	terms.ExpiresIn = label.Shorter(terms.ExpiresIn, timer.ForSending())
+	return append(fieldsOf(terms), note.Field())
+}
+
+// TellTimer queues a notice of a conversation's timer.
+func (o *Outbox) TellTimer(to string, note label.TimerNote) {
+	o.report(to, label.Report{}, note.Field())
+}
+
+func isTimerNotice(row *rows.Message) bool {
+	return row.Fields.Automatic() && row.Fields.Has(label.Timer)
+}
+
+// dropTimerNotices keeps those for a name without a phone from waiting for good. Its next phone hears of the timer with any message.
+func (o *Outbox) dropTimerNotices(s *stream) {
+	for _, m := range s.all() {
+		if isTimerNotice(&m.row) && !m.left && o.parts.Cards.HasNoPhone(s.to) {
+			o.cancel(m)
+		}
+	}
+}
