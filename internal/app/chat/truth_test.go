@@ -28,21 +28,22 @@ func TestAPostsCountStaysTrueAsItsCopiesGo(t *testing.T) {
 	p.click("#conversations a", "north")
 	p.shows("#peer", "3 members")
 	p.shows("#messages .tick", "Delivered to 1 of 2")
-	p.act("Meet at six", "Delete")
-	p.choose("Delete")
-	p.shows("dialog .problem", "can be deleted once")
-	if _, err := amina.Outgoing(first.Pos); err != nil {
-		t.Fatalf("the refusal erased a copy: %v", err)
-	}
-	dt.Check(amina.DeleteSent(ctx, first.Pos)) // as its timer would
+	dt.Check(amina.DeleteSent(ctx, first.Pos))
 	if tally := dt.Must(amina.Posts().Find(first.Post)); tally.Recipients != 2 || tally.Delivered != 1 || tally.Saved != 1 {
 		t.Errorf("the tally is %+v", tally)
 	}
-	p.click("dialog button", "Close")
 	p.click("#messages button.tick", "")
 	p.shows("dialog h3", "Not reached: 1")
 	p.shows("dialog h3", "Reached: 1")
 	p.shows("dialog .hint", "1 whose name has been erased")
+
+	p.click("dialog button", "Close")
+	p.act("Meet at six", "Delete")
+	p.choose("Delete")
+	p.lacks("#messages", "Meet at six")
+	if left := dt.Must(amina.Outgoing(first.Pos + 1)); !left.Erased || left.State == device.Cancelled {
+		t.Errorf("the copy that was on its way is %+v", left)
+	}
 }
 
 func TestAStaleEditOfATeamIsRefused(t *testing.T) {

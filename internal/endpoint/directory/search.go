@@ -161,12 +161,13 @@ func (d *Directory) denied(s *search) {
 	} else if s.unadopted {
 		err = nil
 	}
+	s.denial = reason // for HasNoPhone
 	if !d.hooks.Denied(s.name, reason) {
 		d.endSearch(s, err)
 		return
 	}
 	d.rest(s, s.deniers)
-	s.deniers, s.denial = nil, reason
+	s.deniers = nil
 	s.answer(err)
 }
 
