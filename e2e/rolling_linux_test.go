@@ -75,3 +75,67 @@ func TestReleaseRollsOnToTheNext(t *testing.T) {
 	f.send("pioneer", "laggard", 0, "--wait delivered")
 	t.Logf("%d messages arrived", f.awaitMail(append(ring, "pioneer", "laggard")...))
 }
+
+// lastRelease is the commit of 4.0.0.
+const lastRelease = "9c0ff8c4"
+
+// The network began under 2.1.0, so the relays of 4.0.0 have old acks, which they offer to each other and show to phones.
+func TestReleaseRollsOnFromTheLast(t *testing.T) {
+	t.Parallel()
+	ring, losers := []string{"amina", "bilal", "chen"}, []string{"rewound", "swapped"}
+	first, last, today := buildRelease(t, earlierReleases["2.1.0"]), buildRelease(t, lastRelease), programs(t)
+	u := &upgrade{startFleet(t, first, slices.Concat(ring, losers, []string{"writer"})...), "2.1.0", first, last, make(attached)}
+	restoreRecipient := u.backUp("rewound")
+	for _, to := range losers {
+		u.send("writer", to, 0, "--wait saved")
+		u.send("writer", to, 10<<10, "--wait saved")
+	}
+	restoreWriter := u.backUp("writer")
+	for _, name := range losers {
+		u.fetchMail(name)
+	}
+	u.changeRelaysOver()
+	u.upgrade(last, ring...)
+	stopLoad := u.load(ring...)
+
+	settle := func() {
+		u.run("%s/driftwood-ops publish --dir desk --wait --timeout 1m %s", last, u.roster())
+		u.run("%s/driftwood-ops status --dir desk --roster %s --check", last, u.roster())
+		u.send("amina", "bilal", 0, "--wait delivered")
+	}
+	// The first new relay takes a burned one's seat, and so has none of what the two others want it to have.
+	u.destroy("c01-a")
+	u.run("rm %[1]q && mkdir %[1]q && ln -s %[2]q/* %[1]q && ln -sf %[3]q/driftwood-relay %[1]q", u.installed(), last, today)
+	u.burn("c01-a", "c01-d")
+	settle()
+	for _, name := range []string{"c01-b", "c01-c"} {
+		u.relays[name].stop()
+		u.startRelay(name)
+		settle()
+	}
+
+	// These phones still run 4.0.0, and no relay tells them any more what was acknowledged under 2.1.0.
+	restoreWriter()
+	restoreRecipient()
+	u.phones["swapped-new"] = &phone{}
+	u.replace("swapped", last)
+	u.loseOldMail(losers...)
+	u.upgrade(last, "rewound", "swapped-new", "writer")
+	for _, to := range losers {
+		u.send("writer", to, 0, "--wait delivered")
+	}
+	u.awaitDelivered("writer")
+	u.awaitMail("rewound", "swapped-new")
+
+	u.run("rm -r %q", u.installed())
+	u.use(today)
+	for _, name := range ring {
+		u.run("driftwood send --dir %s --wait delivered writer 'through the running 4.0.0'", name)
+		u.upgrade(today, name)
+		u.send("amina", "bilal", 0, "--wait delivered")
+	}
+	stopLoad()
+	u.awaitDelivered(ring...)
+	t.Logf("%d messages arrived", u.awaitMail(ring...))
+	u.run("driftwood-ops status --dir desk --roster %s --check", u.roster())
+}

@@ -5,6 +5,7 @@ package e2e
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -25,11 +26,13 @@ type fleet struct {
 	mu     sync.Mutex
 	sent   map[string]map[string][]string // digests in send order, by recipient and sender
 	count  int
+	// tookBefore has the digests that a lost folder of each name took under 2.1.0 or earlier. They may come again, with a mark.
+	tookBefore map[string][]string
 }
 
 // newFleet enrols devices with one release. A device's name is its folder's, less "-new".
 func newFleet(n *network, programs string, devices ...string) *fleet {
-	f := &fleet{network: n, phones: map[string]*phone{}, sent: map[string]map[string][]string{}}
+	f := &fleet{network: n, phones: map[string]*phone{}, sent: map[string]map[string][]string{}, tookBefore: map[string][]string{}}
 	for _, name := range devices {
 		f.phones[name] = &phone{programs: programs}
 	}
@@ -137,6 +140,9 @@ type entry struct {
 	incoming
 	Received          time.Time
 	State, Unreadable string
+	Late              bool
+	MayRepeat         bool `json:"may_repeat"`
+	OrderUnknown      bool `json:"order_unknown"`
 }
 
 func (f *fleet) list(folder, box string) []entry {
@@ -153,7 +159,9 @@ func (f *fleet) awaitMail(folders ...string) (total int) {
 		}
 		var inbox []entry
 		f.eventually(fmt.Sprintf("%s has %d messages", folder, count), func() bool {
-			inbox = slices.DeleteFunc(f.list(folder, "inbox"), func(e entry) bool { return e.Unreadable != "" })
+			inbox = slices.DeleteFunc(f.list(folder, "inbox"), func(e entry) bool {
+				return e.Unreadable != "" || (e.MayRepeat && slices.Contains(f.tookBefore[strings.TrimSuffix(folder, "-new")], digest(e.Body)))
+			})
 			return len(inbox) >= count
 		})
 		got := map[string][]string{}
@@ -168,6 +176,14 @@ func (f *fleet) awaitMail(folders ...string) (total int) {
 		total += count
 	}
 	return total
+}
+
+// loseOldMail follows the loss of some names' folders, which had taken all their mail before the upgrade.
+func (f *fleet) loseOldMail(names ...string) {
+	for _, name := range names {
+		f.tookBefore[name] = slices.Concat(slices.Collect(maps.Values(f.sent[name]))...)
+		clear(f.sent[name])
+	}
 }
 
 func (f *fleet) awaitDelivered(folders ...string) {

@@ -3,7 +3,7 @@
 package e2e
 
 import (
-	"strings"
+	"slices"
 	"testing"
 )
 
@@ -37,8 +37,7 @@ func TestReleaseTakesOldDraftsAfterTheUpgrade(t *testing.T) {
 			u.phones[name+"-new"] = &phone{}
 			u.replace(name, u.today)
 		}
-		clear(u.sent["swapped"])
-		clear(u.sent["rewound"])
+		u.loseOldMail("rewound", "swapped")
 		returned := []string{"steady", "rewound", "swapped-new", "tardy-new"}
 		u.upgrade(u.today, append(returned, "writer")...)
 		for _, to := range append(recipients, "tardy") {
@@ -51,7 +50,7 @@ func TestReleaseTakesOldDraftsAfterTheUpgrade(t *testing.T) {
 
 // Each start of an old program dated its mail a second after the last. So a burst of commands leaves the lost store's
 // dates ahead of its successor's, as a slow clock would.
-func TestReleaseTakesTwoStoresOldMailInOrder(t *testing.T) {
+func TestReleaseTakesTwoStoresOldMailAndMarksWhatIsOvertaken(t *testing.T) {
 	eachEarlierRelease(t, []string{"rewound", "swapped", "asleep"}, func(u *upgrade) {
 		burst := func(from string) {
 			u.send(from, "asleep", 0, "--wait saved")
@@ -77,10 +76,24 @@ func TestReleaseTakesTwoStoresOldMailInOrder(t *testing.T) {
 		u.burn("c01-a", "c01-d")
 		u.upgrade(u.today, "rewound", "asleep")
 		u.send("rewound", "asleep", 0, "--wait delivered")
-		u.awaitMail("asleep")
 		u.expectNoGaps("asleep")
-		if inbox := u.run("driftwood inbox --dir asleep --json"); strings.Contains(inbox, `"late":true`) {
-			u.Error("mail that came in order is marked late")
+		for sender, want := range u.sent["asleep"] {
+			var places []int
+			u.eventually("all the mail of "+sender, func() bool {
+				places = nil
+				for _, m := range u.list("asleep", "inbox") {
+					if place := slices.Index(want, digest(m.Body)); m.From == sender {
+						if place < slices.Max(append(places, 0)) && !m.Late && !m.OrderUnknown {
+							u.Fatalf("message %d of %s has no mark, and came after %v", place, sender, places)
+						}
+						places = append(places, place)
+					}
+				}
+				return len(places) >= len(want)
+			})
+			if slices.Sort(places); places[0] != 0 || len(places) != len(want) || len(slices.Compact(places)) != len(want) {
+				u.Errorf("of the %d messages of %s, it has %v", len(want), sender, places)
+			}
 		}
 	})
 }

@@ -293,8 +293,8 @@ func (u *upgrade) backUp(folder string) (restore func()) {
 	}
 }
 
-// A sender's old backup brings back mail that was delivered before the upgrade, or after it. No phone may show that
-// again: not the one that took it, nor its own old backup, nor its replacement. By then every relay is new.
+// A sender's old backup brings back mail that was delivered before the upgrade, or after it. The phone that took it may not show
+// it again. Its own old backup and its replacement may, with a mark, unless it was taken after the upgrade. By then every relay is new.
 func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
 	recipients := []string{"steady", "rewound", "swapped"}
 	all := append(slices.Clone(recipients), "tardy") // which takes nothing before the upgrade
@@ -334,9 +334,9 @@ func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
 		for _, name := range []string{"swapped", "tardy"} {
 			u.phones[name+"-new"] = &phone{}
 			u.replace(name, u.today)
-			clear(u.sent[name])
 		}
-		clear(u.sent["rewound"])
+		clear(u.sent["tardy"])
+		u.loseOldMail("rewound", "swapped")
 		returned := []string{"steady", "rewound", "swapped-new", "tardy-new"}
 		for _, folder := range append(slices.Clone(returned), "writer") {
 			u.run("driftwood roster import --dir %s %s", folder, u.roster())

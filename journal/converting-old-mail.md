@@ -133,3 +133,5 @@ Two of 1,500 more seeds found that a relay with a full disk declined them, and s
 3. If a lost store sealed its mail anew for a replacement, no backup knows those places. Unless that phone took an endnote of 2.1.0, the mail is
    shown again, marked `late`, once it too is restored or replaced. [No design could avoid that](bugs/old-mail-sealed-anew-repeats.md).
 4. A converted text costs the phone about 2 kB of acks and questions, where 2.1.0 spent 50 bytes.
+
+The change-over, the old acks, the turns and the places of drafts were [removed after 4.0.0](old-programs.md).

@@ -252,9 +252,6 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		InCamp:       func() bool { return !e.Camp().IsZero() },
 		Breaks:       func() uint64 { return e.inbox.History().Breaks() },
 		BreakUndated: func() bool { return e.inbox.History().BreakUndated() },
-		PlaceDrafts: func(to string, drafts []*rows.Message, cards []*card.Card) {
-			legacy.PlaceDrafts(e.env, to, drafts, cards)
-		},
 	})
 	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Wrote: e.index.Wrote, Joined: e.index.Raise, Inbox: func() teams.Inbox {
 		return teams.Inbox{
@@ -294,9 +291,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		},
 		RollCall: func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, false) },
 	})
-	e.legacy = legacy.NewReader(e.env, legacy.Hooks{
-		Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, WentBack: e.inbox.WentBack, Add: e.inbox.Add, Remove: e.inbox.Remove,
-	})
+	e.legacy = legacy.NewReader(e.env, legacy.Hooks{Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, Add: e.inbox.Add, Remove: e.inbox.Remove})
 	e.inbox.UseLegacy(e.legacy)
 	e.versions = versions.Load(e.env)
 	e.assembleCamp()
@@ -397,11 +392,6 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.inbox.TakeWelcome(p)
 		e.outbox.FollowClocks()
 		e.grants.Resume()
-		if p.Ready() {
-			e.legacy.Survey(p)
-		}
-	case *wire.LegacyAcks:
-		e.legacy.TakeAcks(p, f)
 	case *wire.Leftovers:
 		e.recovery.TakePage(p, f)
 	case *wire.Reply:

@@ -12,7 +12,7 @@ func (e *Endpoint) assemblePouches() {
 	e.pouches = pouches.New(e.env, pouches.Parts{
 		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Index: e.index, Links: e.links, Fresh: e.fresh,
 		Ways:    func() report.Ways { return e.Status().Ways },
-		OldAcks: e.legacy.TakeAcks, Changed: e.reportStatus,
+		Changed: e.reportStatus,
 		Dated:   func(at time.Time) { e.rollCalls.CarriedTime(at); e.teams.TookPouch() },
 		Signers: func() []string { return e.teams.Signers() }, Vouched: func() { e.teams.Vouched() },
 	})

@@ -3,6 +3,7 @@ package relay
 import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 )
@@ -26,7 +27,6 @@ func (r *Relay) Received(link host.Link, frame wire.Frame) {
 		if c.Peer() != nil {
 			r.mesh.ReviewVersion(c.Peer())
 			r.adoptions.Share()
-			r.oldAcks.Offer()
 		}
 		r.noteAdoption(c)
 		r.ingress.FollowDevice(c)
@@ -132,7 +132,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 	case *wire.OwnStamp:
 		r.stamps.Keep(c, f.Stamp)
 	case *wire.LegacyAcks:
-		r.oldAcks.TakePage(c, f)
+		c.Send(legacy.Decline(f))
 	case *wire.Adoptions:
 		r.adoptions.Take(c, f)
 	case *wire.SignedHandOvers:
@@ -147,8 +147,6 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Return:
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
-	case *wire.WantLegacyAcks:
-		r.oldAcks.HandOn(p, f)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
 	case *wire.AnswersRequest:

@@ -132,44 +132,6 @@ func TestAReplacementSoonHearsOfStrandedMailThatMoves(t *testing.T) {
 	n.Await("the gap", 2*minute, func() bool { return len(next.Gaps()) > 0 })
 }
 
-// A relay of release 3.0.0 offers its ends ahead of its mail only to a peer that says an older version.
-func TestANewCellPutsOffMailThatComesAheadOfItsSendersEnds(t *testing.T) {
-	for name, goOn := range map[string]func(*sim.Network, *sim.Rogue){
-		"it offers its ends": func(_ *sim.Network, old *sim.Rogue) { old.Say(&wire.RecordsOffered{Complete: true}) },
-		"it offers none":     func(n *sim.Network, _ *sim.Rogue) { n.Run(31 * second) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, from, to := sim.Script(t, sim.Config{Cells: 1})
-			former := to.Home()
-			for _, r := range former {
-				r.Kill()
-			}
-			n.ReplaceCell("c1")
-			n.Publish(to.Home()...)
-			n.Run(second)
-			old, version := sim.DialAs(n, former[0].Key, to.Home()[0]), n.Bundle.Roster.Version
-			wantSaid := func(want ...uint64) {
-				t.Helper()
-				var said []uint64
-				for _, f := range old.Heard {
-					if v, ok := f.(*wire.Version); ok {
-						said = append(said, v.Version)
-					}
-				}
-				if !slices.Equal(said, want) {
-					t.Fatalf("the new relay said the versions %v, want %v", said, want)
-				}
-			}
-			mail := &wire.Manifest{Lists: []wire.LetterList{{From: from.Identity.Name, To: to.Identity.Name, Refs: []wire.Ref{{Date: 1}}}}}
-			old.Say(mail, mail)
-			wantSaid(version, version-1)
-			goOn(n, old)
-			old.Say(mail)
-			wantSaid(version, version-1, version)
-		})
-	}
-}
-
 // The cell before it in the roster, which supplies its ends, was down as well.
 func TestAWholeCellThatMissedARevocationHearsTheOthersBeforeItTakesMail(t *testing.T) {
 	n, stolen, to := sim.Script(t, sim.Config{Cells: 3})

@@ -19,7 +19,7 @@
 //	replicate  keeping other owners filled; when this relay is ready and when it is settled
 //	blobstore  one copy of each blob, and the chunks that come and go
 //	claims     which blobs are kept for whom, their quotas and their custody
-//	legacy     the stores and acks of earlier releases
+//	legacy     the stores of earlier releases
 //	owner      uploads, receipts, answers, questions and freshness proofs
 //	roll       every relay's word to a device that it holds no newer roster
 //	admit      when a device's uploads go on to a cell, and whose first
@@ -47,7 +47,6 @@ import (
 	"tideline.example/driftwood/internal/relay/claims"
 	"tideline.example/driftwood/internal/relay/deliver"
 	"tideline.example/driftwood/internal/relay/ingress"
-	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -100,7 +99,6 @@ type Relay struct {
 	pouches    *pouches.Counter
 	stamps     *stamps.Watch
 	adoptions  *adoption.Register
-	oldAcks    *legacy.Acks
 	desks      desks
 	spares     spares
 }
@@ -150,11 +148,9 @@ func New(config Config) (*Relay, error) {
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key)
 	r.gate = admit.New(r.node, r.mesh)
-	r.oldAcks = legacy.LoadAcks(r.node, r.mesh, r.replicator)
-	r.replicator.IncludeOldAcks(r.oldAcks)
 	r.ingress = ingress.New(ingress.Config{
 		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: deliver.New(r.node, r.mail), Ready: r.replicator.Ready,
-		Mail: r.mail, Roll: r.roll, OldAcks: r.oldAcks,
+		Mail: r.mail, Roll: r.roll,
 		Serves: func(name string, device *mesh.Contact) { r.claims.RecipientAsked(name, device) },
 	})
 	r.desks = desks{mesh: r.mesh, ticket: config.Ticket, key: r.node.Key}
@@ -226,7 +222,6 @@ func (r *Relay) adopt() {
 	r.replicator.FollowRoster()
 	r.stamps.FollowRoster()
 	r.adoptions.FollowRoster()
-	r.oldAcks.Offer()
 	r.cards.ReviewFilling(r.stamps.LostSince())
 }
 
@@ -273,7 +268,6 @@ func (r cardObserver) FillingChanged() {
 	r.mail.DecideAnswers()
 	r.ingress.FollowRoster()
 	r.replicator.Vouch()
-	r.replicator.ResumeMail()
 }
 
 func (r *Relay) housekeepLater() {

@@ -50,7 +50,6 @@ type reply struct {
 	wire.Takeover          // see place.go
 	ids           int      // how many of them it has been asked about
 	listing       *listing // of earlier mail, or nil
-	partial       bool     // it was still being handed the mailbox
 	unsure        bool     // it was still being given answers
 	at            time.Duration
 }
@@ -127,7 +126,7 @@ func (q *queue) listAfresh() { q.listAfreshFor(func(*held) bool { return true })
 func (q *queue) listAfreshFor(needs func(*held) bool) {
 	clear(q.questions)
 	for _, h := range q.letters {
-		if goesByLists := h.turn == nil; !goesByLists || !needs(h) {
+		if !needs(h) {
 			continue
 		}
 		for owner, r := range h.replies {
@@ -322,7 +321,7 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 		if in.needsLostAck(q, h) && asked.frame.Lost == (wire.Leap{}) {
 			continue // the device has learned since that it went back, and must ask more
 		}
-		r := reply{Takeover: f.Takeover, ids: ids, partial: f.Partial, unsure: f.Unsure, at: in.env.Now()}
+		r := reply{Takeover: f.Takeover, ids: ids, unsure: f.Unsure, at: in.env.Now()}
 		if list != nil && h.ref.Date <= list.before {
 			r.listing, h.lastLists[owner] = list, list
 		}

@@ -55,7 +55,7 @@ func (in *Inbox) leavesNothingOut(h *held) bool {
 	case h.continues:
 		return !first.unplaced
 	}
-	return !h.isAfterBreak() || h.turn != nil || (!h.overruled && !h.passedLister && !h.passedLetter && in.countTakeovers(h).whole >= 2)
+	return !h.isAfterBreak() || (!h.overruled && !h.passedLister && !h.passedLetter && in.countTakeovers(h).whole >= 2)
 }
 
 // followsAllShown is the second half.

@@ -159,9 +159,6 @@ const (
 )
 
 func (in *Inbox) worthOf(q *queue, moved *held) progress {
-	if moved.turn != nil {
-		return sureProgress // two owners have given it its turn
-	}
 	worth, onTwoOwners, lackedByTwo := possibleProgress, false, false
 	for _, h := range q.letters {
 		switch {

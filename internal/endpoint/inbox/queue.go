@@ -51,7 +51,6 @@ type queue struct {
 	movedAt    time.Duration            // when some last did
 	lag        *stopwatch               // how far it has fallen behind the thinnest link; loaded with stuck
 	credited   time.Duration            // how much of linkTime has been taken off that
-	oldBytes   int                      // of converted letters that have come, and are not yet credited to a wait for a given turn
 	turnedPage []roster.Key             // see notePageTurned
 	listedTo   map[roster.Key]wire.Ref  // likewise
 	// remembered says that some of the name's mail has been taken since the queue began.
@@ -78,8 +77,6 @@ type held struct {
 	passed    bool // later letters no longer wait for it
 	// givenUp says that even the letter which names it goes on without it.
 	givenUp bool
-	// turn is the letter before a converted one, if the owners have given that.
-	turn *wire.ShortID
 	inquiry
 	retry     retry // of whatever its state asks for
 	fetched   int64 // how much of its large body has been counted by noteBrought
@@ -154,9 +151,6 @@ func (in *Inbox) enqueue(h *held) {
 	h.passed = in.ledger.passed(name, h.ref.ID)
 	q.letters, q.byID[h.ref.ID] = slices.Insert(q.letters, at, h), h
 	in.count++
-	if h.letter.Form == wire.Converted && !h.known {
-		q.oldBytes += h.size()
-	}
 	if len(q.letters) == 1 {
 		in.review(q)
 	} else {

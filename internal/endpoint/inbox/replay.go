@@ -124,5 +124,5 @@ func (in *Inbox) mayBeReplayed(q *queue, h *held) bool {
 // wouldBeLate heeds a phone's clock too. That proves nothing, but is reason enough to ask before a letter is shown.
 func (in *Inbox) wouldBeLate(q *queue, h *held) bool {
 	from := in.ledger.correspondent(q.name)
-	return h.turn == nil && from.isBelow(from.highest, h.letter, in.now())
+	return from.isBelow(from.highest, h.letter, in.now())
 }

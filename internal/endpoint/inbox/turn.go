@@ -87,18 +87,12 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 	switch {
 	case in.needsOwners(h):
 		return awaitsOwners
-	case in.awaitsOldAcks(h):
-		return awaitsReplies
 	case !in.mustAsk(h):
 		return ready
-	case in.lacksReplies(q, h), in.awaitsOrder(q, h), in.awaitsThirdOwner(q, h), in.awaitsTakeover(q, h):
+	case in.lacksReplies(q, h), in.awaitsThirdOwner(q, h), in.awaitsTakeover(q, h):
 		return awaitsReplies
 	case in.lacksQuorum(q, h):
 		return awaitsQuorum
-	case in.hasGivenTurn(h):
-		if in.awaitsGivenTurn(q, h) {
-			return awaitsEarlier
-		}
 	case h.listsEarlier() && in.followsSavedBody(q, h):
 		return awaitsTrip
 	case h.listsEarlier() && in.hasEarlier(q, h):
@@ -213,7 +207,6 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	q.remembered = true
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
-		in.heedOldAck(q.name)
 		from := in.ledger.correspondent(q.name)
 		was := from
 		in.mark(h, &from)
@@ -276,7 +269,6 @@ func (in *Inbox) evidenceFor(q *queue, h *held) Evidence {
 		Mine:       func(id wire.ID) bool { return in.ledger.knows(q.name, id) },
 		Formers:    func(id wire.ID) bool { return in.formerAcks(h, id) != nil },
 		AllReplied: in.countReplies(h) == len(in.env.Home().Relays),
-		Complete:   in.completeOwners(h),
 		Overruled:  h.overruled,
 	}
 }
@@ -291,6 +283,7 @@ func (in *Inbox) decideLegacy(q *queue, h *held) state {
 		verdict = Hide
 	}
 	if verdict == Wait {
+		h.overruled = in.countReplies(h) >= 2 && in.hasRunOut(q, h, false)
 		if h.retry.due(in.env.Now(), in.links.Budget().RetryTimeout()) {
 			clear(h.replies)
 		}
@@ -299,7 +292,7 @@ func (in *Inbox) decideLegacy(q *queue, h *held) state {
 	for _, id := range alsoAck {
 		in.noteKnown(q.name, id)
 	}
-	h.predecessorHad = verdict == PredecessorHad
+	h.predecessorHad, h.mayPassEarlier = verdict == PredecessorHad, h.mayPassEarlier || h.message.OrderUnknown
 	in.take(q, h, verdict == Show)
 	if verdict == Show && len(alsoAck) > 0 {
 		in.files.oweUnder(h, alsoAck[len(alsoAck)-1])

@@ -1,7 +1,6 @@
 package legacy
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -44,14 +43,9 @@ func Convert(store host.Store, d Device) (needs int64) {
 	for _, m := range waiting {
 		c.convert(m)
 	}
-	for _, table := range append([]byte{pendingTable, enclosureTable, streamTable, retiredTable, textTable}, uselessTables...) {
+	for _, table := range append([]byte{pendingTable, enclosureTable, streamTable, outSegmentTable, retiredTable, textTable}, uselessTables...) {
 		deleteAll(store, []byte{table})
 	}
-	deleteUnless(store, []byte{outSegmentTable}, func(key []byte) bool {
-		name, _, _ := bytes.Cut(key[1:], []byte{0})
-		return c.streams[string(name)] != nil && c.streams[string(name)].drafted
-	})
-	store.Put(surveyKey, []byte{1})
 	store.Put(record.FormatKey, []byte{FormatWithoutFates})
 	return 0
 }
@@ -79,7 +73,6 @@ type stream struct {
 	known    bool // it has its row
 	segments []outSegment
 	retired  map[uint64][]spot // by position, the oldest first
-	drafted  bool              // some waiting message is in a draft
 }
 
 type outSegment struct {
@@ -120,14 +113,9 @@ type spot struct {
 	number int
 }
 
-func (s spot) sealingOf(m *rows.Message, sender roster.Key) sealing {
+func (s spot) sealing() sealing {
 	place := old.Place{Segment: s.id, Number: s.number}
-	found := sealing{place: place, toKey: s.header.ToKey, index: s.header.Index, run: s.header.RunThrough(place)}
-	for _, blob := range m.Fields.Blobs() {
-		claim := old.Claim{From: sender, To: m.Peer, ToKey: s.header.ToKey, Recipient: s.recipient, Blob: blob, Place: place}
-		found.claims = append(found.claims, claim.OldID())
-	}
-	return found
+	return sealing{place: place, toKey: s.header.ToKey, index: s.header.Index, run: s.header.RunThrough(place)}
 }
 
 // segmentOf finds the segment of the letter with a number in the stream, and its number there. It is nil if there is none.
@@ -217,15 +205,13 @@ func (c *conversion) sealings(m *waiting) (all []sealing, toKey wire.KeyID) {
 		all, toKey = c.deliveredAt(m), m.enclosure.header.ToKey
 	case seg == nil:
 	case !seg.sealed:
-		if !c.salvaged { // a draft's place rests on all the rows before it
-			s.drafted, toKey = true, outbox.AnyKey
-		}
+		toKey = outbox.AnyKey
 	// A segment whose successor's row is lost would seem to have that one's letters too.
 	case !c.salvaged || number <= seg.guarded || seg.key.messageID(bare, number, salt{}) == m.ID:
-		all, toKey = append(all, spot{&seg.segmentTerms, number}.sealingOf(&m.Message, c.sender)), seg.header.ToKey
+		all, toKey = append(all, spot{&seg.segmentTerms, number}.sealing()), seg.header.ToKey
 	}
 	for _, earlier := range slices.Backward(s.retired[m.pos]) {
-		all = append(all, earlier.sealingOf(&m.Message, c.sender))
+		all = append(all, earlier.sealing())
 	}
 	return all, toKey
 }
@@ -236,13 +222,7 @@ func (c *conversion) deliveredAt(m *waiting) []sealing {
 	if e.place.Number == 0 {
 		return nil
 	}
-	terms := &segmentTerms{header: e.header, id: e.place.Segment}
-	for _, seg := range c.streamTo(m.Peer).segments {
-		if seg.header.ToKey == e.toKey {
-			terms.recipient = seg.recipient
-		}
-	}
-	found := spot{terms, e.place.Number}.sealingOf(&m.Message, c.sender)
+	found := spot{&segmentTerms{header: e.header, id: e.place.Segment}, e.place.Number}.sealing()
 	if e.place.Segment != e.acked.Segment { // the ack was of a later letter, which stands for this one
 		found.run = e.header.RunThrough(e.acked)
 	}
@@ -324,15 +304,9 @@ func (c *conversion) countHolders() {
 }
 
 func deleteAll(store host.Store, prefix []byte) {
-	deleteUnless(store, prefix, func([]byte) bool { return false })
-}
-
-func deleteUnless(store host.Store, prefix []byte, keep func(key []byte) bool) {
 	var keys [][]byte
 	store.Scan(prefix, nil, func(key, _ []byte) bool {
-		if !keep(key) {
-			keys = append(keys, key)
-		}
+		keys = append(keys, key)
 		return true
 	})
 	for _, key := range keys {

@@ -30,7 +30,7 @@ type sealing struct {
 	toKey  wire.KeyID
 	index  uint64    // of its segment
 	run    old.Run   // up to and including that letter
-	claims []wire.ID // the old ids of those that named the place, one for each blob
+	claims []wire.ID // only releases 3.0.0 and 4.0.0 give these
 }
 
 func (s *sealing) Code(c *wire.Coder) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/inbox"
-	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/curve"
@@ -15,7 +14,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
-	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
 
@@ -30,24 +28,12 @@ type phone struct {
 	owners []inbox.Way
 
 	known, formers map[wire.ID]bool
-	oldAcks        [3][]wire.LegacyAck // by owner
 	allReply       bool
 
-	shown     []string
-	gaps      int
-	rollbacks int
-	lastPos   uint64
+	shown   []string
+	gaps    int
+	lastPos uint64
 }
-
-type way struct {
-	key  roster.Key
-	sent []wire.Frame
-}
-
-func (w *way) Send(f wire.Frame)             { w.sent = append(w.sent, f) }
-func (w *way) Closed() bool                  { return false }
-func (w *way) Owner() (roster.Key, bool)     { return w.key, true }
-func (w *way) Account(wire.Frame, links.Use) {}
 
 func newPhone(t *testing.T) *phone {
 	p := &phone{Rig: envtest.New(t, 1), t: t, known: make(map[wire.ID]bool), formers: make(map[wire.ID]bool)}
@@ -56,15 +42,12 @@ func newPhone(t *testing.T) *phone {
 		t.Fatal(err)
 	}
 	p.sender = card.Issue("test", rostertest.NewKey(rand.Reader), identity.Public(), 1)
-	for _, relay := range p.Home().Relays {
-		p.owners = append(p.owners, &way{key: relay.Key})
-	}
+	p.owners = make([]inbox.Way, len(p.Home().Relays))
 	p.Reader = NewReader(p.Env, Hooks{
-		Owners:   func() []inbox.Way { return p.owners },
-		Gap:      func(string) { p.gaps++ },
-		WentBack: func() { p.rollbacks++ },
-		Add:      p.list,
-		Remove:   func(pos uint64) { p.Store.Delete(rows.PositionKey(rows.InboxTable, pos)) },
+		Owners: func() []inbox.Way { return p.owners },
+		Gap:    func(string) { p.gaps++ },
+		Add:    p.list,
+		Remove: func(pos uint64) { p.Store.Delete(rows.PositionKey(rows.InboxTable, pos)) },
 	})
 	return p
 }
@@ -162,12 +145,6 @@ func (p *phone) traceOf(s *segment, text oldText) {
 	record.Put(p.Store, saltedKey(s.from.Key, s.message(text), text.salt()), &rows.Trace{})
 }
 
-func (p *phone) ownersKeep(owners int, subject wire.ID, by wire.KeyID, count uint64) {
-	for i := range owners {
-		p.oldAcks[i] = append(p.oldAcks[i], wire.LegacyAck{Subject: subject, ToKey: by, Count: count})
-	}
-}
-
 // gets gives the phone a converted letter, in its turn.
 func (p *phone) gets(l *wire.Letter) inbox.Verdict {
 	m, err := p.Open(l, p.sender)
@@ -183,10 +160,6 @@ func (p *phone) getsAgain(m *rows.Message) inbox.Verdict {
 
 func (p *phone) decide(l *wire.Letter, m *rows.Message) inbox.Verdict {
 	asked := p.AskAbout(l, p.sender, m)
-	for i, owner := range p.owners {
-		kept := slices.DeleteFunc(slices.Clone(p.oldAcks[i]), func(a wire.LegacyAck) bool { return !slices.Contains(asked, a.Subject) })
-		p.TakeAcks(owner, &wire.LegacyAcks{Items: kept})
-	}
 	verdict, alsoAck := p.Take(l, p.sender, m, inbox.Evidence{
 		Mine:       func(id wire.ID) bool { return p.known[id] },
 		Formers:    func(id wire.ID) bool { return p.formers[id] && slices.Contains(asked, id) },
@@ -197,6 +170,9 @@ func (p *phone) decide(l *wire.Letter, m *rows.Message) inbox.Verdict {
 	}
 	if verdict == inbox.Show {
 		p.shown = append(p.shown, string(m.Body))
+		if !m.MayRepeat {
+			p.t.Errorf("%q has no mark, though a lost copy of the store may have shown it", m.Body)
+		}
 		if m.Fields.Has(label.Former) || m.LongID != [16]byte{} || m.ID != oldText(m.Body).id() {
 			p.t.Errorf("%q is not shown as the old program would have shown it: %+v", m.Body, m)
 		}

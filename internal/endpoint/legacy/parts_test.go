@@ -88,7 +88,7 @@ func TestTheRestOfAListedBodyStillCompletesIt(t *testing.T) {
 func TestAPhoneThatWasRestoredBetweenPartsShowsNoHalfOfABody(t *testing.T) {
 	p := newPhone(t)
 	s := p.segment(bare, old.Header{})
-	p.ownersKeep(2, s.id.ID(), p.Card.KeyID(), 1)
+	p.allReply = true
 	p.gets(s.part(2, long, 1, 2, ending))
 	p.gets(s.part(3, "Take the south road", 0, 2, "Take the "))
 	p.gets(s.part(4, "Take the south road", 1, 2, "south road"))

@@ -3,7 +3,9 @@
 // Convert brings one of their stores to today's format. Each message that was not delivered becomes an ordinary
 // one, with a field that says how it was sent before. Its old letter may still wait at the owners, as a converted
 // one. So a message can come in two ways, to a phone that may have taken it before the upgrade, or whose lost copy
-// or predecessor has. The Reader opens converted letters, and sees that such a message is shown once and in order.
+// or predecessor has. The Reader opens converted letters, and hides a message that this store has taken in either form.
+// No relay keeps the acks that were made before the upgrade, and any converted store may be a copy that was put back. So
+// nothing can show that an old message is new, and each that is shown is marked as a possible repeat.
 package legacy
 
 import (
@@ -26,11 +28,10 @@ import (
 
 // Hooks connect a Reader to the rest of the endpoint.
 type Hooks struct {
-	Owners   func() []inbox.Way // those that serve the device now
-	Gap      func(from string)  // some of a name's mail is missing from the inbox
-	WentBack func()             // another copy of this store has taken mail
-	Add      func(m *rows.Message) (pos uint64)
-	Remove   func(pos uint64)
+	Owners func() []inbox.Way // those that serve the device now
+	Gap    func(from string)  // some of a name's mail is missing from the inbox
+	Add    func(m *rows.Message) (pos uint64)
+	Remove func(pos uint64)
 }
 
 // A Reader is an inbox.Legacy.
@@ -38,21 +39,18 @@ type Reader struct {
 	env   *env.Env
 	hooks Hooks
 
-	secrets  *recent.Map[old.Segment, secret]
-	words    *recent.Map[wire.ID, *words] // by subject, for those that the device has asked about
-	survey   survey
-	wentBack bool
-	stalls   host.Alarm
+	secrets *recent.Map[old.Segment, secret]
+	stalls  host.Alarm
 }
 
 // NewReader reads nothing yet.
 func NewReader(env *env.Env, hooks Hooks) *Reader {
-	return &Reader{env: env, hooks: hooks, secrets: recent.New[old.Segment, secret](256), words: recent.New[wire.ID, *words](1 << 14)}
+	return &Reader{env: env, hooks: hooks, secrets: recent.New[old.Segment, secret](256)}
 }
 
 // Start follows the loading of a device that will connect.
 func (r *Reader) Start() {
-	r.survey.start(r.env.Store)
+	deleteAll(r.env.Store, []byte{outSegmentTable}) // releases 3.0.0 and 4.0.0 left the secrets of drafts there
 	r.noteOldPartials()
 	r.watchStalls(firstStallLook)
 }
@@ -136,9 +134,9 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 		if err != nil {
 			return nil
 		}
-		ids = append(ids, r.expect(o.place.ID()), r.expect(o.place.Segment.ID()))
+		ids = append(ids, o.place.ID())
 		if before, exists := o.before(); exists {
-			ids = append(ids, before.ID(), r.expect(before.Segment.ID()))
+			ids = append(ids, before.ID())
 		}
 		if whole, ok := r.whole(o, sender.Key, m); ok {
 			ids = append(ids, fingerprintOf(sender.Key, whole))
@@ -149,27 +147,19 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 	if !resent {
 		return nil
 	}
-	ids = append(ids, f.fingerprint, r.expect(old.LatestID(sender.Key)))
-	for _, s := range f.sealings {
-		ids = append(ids, r.expect(s.place.Segment.ID()), r.expect(old.RunID(sender.Key, s.run)))
-	}
-	for i, blob := range f.asWritten(m).Fields.Blobs() {
-		for _, id := range f.claimIDs(l, sender.Key, i, blob) {
-			ids = append(ids, r.expect(id))
-		}
+	ids = append(ids, f.fingerprint)
+	for _, blob := range f.asWritten(m).Fields.Blobs() {
+		ids = append(ids, f.claimIDs(l, sender.Key, blob)...)
 	}
 	return ids
 }
 
 // claimIDs lists those that the claims on one of a resent message's blobs have had. Each conversion may give the message another
 // id, so a phone that shows it also answers for its files under its fingerprint.
-func (f *former) claimIDs(l *wire.Letter, sender roster.Key, index int, blob wire.Blob) []wire.ID {
+func (f *former) claimIDs(l *wire.Letter, sender roster.Key, blob wire.Blob) []wire.ID {
 	ids := []wire.ID{letter.ClaimID(sender, l.ID, blob), letter.ClaimID(sender, f.fingerprint, blob)}
 	for _, s := range f.sealings {
 		ids = append(ids, letter.ClaimID(sender, s.place.ID(), blob))
-		if index < len(s.claims) {
-			ids = append(ids, s.claims[index])
-		}
 	}
 	return ids
 }
@@ -180,6 +170,7 @@ func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inb
 	if heard := heardKey(sender.Name, [8]byte(sender.Key[:])); r.env.Store.Get(heard) == nil {
 		r.env.Store.Put(heard, []byte{1})
 	}
+	m.MayRepeat = true
 	if l.Form == wire.Converted {
 		return r.takeConverted(l, sender, m, ev)
 	}
@@ -193,7 +184,6 @@ func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inb
 		return inbox.Hide, nil
 	}
 	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
-	m.Late = r.wasOvertaken(sender.Key, written, &f)
 	r.dropPartsOf(sender.Key, written)
 	return inbox.Show, []wire.ID{fingerprintOf(sender.Key, written)}
 }
@@ -218,13 +208,11 @@ func (r *Reader) IsRepeat(l *wire.Letter, sender *card.Card, m *rows.Message, ev
 	if o.label.parts > 1 { // a part leaves no trace, so only its place tells
 		return r.placeTaken(sender.Name, o.place, ev)
 	}
-	if taken, sure := r.counted(sender, whole, o.place); sure {
-		return taken
-	}
-	return r.lostCopyTook(sender.Name, o.place.Segment.ID(), o.place.Number)
+	taken, sure := r.counted(sender, whole, o.place)
+	return taken && sure
 }
 
-// wasTakenHere reports whether this phone, or a lost copy of it, took one of a resent message's old letters and
+// wasTakenHere reports whether this store took one of a resent message's old letters and
 // left no trace of it. A thief can forge runs, so they never hide an old letter itself.
 func (r *Reader) wasTakenHere(sender *card.Card, written *rows.Message, f *former) bool {
 	return slices.ContainsFunc(f.sealings, func(s sealing) bool {
@@ -233,48 +221,18 @@ func (r *Reader) wasTakenHere(sender *card.Card, written *rows.Message, f *forme
 		}
 		var passed countRow
 		record.Get(r.env.Store, slices.Concat([]byte{passedTable}, sender.Key[:], s.run.ID[:]), &passed)
-		// A run's ack is no proof that the store went back, since the sender says which run it was. The survey finds that gap.
-		inRun := max(passed.count, r.agreed(old.RunID(sender.Key, s.run), ownKey))
-		return r.lostCopyTook(sender.Name, s.place.Segment.ID(), s.place.Number) || inRun >= s.run.Letters
+		return passed.count >= s.run.Letters
 	})
 }
 
 // predecessorHad reports whether a former phone of this name had all of a resent message, its files included.
 func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows.Message, f *former, ev inbox.Evidence) bool {
-	hadLetter := ev.Formers(f.fingerprint) || slices.ContainsFunc(f.sealings, func(s sealing) bool {
-		return r.agreed(s.place.Segment.ID(), formerKeys) >= uint64(s.place.Number) || r.agreed(old.RunID(sender, s.run), formerKeys) >= s.run.Letters
-	})
-	acked := func(id wire.ID) bool { return ev.Formers(id) || r.agreed(id, formerKeys) > 0 }
-	for i, blob := range written.Fields.Blobs() {
-		if !slices.ContainsFunc(f.claimIDs(l, sender, i, blob), acked) {
+	for _, blob := range written.Fields.Blobs() {
+		if !slices.ContainsFunc(f.claimIDs(l, sender, blob), ev.Formers) {
 			return false
 		}
 	}
-	return hadLetter
-}
-
-// wasOvertaken reports whether a former phone, or a lost copy of this one, took mail that was sealed after all that the
-// sender's store knows of a resent message. That store may be a backup, whose lost copy sealed the message anew. So it
-// is either a repeat or out of its turn, and no old ack says which.
-func (r *Reader) wasOvertaken(sender roster.Key, written *rows.Message, f *former) bool {
-	said, found := r.words.Get(old.LatestID(sender))
-	if !found {
-		return false
-	}
-	return slices.ContainsFunc(*said, func(w word) bool {
-		known := uint64(max(written.SentMs/1000-1, 0))
-		for _, s := range f.sealings {
-			if s.toKey == w.toKey {
-				known = max(known, s.index)
-			}
-		}
-		return said.agreed(r.env.Home(), w.hasKey) > known && (w.toKey != r.env.Identity.KeyID() || r.hasLostMail())
-	})
-}
-
-// hasLostMail reports whether another copy of this store took old mail, of which this one has no trace.
-func (r *Reader) hasLostMail() bool {
-	return !isEmpty(r.env.Store, []byte{lostTable}) || !isEmpty(r.env.Store, []byte{passedTable})
+	return ev.Formers(f.fingerprint)
 }
 
 func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
@@ -297,7 +255,7 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 	if !r.hasTurn(o, sender.Name, ev) {
 		return inbox.Wait, nil
 	}
-	m.Late = r.noteOrder(l, o, sender, ev)
+	m.OrderUnknown = r.noteOrder(l, o)
 	if !o.label.isLast() {
 		r.keepPart(o, sender)
 		return inbox.Hide, alsoAck
@@ -315,13 +273,14 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 }
 
 // hasTurn reports whether the letter before has been taken, or can never come. A saved letter's predecessor is on
-// an honest owner until it is acknowledged, so one that all three owners lack is gone.
+// an honest owner until it is acknowledged, so one that all three owners lack is gone. A lost copy of the store may have
+// taken it, so an owner that is away is waited for only so long.
 func (r *Reader) hasTurn(o *opened, from string, ev inbox.Evidence) bool {
 	before, exists := o.before()
 	if !exists || r.placeTaken(from, before, ev) {
 		return true
 	}
-	gone := ev.AllReplied || (o.place.Number == 1 && o.header.PrevDone)
+	gone := ev.AllReplied || ev.Overruled || (o.place.Number == 1 && o.header.PrevDone)
 	if ev.Mine(unguardedAt(before)) { // a thief may have made that one, and then the true one can still come
 		return gone || o.unguarded
 	}
@@ -339,7 +298,7 @@ func unguardedAt(p old.Place) wire.ID {
 
 // placeTaken reports whether this phone, or a lost copy of it, has taken some letter in a place.
 func (r *Reader) placeTaken(from string, p old.Place, ev inbox.Evidence) bool {
-	return ev.Mine(p.ID()) || r.countOf(from, p.Segment.ID()) >= p.Number || r.lostCopyTook(from, p.Segment.ID(), p.Number)
+	return ev.Mine(p.ID()) || r.countOf(from, p.Segment.ID()) >= p.Number
 }
 
 // counted is for a message without a trace. It is sure if the store had passed that place before its conversion.
@@ -396,20 +355,8 @@ func (r *Reader) HasHeardFrom(from string, keyStart [8]byte) bool {
 }
 
 // Knows reports whether an id is that of a place which was taken before the upgrade. An old claim bears such an
-// id. If the store cannot tell, it asks the owners, and knows by the claim's next notice.
+// id.
 func (r *Reader) Knows(from string, id wire.ID) bool {
 	segment, number, isPlace := old.SplitPlace(id)
-	if !isPlace {
-		return false
-	}
-	if r.countOf(from, segment) >= number || r.lostCopyTook(from, segment, number) {
-		return true
-	}
-	if _, asked := r.words.Get(segment); asked {
-		return false
-	}
-	for _, way := range r.hooks.Owners() {
-		way.Send(&wire.Ask{From: from, To: r.env.Identity.Name, IDs: []wire.ID{r.expect(segment)}})
-	}
-	return false
+	return isPlace && r.countOf(from, segment) >= number
 }

@@ -13,8 +13,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-var predecessor = wire.KeyID{9}
-
 func TestAMessageIsShownOnceWhicheverFormComesFirst(t *testing.T) {
 	for _, form := range []sealForm{bare, guarded, synthetic} {
 		p := newPhone(t)
@@ -73,7 +71,6 @@ func TestAThiefSuppressesNoOldLetter(t *testing.T) {
 	}
 	taken.header.Index = s.header.Index
 	p.getsAgain(taken.resent(1, "first")) // the true message, with a place that was taken
-	p.ownersKeep(3, old.RunID(s.from.Key, s.header.RunThrough(s.place(2))), p.Card.KeyID(), 64)
 	p.gets(s.letter(1, "first"))
 	p.gets(s.unguarded(2, "second one, says a thief")) // it has the true one's id
 	p.gets(s.letter(2, "second one"))
@@ -134,76 +131,32 @@ func TestALetterWaitsUntilItsPredecessorHasComeOrCannot(t *testing.T) {
 	p.expectShown(1, "first", "second", "fourth")
 }
 
-func TestARestoredPhoneBelievesTwoOwnersOldAcks(t *testing.T) {
-	p := newPhone(t)
-	s := p.segment(guarded, old.Header{})
-	p.ownersKeep(1, s.id.ID(), p.Card.KeyID(), 64)
-	p.gets(s.letter(1, "a liar calls it delivered"))
-	p.expectShown(0, "a liar calls it delivered")
-
-	p.ownersKeep(2, s.id.ID(), p.Card.KeyID(), 3)
-	p.gets(s.letter(2, "lost"))
-	p.getsAgain(s.resent(3, "lost too"))
-	p.gets(s.letter(4, "after the gap"))
-	p.expectShown(1, "a liar calls it delivered", "after the gap")
-	if p.rollbacks != 1 || !p.Knows("bilal", s.place(3).ID()) || p.Knows("bilal", s.place(5).ID()) {
-		t.Errorf("it has noted %d rollbacks, or answers the wrong claims", p.rollbacks)
-	}
-}
-
-func TestNamingAnothersOldMailProvesNoRollback(t *testing.T) {
+func TestOnlyTheClaimsOfPlacesThatWereTakenFromThatNameAreAnswered(t *testing.T) {
 	p := newPhone(t)
 	s := p.segment(guarded, old.Header{})
 	p.tookBefore(s, 2, 0)
-	p.ownersKeep(3, s.id.ID(), p.Card.KeyID(), 2)
-	p.gets(s.letter(3, "which has the owners show that ack"))
-	if p.Knows("mallory", s.place(1).ID()) || p.rollbacks > 0 || p.gaps > 0 {
-		t.Errorf("it answers the claim, or has %d rollbacks and %d gaps", p.rollbacks, p.gaps)
+	if !p.Knows("bilal", s.place(2).ID()) || p.Knows("bilal", s.place(3).ID()) || p.Knows("mallory", s.place(1).ID()) {
+		t.Error("it answers the wrong claims")
 	}
 }
 
-func TestAReplacementIsShownWhatItsPredecessorLacked(t *testing.T) {
+func TestAReplacementIsShownAllButWhatItsPredecessorTookSinceTheUpgrade(t *testing.T) {
 	p := newPhone(t)
 	s := p.segment(guarded, old.Header{})
 	file := label.Attachment{Name: "map", Secret: blob.Secret{Blob: wire.Blob{Size: 5}}}
-	p.ownersKeep(2, old.RunID(s.from.Key, s.header.RunThrough(s.place(1))), predecessor, 3)
-	p.ownersKeep(2, letter.ClaimID(s.from.Key, s.place(2).ID(), file.Blob), predecessor, 1)
-	p.getsAgain(s.resent(1, "taken"))
-	p.getsAgain(s.resent(2, "taken with its file", label.Attach([]label.Attachment{file})))
+	written := s.message("its file never came")
+	written.Fields = label.Fields{label.Attach([]label.Attachment{file})}
+	p.formers[fingerprintOf(s.from.Key, written)] = true
 	p.getsAgain(s.resent(3, "its file never came", label.Attach([]label.Attachment{file})))
 	p.formers[fingerprintOf(s.from.Key, s.message("taken since"))] = true
 	p.getsAgain(s.resent(4, "taken since"))
 	p.getsAgain(s.resent(5, "never taken"))
-	written := s.message("taken since under another id")
+	written = s.message("taken since under another id")
 	written.Fields = label.Fields{label.Attach([]label.Attachment{file})}
 	withFile := fingerprintOf(s.from.Key, written)
 	p.formers[withFile], p.formers[letter.ClaimID(s.from.Key, withFile, file.Blob)] = true, true
 	p.getsAgain(s.resent(6, "taken since under another id", label.Attach([]label.Attachment{file})))
 	p.expectShown(0, "its file never came", "never taken")
-}
-
-func TestAConvertedStoreLearnsWhatItsSuccessorTook(t *testing.T) {
-	p := newPhone(t)
-	had, lost := p.segment(guarded, old.Header{}), p.segment(guarded, old.Header{})
-	p.tookBefore(had, 2, 2)
-	p.Store.Put(surveyKey, []byte{1})
-	p.Start()
-	for i, owner := range p.owners {
-		p.Survey(owner)
-		if asked := owner.(*way).sent; len(asked) != 1 || p.gaps != i/2 {
-			t.Errorf("it has asked %v, and has %d gaps on the word of %d owners", asked, p.gaps, i)
-		}
-		p.TakeAcks(owner, &wire.LegacyAcks{Edition: surveyEdition, Items: []wire.LegacyAck{
-			{From: "bilal", Subject: had.id.ID(), ToKey: p.Card.KeyID(), Count: 2},
-			{From: "bilal", Subject: lost.id.ID(), ToKey: p.Card.KeyID(), Count: 1},
-		}})
-		if _, suspects := p.Suspects("bilal"); suspects != (i == 0) {
-			t.Errorf("on the word of %d owners, it only suspects the gap: %v", i+1, suspects)
-		}
-	}
-	if p.gaps != 1 || p.rollbacks != 1 || p.Store.Get(surveyKey) != nil {
-		t.Errorf("it has %d gaps and %d rollbacks, or will ask again", p.gaps, p.rollbacks)
-	}
 }
 
 func TestASenderWasHeardFromIfItsMailCameBeforeTheUpgrade(t *testing.T) {

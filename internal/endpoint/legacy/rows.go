@@ -20,14 +20,11 @@ const (
 	unfinishedTable = 'u'            // sender's key
 )
 
-// This package's own tables.
+// This package's own tables. Releases 3.0.0 and 4.0.0 also used the numbers between them.
 const (
-	lostTable    = rows.LegacyTables + iota // segment of which a lost copy of the store had taken more
-	surveyTable                             // one row, until the owners have listed their last old acks
-	stalledTable                            // a message's first segment and its id, while some of its parts are missing
-	markedTable                             // sender whose suspected letter was marked; see old.TurnProof
-	heardTable                              // sender, and the start of a key whose old mail has come since the conversion
-	guessTable                              // sender whose old mail was taken in an order that the owners had not confirmed
+	stalledTable = rows.LegacyTables + 2 // a message's first segment and its id, while some of its parts are missing
+	heardTable   = rows.LegacyTables + 4 // sender, and the start of a key whose old mail has come since the conversion
+	chainTable   = rows.LegacyTables + 5 // sender of converted letters
 )
 
 // The old tables that the conversion deletes.
@@ -35,7 +32,7 @@ const (
 	pendingTable    = 'p' // position of a message whose letter is not delivered
 	enclosureTable  = 'e' // position of a message with blobs that is not delivered
 	streamTable     = 't' // recipient
-	outSegmentTable = 'c' // recipient, and the letters before the segment; but see drafts.go
+	outSegmentTable = 'c' // recipient, and the letters before the segment
 	retiredTable    = 'Q' // recipient, and a count
 	textTable       = 'l' // recipient, and the letter's number in the stream
 
@@ -75,8 +72,7 @@ type segmentTerms struct {
 // An outSegmentRow is a segment as its sender knew it.
 type outSegmentRow struct {
 	key    letterKey
-	sealed bool // otherwise it waited for a card, and has only its draft and the start of its header
-	draft  draft
+	sealed bool // otherwise it waited for a card
 	segmentTerms
 	guarded int // so many of its letters had guards
 }
@@ -85,12 +81,6 @@ func (v *outSegmentRow) Code(c *wire.Coder) {
 	c.Fixed(v.key[:])
 	c.Flags(&v.sealed)
 	if !v.sealed {
-		c.Fixed(v.draft.seed[:])
-		c.Uint(&v.header.Index)
-		c.Flags(&v.header.PrevDone, &v.header.SameRun, &v.draft.guarded)
-		if v.draft.guarded {
-			c.Fixed(v.draft.reader[:])
-		}
 		return
 	}
 	var acked int
@@ -216,8 +206,7 @@ func (v *wantRow) Code(c *wire.Coder) {
 	c.Fixed(v.bodyFrom[:])
 }
 
-// A countRow starts with a count: of a run's letters that a restored recipient jumped over, or of a segment's
-// that it has since found to be lost.
+// A countRow starts with the count of a run's letters that a restored recipient jumped over.
 type countRow struct{ count uint64 }
 
 func (v *countRow) Code(c *wire.Coder) { c.Uint(&v.count) }

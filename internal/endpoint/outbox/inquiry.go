@@ -48,7 +48,6 @@ type inquiry struct {
 	stream *stream
 	next   wire.KeyID // that now holds the name, or zero for none
 	step   inquiryStep
-	cards  []*card.Card // of former keys; see AnyKey
 	// conclude, if it is set, takes the acks that two owners count, and the inquiry then ends. See kept.go.
 	conclude func(counted []wire.Answer)
 
@@ -124,7 +123,6 @@ func (x *inquirer) prepare(q *inquiry) (more bool) {
 func (x *inquirer) questionAfter(q *inquiry, after uint64, most int) (ask *wire.Ask, about []*message) {
 	s := q.stream
 	ask = x.newQuestion(s)
-	ask.FormerCards = len(q.cards) == 0 && after == s.inquired.through && slices.ContainsFunc(s.queue, (*message).isDraft)
 	for m := s.nextOfAll(after); m != nil && (m.toKey != wire.KeyID{} || !s.queues(m)); m = s.nextOfAll(m.pos) {
 		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > most {
 			break
@@ -251,7 +249,6 @@ func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners i
 		_, replied := q.replies[owner]
 		if !replied && pair != nil && pair.CheckReply(ask, f, v.Proof) {
 			q.replies[owner] = letter.CountedAcks(ask, &checkable, wasRecipients)
-			q.noteCards(f, x.env.Roster())
 			owners++
 		}
 	}

@@ -25,7 +25,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/platform/recent"
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -72,8 +71,6 @@ type Parts struct {
 	Breaks func() uint64
 	// BreakUndated reports whether it has yet to hear the time since the last of those.
 	BreakUndated func() bool
-	// PlaceDrafts adds to the fields of converted drafts, given the cards that their recipient has had. See AnyKey.
-	PlaceDrafts func(to string, drafts []*rows.Message, cards []*card.Card)
 }
 
 // An Outbox is a device's sent mail.

@@ -79,7 +79,6 @@ func (o *Outbox) address(s *stream) {
 		if !o.inquirer.settled(s, key) {
 			return
 		}
-		o.placeDrafts(s, to)
 		o.startAfresh(s)
 	}
 	o.inquirer.end(s)

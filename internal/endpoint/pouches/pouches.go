@@ -39,7 +39,6 @@ type Parts struct {
 	Links   *links.Set
 	Fresh   *fresh.Monitor
 	Ways    func() report.Ways
-	OldAcks func(inbox.Way, *wire.LegacyAcks)
 	Changed func()          // the device's status may have changed
 	Dated   func(time.Time) // two relays' replies show that this time has come
 	Signers func() []string // whose changes to teams wait for word of their keys

@@ -232,7 +232,6 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 	expired := make(tally[bool])
 	for i, r := range replies {
 		way := visits[i].Way
-		each(r, func(f *wire.LegacyAcks) { x.OldAcks(way, f) })
 		each(r, func(f *wire.ClaimNotice) { x.Inbox.Received(way, f) })
 		each(r, func(f *wire.Senders) { x.Inbox.TakeCarriedSenders(way, f) })
 		r.eachAnswer(func(ask *wire.Ask, f *wire.Reply) {

@@ -55,9 +55,6 @@ func (v *Claim) content() []byte {
 	return new(sha256.Sum256(wire.Marshal([]byte("driftwood/2 claim\x00"), &terms)))[:]
 }
 
-// OldID is what the old releases called the claim. Relays of 2.0.0 kept nothing else of one that was acknowledged.
-func (v *Claim) OldID() wire.ID { return wire.ID(v.content()) }
-
 // ClaimSigned reports whether a converted claim holds one that the key signed, and nothing else.
 func ClaimSigned(key roster.Key, c *wire.Claim) bool {
 	from := Sender{c.Route.From, key, c.Route.FromKey}

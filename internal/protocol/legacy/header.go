@@ -121,7 +121,7 @@ func (p Place) ID() wire.ID {
 	return id
 }
 
-// SplitPlace splits the id of a place into its number, and the id that stands for its segment in a wire.LegacyAck.
+// SplitPlace splits the id of a place into its number, and the id that stands for its segment.
 // It reports false for an id that is no place's.
 func SplitPlace(id wire.ID) (segment wire.ID, number int, ok bool) {
 	segment, number = id, int(id[len(id)-1])
@@ -129,17 +129,10 @@ func SplitPlace(id wire.ID) (segment wire.ID, number int, ok bool) {
 	return segment, number, 1 <= number && number <= MaxNumber
 }
 
-// ID stands for the segment in a wire.LegacyAck.
+// ID stands for the segment where an id is needed.
 func (s Segment) ID() wire.ID { return Place{Segment: s}.ID() }
 
-// RunID stands for one key's run in a wire.LegacyAck.
-func RunID(sender roster.Key, run Run) wire.ID {
-	sum := sha256.Sum256(append(append([]byte("driftwood/3 old run\x00"), sender[:]...), run.ID[:]...))
-	return wire.ID(sum[:])
-}
-
-// LatestID stands for all of one key's mail in a wire.LegacyAck, whose count is then the highest index among the
-// segments that were acknowledged.
+// LatestID is the subject by which a phone of release 4.0.0 asks for the last old ack of one key's mail.
 func LatestID(sender roster.Key) wire.ID {
 	sum := sha256.Sum256(append([]byte("driftwood/3 old latest\x00"), sender[:]...))
 	return wire.ID(sum[:])

@@ -1,7 +1,8 @@
 package wire
 
-// A LegacyAck is what is left of an ack of release 2.1.0 or earlier. Nothing proves it, so it counts only
-// when two relays of one cell give the same. It keeps a restored or replaced phone from showing old mail again.
+// Release 4.0.0 sends these frames, and waits for answers. This one keeps no old acks, and only says so; see package relay/legacy.
+
+// A LegacyAck is what is left of an ack of release 2.1.0 or earlier.
 type LegacyAck struct {
 	To      string // empty for a claim whose ack a relay of 2.0.0 kept, since that did not note the name
 	Subject ID     // of a segment, a run or a claim, or of a place whose turn this gives; see package legacy

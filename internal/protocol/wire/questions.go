@@ -17,7 +17,7 @@ type Ask struct {
 	// A recipient that went back may also ask for its last ack of that name's mail among these serials.
 	Lost Leap
 
-	// A sender with drafts of an earlier release may also ask for the cards of all the name's former keys.
+	// A sender of release 4.0.0 may also ask for the cards of the name's former keys. It goes on without them.
 	FormerCards bool
 
 	// A sender may also show acks of those ids that it was given nearby. The owner takes them before it replies.
@@ -53,7 +53,7 @@ type Reply struct {
 	Answers  []KeptAnswer
 	Cards    [][]byte // of the former keys that signed any of the answers, so that the asker can check those
 	Earlier  []Ref
-	Partial  bool    // to a recipient: a former home of its mailbox may have more to hand over
+	Partial  bool    // only from release 4.0.0: a former home of the mailbox may have more old acks to hand over
 	Unsure   bool    // to a recipient: the owner is still being given answers, so it may soon know of more
 	Takeover         // to a recipient: whether Earlier may leave letters out
 	Vouches  []Vouch // for a sender, the owner's own proof of the question and of all the fields above

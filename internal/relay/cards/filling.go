@@ -60,12 +60,6 @@ func (d *Directory) CompleteOnDisk() bool { return d.Complete() && d.unsyncedFil
 // HasLostAStore reports whether the relay has ever found its store emptied or rewound.
 func (d *Directory) HasLostAStore() bool { return !d.filling.loss.IsZero() }
 
-// AwaitsOffer reports whether this relay lacks witnesses, and the one on a link has yet to offer its records.
-func (d *Directory) AwaitsOffer(from *mesh.Contact) bool {
-	_, offered := d.witnesses.offers[from.Link().Peer()]
-	return !offered && !d.Complete()
-}
-
 // UnheardCells lists the other cells of which no two relays have offered their records since this one started.
 func (d *Directory) UnheardCells() (cells []int) {
 	for cell, heard := range d.witnesses.bySeat(d.node.Roster()) {

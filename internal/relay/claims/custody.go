@@ -273,19 +273,10 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 		if item.State == wire.ClaimAcked {
 			shown = append(shown, shownAcks{c, item.Acks})
 		}
-		x.takeHolding(c, t.stateAtPeer(c, item), f)
+		x.takeHolding(c, item.State, f)
 	}
 	t.takeShown(p, shown)
 	x.sendManifest()
-}
-
-// stateAtPeer counts a claim as answered if the peer shows refusals of all its letters. Only a relay of release 3.0.0 does
-// that. It takes no refused letter, and no claim without a letter, so this relay would never be settled.
-func (t *Table) stateAtPeer(c *claim, item *wire.ClaimHolding) wire.ClaimState {
-	if item.State == wire.LacksLetter && c.hasLetter() && len(item.Acks) > 0 && t.Mail.HoldsOnlyRefused(c.place(), item.Acks) {
-		return wire.ClaimAcked
-	}
-	return item.State
 }
 
 // takeHolding takes the peer's word that a claim is acknowledged, since a liar could as well say that it holds it.

@@ -10,7 +10,6 @@ import (
 	"tideline.example/driftwood/internal/relay/admit"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/deliver"
-	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -20,15 +19,14 @@ import (
 
 // Config is what an Ingress works with.
 type Config struct {
-	Node    *node.Node
-	Mesh    *mesh.Mesh
-	Cards   *cards.Directory
-	Gate    *admit.Gate
-	Owner   *owner.Owner
-	Feeds   *deliver.Feeds
-	Mail    *mailbox.Store
-	Roll    *roll.Caller
-	OldAcks *legacy.Acks
+	Node  *node.Node
+	Mesh  *mesh.Mesh
+	Cards *cards.Directory
+	Gate  *admit.Gate
+	Owner *owner.Owner
+	Feeds *deliver.Feeds
+	Mail  *mailbox.Store
+	Roll  *roll.Caller
 	// Ready reports whether the relay has caught up, and may deliver mail.
 	Ready func() bool
 	// Serves is called when the relay starts to push a name's mail over a link. If the device runs twice, that
@@ -38,17 +36,16 @@ type Config struct {
 
 // An Ingress is all of a relay's sessions.
 type Ingress struct {
-	node    *node.Node
-	mesh    *mesh.Mesh
-	cards   *cards.Directory
-	gate    *admit.Gate
-	owner   *owner.Owner
-	feeds   *deliver.Feeds
-	mail    *mailbox.Store
-	roll    *roll.Caller
-	oldAcks *legacy.Acks
-	ready   func() bool
-	serves  func(string, *mesh.Contact)
+	node   *node.Node
+	mesh   *mesh.Mesh
+	cards  *cards.Directory
+	gate   *admit.Gate
+	owner  *owner.Owner
+	feeds  *deliver.Feeds
+	mail   *mailbox.Store
+	roll   *roll.Caller
+	ready  func() bool
+	serves func(string, *mesh.Contact)
 
 	sessions     map[string][]*session // by name, in the order in which they came; a list is replaced, and never changed
 	devices      int                   // counts them all
@@ -68,7 +65,7 @@ const rememberedRequests = 1 << 14
 func New(c Config) *Ingress {
 	in := &Ingress{
 		node: c.Node, mesh: c.Mesh, gate: c.Gate, cards: c.Cards, owner: c.Owner, feeds: c.Feeds, ready: c.Ready, serves: c.Serves,
-		mail: c.Mail, roll: c.Roll, oldAcks: c.OldAcks,
+		mail: c.Mail, roll: c.Roll,
 		sessions:  make(map[string][]*session),
 		crowded:   make(map[string]bool),
 		copied:    loadCopied(c.Node),

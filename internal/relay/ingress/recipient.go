@@ -3,6 +3,7 @@ package ingress
 import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 )
@@ -53,7 +54,7 @@ func (s *session) fromRecipient(frame wire.Frame) {
 			s.serveAsk(f)
 		}
 	case *wire.WantLegacyAcks:
-		s.in.oldAcks.ListLast(s.contact, s.card, f)
+		s.contact.Send(legacy.ListNone(f))
 	case *wire.Dispute:
 		f.To, f.ToKey = s.card.Name, s.key
 		s.in.owner.Settle(f)
@@ -91,7 +92,9 @@ func (s *session) showOwnAnswers(from string, refs []wire.Ref) {
 // The reply is made at once all the same, in the turn for which the device's link is charged.
 func (s *session) serveAsk(f *wire.Ask) {
 	reply, from := s.in.owner.ReplyToRecipient(s.address(), f), f.From
-	reply.Partial = s.in.oldAcks.Show(s.contact, f)
+	if legacy.AsksForOldAcks(f, s.in.mail.Queue(s.address(), from)) {
+		reply.Incomplete = true
+	}
 	if f.Lost == (wire.Leap{}) {
 		s.replyFromDisk(reply)
 		return

@@ -1,8 +1,8 @@
 // Package legacy has all that a relay knows of releases 1.0.0 to 2.1.0.
 //
 // Convert copies one of their stores into a store of today. Each waiting letter and each held claim becomes
-// a converted one, which the rest of the relay treats like any other. Their acks cannot become answers, since no
-// recipient signed them. So Acks keeps those apart, hands them to new owners and shows them to recipients.
+// a converted one, which the rest of the relay treats like any other. Their acks are dropped, since no
+// recipient signed them. A phone therefore marks the old mail that it shows as a possible repeat.
 package legacy
 
 import (
@@ -13,9 +13,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	old "tideline.example/driftwood/internal/protocol/legacy"
-	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/claims"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/merge"
@@ -39,8 +37,7 @@ func HoldsFiles(store host.Store) bool {
 type conversion struct {
 	*merge.Merge
 	into, from host.Store
-	first      bool                         // no other store has been copied in
-	waiting    map[string][]*waitingSegment // by sender's name, until their turns are noted
+	first      bool // no other store has been copied in
 }
 
 // Convert is merge.New for an old store. It leaves the files to the caller.
@@ -49,16 +46,12 @@ func Convert(into, from host.Store, note stamps.Note) (*merge.Merge, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conversion{m, into, from, isEmpty(into, node.StartTable), make(map[string][]*waitingSegment)}
+	c := &conversion{m, into, from, isEmpty(into, node.StartTable)}
 	// The senders' cards are plain rows, and must be there before their mail.
 	m.Add(
 		merge.Pass{Take: c.takePlainRow},
 		merge.Pass{Prefix: []byte{headerTable}, Take: c.takeSegment},
-		merge.Pass{Prefix: []byte{node.SenderTable}, Take: c.noteTurns},
 		merge.Pass{Prefix: []byte{claimTable}, Take: c.takeClaim},
-		merge.Pass{Prefix: []byte{trimmedAckTable}, Take: c.takeTrimmedAck},
-		merge.Pass{Prefix: []byte{claimAckTable}, Take: c.takeClaimAck},
-		merge.Pass{Prefix: []byte{namelessAckTable}, Take: c.takeNamelessAck},
 	)
 	return m, record.Claim(into, node.StoreFormat)
 }
@@ -73,7 +66,7 @@ func isEmpty(store host.Store, table byte) bool {
 }
 
 // oldTables lists those whose rows are not copied as they are, and the format's row.
-var oldTables = uselessTables + string([]byte{0, segmentTable, headerTable, letterTable, claimTable, countedAckTable, trimmedAckTable, claimAckTable, namelessAckTable})
+var oldTables = uselessTables + string([]byte{0, segmentTable, headerTable, letterTable, claimTable})
 
 func (c *conversion) takePlainRow(key, value []byte) {
 	switch {
@@ -107,37 +100,19 @@ func (c *conversion) takeSegment(key, header []byte) {
 	}
 	var envelope old.Envelope
 	record.Read(header, &envelope.Header)
-	seg := &waitingSegment{segmentRow: row, id: id, serial: sender.Serial, sameRun: envelope.Header.SameRun}
 	for number := 1; number <= old.MaxNumber; number++ {
 		if row.held&(1<<(number-1)) == 0 {
 			continue
 		}
 		envelope.Letter = old.Letter{}
 		if record.Get(c.from, slices.Concat([]byte{letterTable}, key[1:], []byte{byte(number)}), &envelope.Letter) {
-			l := envelope.Wrap(old.SenderOn(sender))
-			mailbox.Import(c.into, l)
-			seg.letters = append(seg.letters, waitingLetter{number, l.Date, l.ID.Short()})
+			mailbox.Import(c.into, envelope.Wrap(old.SenderOn(sender)))
 		} else {
 			c.noteDamage()
 		}
 	}
-	if len(seg.letters) > 0 {
-		c.waiting[row.from] = append(c.waiting[row.from], seg)
-	}
 	if aside := append(record.Key(node.AsideTable, row.toKey[:]), row.to...); row.held != 0 && c.from.Get(aside) == nil {
 		c.into.Delete(aside)
-	}
-
-	counted := countedAckRow{row.acked}
-	record.Get(c.from, record.Key(countedAckTable, id[:]), &counted)
-	last := old.Place{Segment: id, Number: min(counted.acked, row.acked)}
-	if last.Number == 0 {
-		return
-	}
-	keepAck(c.into, wire.LegacyAck{To: row.to, Subject: id.ID(), ToKey: row.toKey, From: row.from, Count: uint64(last.Number)})
-	keepAck(c.into, wire.LegacyAck{To: row.to, Subject: old.LatestID(row.fromKey), ToKey: row.toKey, Count: row.index})
-	for _, run := range append(envelope.Header.Runs, envelope.Header.RunThrough(last)) {
-		keepAck(c.into, wire.LegacyAck{To: row.to, Subject: old.RunID(row.fromKey, run), ToKey: row.toKey, Count: run.Letters})
 	}
 }
 
@@ -150,23 +125,4 @@ func (c *conversion) takeClaim(_, value []byte) {
 	if _, sender, ok := c.segment(claim.Place.Segment); ok {
 		claims.Import(c.into, *claim.Wrap(old.SenderOn(sender)), sender.Key, claim.short, claim.offeredAt)
 	}
-}
-
-func (c *conversion) takeTrimmedAck(_, value []byte) {
-	var ack trimmedAckRow
-	record.Read(value, &ack)
-	keepAck(c.into, wire.LegacyAck{To: ack.to, Subject: ack.last.Segment.ID(), ToKey: ack.toKey, Count: uint64(ack.last.Number)})
-}
-
-func (c *conversion) takeClaimAck(_, value []byte) {
-	var ack claimAckRow
-	record.Read(value, &ack)
-	if ack.counts {
-		keepAck(c.into, wire.LegacyAck{To: ack.To, Subject: letter.ClaimID(ack.From, ack.Place.ID(), ack.Blob), ToKey: ack.ToKey, Count: 1})
-	}
-}
-
-// takeNamelessAck reads a row that starts with the claim's old id.
-func (c *conversion) takeNamelessAck(_, value []byte) {
-	keepAck(c.into, wire.LegacyAck{Subject: wire.ID(value), Count: 1})
 }

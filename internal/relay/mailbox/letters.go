@@ -69,15 +69,6 @@ func (q *Queue) HoldsOtherSealing(ref wire.Ref) bool {
 	return slices.ContainsFunc(q.sealings(ref.Date, ref.ID, 2), func(e Entry) bool { return e.Ref != ref })
 }
 
-// HoldsOnlyRefused reports whether some refusals name every letter of a message that HoldsMessage finds waiting.
-func (s *Store) HoldsOnlyRefused(p Place, refusals []wire.KeptAnswer) bool {
-	q := s.Queue(p.To, p.From)
-	unrefused := func(e Entry) bool {
-		return !slices.ContainsFunc(refusals, func(k wire.KeptAnswer) bool { return k.Answer.Ref == e.Ref })
-	}
-	return !slices.ContainsFunc(q.sealings(p.Ref.Date, p.Ref.ID, len(refusals)+1), unrefused) && !slices.ContainsFunc(q.sealingsInFront(p.Ref.ID), unrefused)
-}
-
 // undatedSearch is how far into a queue an id without a date is looked for.
 const undatedSearch = 64
 

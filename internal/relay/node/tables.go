@@ -40,11 +40,7 @@ const (
 	NoteTable       = 0x8a // a name, and a note of its lost phone's mail
 )
 
-// The tables of package legacy.
-const (
-	LegacyAckTable  = 0xa0 // recipient's name, subject, key id and sender's name
-	LegacyPeerTable = 0xa1 // key of another relay, and one row for this one
-)
+// Releases 3.0.0 and 4.0.0 kept the acks of earlier ones in tables 0xa0 and 0xa1. Nothing reads those rows now.
 
 // ClaimTable is package claims'. A row is named by the claim's ref.
 const ClaimTable = 0x90

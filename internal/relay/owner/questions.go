@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"bytes"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
@@ -70,9 +69,6 @@ func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
 	}
 	o.takeShownAcks(f)
 	reply := o.answersTo(f, false)
-	if f.FormerCards {
-		o.addFormerCards(reply, f.To)
-	}
 	reply.Vouches = []wire.Vouch{{Seat: o.node.Seat(), Proof: pair.Reply(f, reply)}}
 	o.Reply(from, reply)
 }
@@ -83,19 +79,6 @@ func (o *Owner) takeShownAcks(f *wire.Ask) {
 		asked := a.From == f.From && a.To == f.To && a.Kind != wire.Refused && o.cards.View(a.To).Holds(a.ToKey)
 		if asked && o.cards.Complete() && o.mail.Ack(mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, a.Ref.ID) == nil && o.checkAnswer(&a) == wire.None {
 			o.mail.TakeAnswer(&a, mailbox.Arrival{})
-		}
-	}
-}
-
-func (o *Owner) addFormerCards(reply *wire.Reply, name string) {
-	view := o.cards.View(name)
-	for _, c := range view.Records() {
-		if !c.HasKey() || view.Holds(c.KeyID()) || len(reply.Cards) >= MostFormerKeys {
-			continue
-		}
-		data := view.Proof(c.Key).Bytes()
-		if !slices.ContainsFunc(reply.Cards, func(listed []byte) bool { return bytes.Equal(listed, data) }) {
-			reply.Cards = append(reply.Cards, data)
 		}
 	}
 }

@@ -229,7 +229,7 @@ func (v *visit) hear(frame wire.Frame) {
 	case *wire.Unknown:
 		delete(v.sought, f.Name)
 		v.keep(f)
-	case *wire.Shown, *wire.Reply, *wire.ClaimNotice, *wire.LegacyAcks:
+	case *wire.Shown, *wire.Reply, *wire.ClaimNotice:
 		v.keep(f)
 	}
 	if v.state == listening {

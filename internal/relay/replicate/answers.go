@@ -41,10 +41,6 @@ func (c *courier) offerAnswers() {
 	if a.due == noOccasion || a.surveying || c.peer.Version() != version {
 		return
 	}
-	// The answers come last, so that they tell another cell that it has everything.
-	if !c.toMate() && c.owner.oldAcks.Owes(c.peer) {
-		return
-	}
 	if c.toMate() && a.copied != version && !a.patience.IsSet() {
 		a.patience.Set(c.node.Host, c.node.Host.Now()+timers.SettleWithoutAnswers, func() {
 			a.overdue = version
@@ -110,7 +106,6 @@ func (r *Replicator) lackingAnswers() (names []string) {
 			names = append(names, lacking...)
 		}
 	}
-	names = append(names, r.oldAcks.Lacking()...)
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -162,7 +157,7 @@ func (r *Replicator) HasAllAnswers() bool {
 func (r *Replicator) enoughHaveAnswered(relays []roster.Key, spare int) bool {
 	unheard, lost := 0, 0
 	for _, relay := range relays {
-		if !r.HasAllFrom(relay) {
+		if !r.hasAllFrom(relay) {
 			unheard++
 		} else if r.takeover.said[relay].lost {
 			lost++
@@ -171,30 +166,13 @@ func (r *Replicator) enoughHaveAnswered(relays []roster.Key, spare int) bool {
 	return unheard == 0 || unheard+lost <= spare
 }
 
-// HasAllFrom reports whether a relay of another cell has given this one all it has under this roster, or has been removed and has handed over.
-func (r *Replicator) HasAllFrom(relay roster.Key) bool {
+// hasAllFrom reports whether a relay of another cell has given this one all it has under this roster, or has been removed and has handed over.
+func (r *Replicator) hasAllFrom(relay roster.Key) bool {
 	if r.answers.HasCopied(relay) {
 		return true
 	}
 	old := r.node.Removed(relay)
 	return old != nil && r.hasHandedOver(*old)
-}
-
-// OldAcks are the acks of earlier releases, which travel apart from the rounds.
-type OldAcks interface {
-	Lacking() []string // the relays that must take them before this one is settled
-	Owes(p *mesh.Peer) bool
-}
-
-// IncludeOldAcks must be called before FollowRoster.
-func (r *Replicator) IncludeOldAcks(acks OldAcks) { r.oldAcks = acks }
-
-// OldAcksTaken follows a peer's word that it has those.
-func (r *Replicator) OldAcksTaken(p *mesh.Peer) {
-	if c := r.couriers[p]; c != nil && c.round == nil {
-		c.offerAnswers()
-	}
-	r.checkSettled()
 }
 
 func (r *Replicator) copyingAnswersIn(cell int) (names []string) {

@@ -181,7 +181,7 @@ func (c *courier) sendPastRosters() {
 // still serve the rest, but is not settled.
 func (c *courier) tellFinished(rd *round) {
 	if !rd.behind {
-		c.tell(rd.version, !rd.lacking.empty() || c.owner.blobs.Owes(c.peer) || c.mateLacksOldAcks())
+		c.tell(rd.version, !rd.lacking.empty() || c.owner.blobs.Owes(c.peer))
 	}
 }
 
@@ -196,9 +196,6 @@ func (c *courier) tell(version uint64, lacking bool) {
 	}
 	c.peer.Contact().Send(&word)
 }
-
-// mateLacksOldAcks keeps a cellmate that lost its store from being settled. This relay may have been settled before that loss.
-func (c *courier) mateLacksOldAcks() bool { return c.toMate() && c.owner.oldAcks.Owes(c.peer) }
 
 // foremost is the round whose turn it is, or nil.
 func (c *courier) foremost() *round { return cmp.Or(c.ends, c.round) }
@@ -240,7 +237,7 @@ func (c *courier) endRound(rd *round) {
 	if rd.behind || rd.ahead {
 		c.changes.end()
 	}
-	flawless := rd.lacking.empty() && !rd.behind && !rd.ahead && !c.mateLacksOldAcks()
+	flawless := rd.lacking.empty() && !rd.behind && !rd.ahead
 	for _, s := range rd.lacking.take() {
 		c.changes.note(s)
 	}

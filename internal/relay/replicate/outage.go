@@ -58,7 +58,4 @@ func (r *Replicator) mayYetOffer(cell int) bool {
 }
 
 // EndsOffered follows another relay's word that it has offered all its ends.
-func (r *Replicator) EndsOffered() {
-	r.ResumeMail()
-	r.checkCaughtUp()
-}
+func (r *Replicator) EndsOffered() { r.checkCaughtUp() }

@@ -34,14 +34,12 @@ type Replicator struct {
 	key     ed25519.PrivateKey
 	onReady func()
 	blobs   Custodian
-	oldAcks OldAcks
 
 	couriers map[*mesh.Peer]*courier
 	mates    []*courier // those to this relay's cellmates
 	unlisted []span     // letters that are not yet among the cellmates' changes
 
-	deferrals []*deferral // see endsfirst.go
-	outage    outage
+	outage outage
 
 	phase       phase
 	handOffs    []bool          // by cell: this relay holds mail that now belongs there
@@ -80,7 +78,6 @@ func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailb
 
 // FollowRoster gives each of the mesh's peers a courier, and offers everything anew.
 func (r *Replicator) FollowRoster() {
-	r.deferrals = nil // every link is told the new version
 	known := r.couriers
 	r.couriers, r.mates = make(map[*mesh.Peer]*courier), nil
 	for _, p := range r.mesh.Peers() {

@@ -37,9 +37,6 @@ func (r *Replicator) AnswerCardList(c *mesh.Contact, f *wire.CardList) {
 // AnswerCompare says where this relay's table differs. Like the other answers it is sent to a
 // stranger too, but empty, since the stranger may be a relay with a newer roster.
 func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
-	if d := r.deferralOn(c); d != nil && f.Table == wire.CardTable {
-		d.patience.Stop()
-	}
 	r.mesh.Enqueue(c, 0, func(done func()) {
 		answer := new(wire.Compared)
 		version := r.node.Version()
@@ -65,9 +62,6 @@ func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
 
 // AnswerManifest says what this relay holds of the offered letters.
 func (r *Replicator) AnswerManifest(c *mesh.Contact, f *wire.Manifest) {
-	if len(f.Lists) > 0 {
-		r.askForEndsFirst(c)
-	}
 	r.mesh.Enqueue(c, 0, func(done func()) {
 		var items []wire.LetterHolding
 		for _, list := range f.Lists {

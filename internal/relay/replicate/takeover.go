@@ -141,12 +141,12 @@ func (r *Replicator) mayHaveHad(group holders, name string) bool {
 }
 
 // countOwing counts the relays that may owe this one some mail, and those of them that are not in touch. Lost counts
-// those that owe nothing from a lost store. One of release 3.0.0 never says what it owes, but offers its answers only after its letters.
+// those that owe nothing from a lost store.
 func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent, lost int) {
 	for _, relay := range group.relays {
 		said, spoke := r.takeover.said[relay]
 		old := r.node.Removed(relay)
-		if (spoke && !said.owes[kind]) || (!spoke && r.answers.HasCopied(relay)) || (old != nil && r.hasHandedOver(*old)) {
+		if (spoke && !said.owes[kind]) || (old != nil && r.hasHandedOver(*old)) {
 			if said.lost {
 				lost++
 			}

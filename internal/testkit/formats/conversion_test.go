@@ -141,7 +141,7 @@ func TestARelaysConversionCanStartAgainAfterAnyStep(t *testing.T) {
 		for key := range want {
 			found[key[0]] = true
 		}
-		if !found[node.LetterBodyTable] || !found[node.LegacyAckTable] || found[node.ClaimTable] != s.hasTeam() || want[string(stamps.LostCommitsRow)] != "" {
+		if !found[node.LetterBodyTable] || found[node.ClaimTable] != s.hasTeam() || want[string(stamps.LostCommitsRow)] != "" {
 			s.Errorf("the new store has the tables %v, or reports a loss", found)
 		}
 		for steps, done := 1, false; !done; steps++ {

@@ -7,7 +7,7 @@ import (
 	old "tideline.example/driftwood/internal/protocol/legacy"
 )
 
-func TestOldLettersWaitForTheirTurnThroughALongPush(t *testing.T) {
+func TestOldLettersArriveThroughALongPush(t *testing.T) {
 	n, _, _ := Script(t, Config{Cells: 1})
 	p := newOldPair(n, replacedSender)
 	for range 8 {
@@ -20,5 +20,5 @@ func TestOldLettersWaitForTheirTurnThroughALongPush(t *testing.T) {
 	}
 	p.convert(false)
 	n.After(0, func() { Radio(p.reader, 30, 800*time.Millisecond) })
-	p.check(true)
+	p.check()
 }

@@ -9,10 +9,8 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	old "tideline.example/driftwood/internal/protocol/legacy"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -38,18 +36,19 @@ func TestUpgraded(t *testing.T) {
 		}
 		s.rage(s.some(faults))
 		s.calm()
-		p.check(true)
+		p.check()
 		return s.Network
 	})
 }
 
-func TestOldMailOfTwoStoresComesInTheOrderOfWriting(t *testing.T) {
-	for kind := restoredUnder21; kind < forks; kind++ {
+func TestOldMailOfTwoStoresIsMarkedWhereItsOrderIsUnknown(t *testing.T) {
+	for kind := range forks {
 		n, _, _ := Script(t, Config{Cells: 1})
 		p := newOldPair(n, kind)
+		p.isQuiet = true
 		p.convert(true)
 		ReplaceHome(n, p.reader)
-		p.check(true)
+		p.check()
 	}
 }
 
@@ -85,51 +84,22 @@ var moves = map[string]func(*oldPair){
 	"added":    func(p *oldPair) { AddHomeFor(p.Network, p.reader) },
 }
 
-// whileMoving runs a check for each move and each fork. Each former owner's old acks, and so its turns, take some time longer than its letters.
-func whileMoving(t *testing.T, delays [3]time.Duration, check func(*oldPair)) {
+func TestOldMailArrivesWhileItsMailboxMoves(t *testing.T) {
 	for name, move := range moves {
-		for kind := restoredUnder21; kind < forks; kind++ {
+		for kind := range forks {
 			t.Run(fmt.Sprint(name, kind), func(t *testing.T) {
 				n, _, _ := Script(t, Config{Cells: 2})
 				p := newOldPair(n, kind)
 				p.convert(n.OneIn(2))
-				for seat, r := range p.reader.Home() {
-					r.Tap().Speak = func(l host.Link, f wire.Frame) {
-						if _, slow := f.(*wire.LegacyAcks); slow {
-							n.After(delays[seat], func() { r.Do(func() { l.Send(f) }) })
-						} else {
-							l.Send(f)
-						}
-					}
-				}
 				move(p)
 				n.Publish()
-				check(p)
+				p.check()
 			})
 		}
 	}
 }
 
-func TestOldMailKeepsItsOrderWhileItsMailboxMoves(t *testing.T) {
-	for _, delays := range [][3]time.Duration{{3 * second, 3 * second, 3 * second}, {0, 15 * second, 60 * minute}} {
-		whileMoving(t, delays, func(p *oldPair) { p.check(true) })
-	}
-}
-
-func TestOldMailWhoseTurnsComeTooLateIsMarked(t *testing.T) {
-	whileMoving(t, [3]time.Duration{50 * second, 50 * second, 50 * second}, func(p *oldPair) { p.check(false) })
-}
-
-// The lost store began a run within a second of the backup, and the restored one's clock was right.
-func TestASuspectedOldLetterThatIsNotMarkedKeepsItsDate(t *testing.T) {
-	n, _, _ := Script(t, Config{Cells: 1})
-	p := newOldPair(n, noFork)
-	p.lost = p.chain(p.common.header.Index+1, p.common)
-	p.convert(false)
-	p.check(true)
-}
-
-func TestOldMailDoesNotWaitForGoodForATurnThatNeverComes(t *testing.T) {
+func TestOldMailDoesNotWaitForGoodForALetterThatDoesNotOpen(t *testing.T) {
 	n, _, _ := Script(t, Config{Cells: 1})
 	p := newOldPair(n, replacedSender)
 	last := p.lost[len(p.lost)-1]
@@ -159,7 +129,7 @@ func TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain(t *testing.T) {
 	}
 }
 
-func TestMoreOldLettersThanAPhoneHoldsWaitForTheirTurn(t *testing.T) {
+func TestMoreOldLettersThanAPhoneHoldsArrive(t *testing.T) {
 	n, _, _ := Script(t, Config{Cells: 1})
 	p := newOldPair(n, replacedSender)
 	lengthen := func(chain []*oldSegment, by int) []*oldSegment {
@@ -176,7 +146,7 @@ func TestMoreOldLettersThanAPhoneHoldsWaitForTheirTurn(t *testing.T) {
 	// The lost store's letters are pushed last, and are so many that the phone must shed some while they come.
 	p.living, p.lost = lengthen(p.living, 36), lengthen(p.lost, 5)
 	p.convert(false)
-	p.check(true)
+	p.check()
 }
 
 // A fork is how a sender's old mail came to be from two stores. The later one's clock was behind.
@@ -196,6 +166,7 @@ type oldPair struct {
 	writer, reader *Device
 	common         *oldSegment   // that both stores had, if the sender was restored
 	lost, living   []*oldSegment // each store's own
+	isQuiet        bool          // no fault has given cause for a mark
 }
 
 func (n *Network) outsider(name string, serial uint64) *Device {
@@ -263,10 +234,6 @@ func (p *oldPair) convert(sendsAgain bool) {
 	AwaitSettled(p.Network)
 }
 
-func (p *oldPair) hadLiar() bool {
-	return slices.ContainsFunc(p.Relays, func(r *Relay) bool { return !r.Honest() })
-}
-
 func waitingIn(segments ...*oldSegment) (texts []string) {
 	for _, seg := range segments {
 		texts = append(texts, seg.texts[seg.acked:]...)
@@ -274,9 +241,9 @@ func waitingIn(segments ...*oldSegment) (texts []string) {
 	return texts
 }
 
-// check requires each message once, whole and in order. The order of one store's mail against the other's rests on
-// two owners' word. If that cannot come in time, what is overtaken must be marked late.
-func (p *oldPair) check(inTime bool) {
+// check requires each message once, whole, and marked as a possible repeat. One store's mail comes in order, with no other
+// mark. Nothing proves the order of two stores' mail, so what is overtaken there must be marked.
+func (p *oldPair) check() {
 	want := waitingIn(p.segments()...)
 	for _, d := range []*Device{p.writer, p.reader} {
 		d.Unthrottle()
@@ -296,8 +263,8 @@ func (p *oldPair) check(inTime bool) {
 	for _, in := range inbox() {
 		got = append(got, string(in.Body))
 		written := slices.Index(want, string(in.Body))
-		if (in.Late && inTime) || (!in.Late && written < latest) {
-			p.Failf("P2: old message %d came after %d, and its mark of late is %v", written, latest, in.Late)
+		if marked := in.Late || in.OrderUnknown; !in.MayRepeat || (!marked && written < latest) || (in.Late && p.lost == nil) || (marked && p.lost == nil && p.isQuiet) {
+			p.Failf("P2: old message %d came after %d, as %+v", written, latest, in)
 		}
 		latest = max(latest, written)
 	}
@@ -309,28 +276,7 @@ func (p *oldPair) check(inTime bool) {
 	if p.common.from != p.writer {
 		firstStore = append([]*oldSegment{p.common}, p.lost...)
 	}
-	if !hasInOrder(firstStore) || !hasInOrder(p.living) || (inTime && !slices.Equal(got, want)) || len(p.reader.Gaps()) > 0 {
+	if !hasInOrder(firstStore) || !hasInOrder(p.living) || len(p.reader.Gaps()) > 0 {
 		p.Failf("P2: the old mail came with the gaps %v as\n%s\nand not as\n%s", p.reader.Gaps(), got, want)
 	}
-	p.checkOldAcks()
-}
-
-// checkOldAcks requires each owner to show the old ack. Beside a liar, a burn leaves too few to vouch for it.
-func (p *oldPair) checkOldAcks() {
-	if p.common.acked == 0 || p.hadLiar() {
-		return
-	}
-	showing, watch := make(map[*world.Node]bool), p.Watch
-	p.Watch = func(from, to *world.Node, frame wire.Frame) {
-		watch(from, to, frame)
-		if f, ok := frame.(*wire.LegacyAcks); ok && to == p.reader.Node {
-			showing[from] = showing[from] || slices.ContainsFunc(f.Items, func(a wire.LegacyAck) bool { return a.Subject == p.common.id.ID() })
-		}
-	}
-	p.reader.Kill()
-	p.reader.convert(func(*world.Store) {}) // which has it ask for them
-	p.reader.Start()
-	p.Await("every owner to show the old ack", settleBound, func() bool {
-		return !slices.ContainsFunc(p.reader.Home(), func(r *Relay) bool { return !showing[r.Node] })
-	})
 }
