@@ -58,7 +58,10 @@ func (d *Device) erase(ctx context.Context, positions, received []uint64, remove
 	if err := d.sweepFiles(func(pos uint64) bool { return slices.Contains(received, pos) }); err != nil {
 		return err
 	}
-	return cmp.Or(d.scrubAll(ctx), refused.err())
+	if err := d.scrubAll(ctx); err != nil {
+		return err
+	}
+	return refused.err()
 }
 
 // refusals has the positions that were not erased, by the reason.
