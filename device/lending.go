@@ -11,6 +11,7 @@ import (
 
 	"tideline.example/driftwood/internal/app/lend"
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/roster"
 )
 
@@ -77,7 +78,7 @@ func (d *Device) Lending() Lending {
 }
 
 func (d *Device) startLendingLocked(bytesADay int64) error {
-	if d.offline {
+	if d.offline || !egress.HasSockets {
 		return errors.New("a device that is offline cannot lend its uplink")
 	}
 	saved, err := read(d, d.core.Lent)

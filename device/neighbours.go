@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"tideline.example/driftwood/internal/app/nearby"
+	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/protocol/camp"
 )
 
@@ -143,6 +144,9 @@ func checkNeighbours(addresses []string) error {
 }
 
 func (n *neighbours) meet(o Options, gossip net.Listener, datagrams *net.UDPConn) (err error) {
+	if !egress.HasSockets {
+		return nil
+	}
 	if len(o.Neighbours) > 0 {
 		n.set(&n.given, o.Neighbours)
 	}
@@ -185,7 +189,7 @@ func (n *neighbours) followCamp() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var self nearby.Self
-	if !n.active || !n.d.host.Do(func() { n.followCore(); self = n.self }) {
+	if !egress.HasSockets || !n.active || !n.d.host.Do(func() { n.followCore(); self = n.self }) {
 		return nil
 	}
 	now := func(w when) bool { return w == always || (w == inACamp && !self.Camp.IsZero()) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/platform/egress"
 )
 
 // Camp is how a device stands in its camp.
@@ -43,6 +44,14 @@ func WhereaboutsOf(w device.Whereabouts) Whereabouts {
 }
 
 func (s *server) routeCamp(mux *http.ServeMux) {
+	if !egress.HasSockets {
+		return
+	}
+	mux.Handle("PUT /v1/lending", route(s.lend))
+	mux.Handle("PUT /v1/courier", route(s.setCourier))
+	mux.Handle("DELETE /v1/courier", route(s.setCourier))
+	mux.Handle("POST /v1/pouches/swap", route(s.swapPouches))
+	mux.Handle("POST /v1/pouches/confirm", route(func(*call) error { s.device.ConfirmSwap(); return nil }))
 	mux.Handle("GET /v1/camp", route(s.campCode))
 	mux.Handle("GET /v1/camp/qr", route(s.campQR))
 	mux.Handle("POST /v1/camp/new", route(s.newCamp))

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,10 @@ import (
 
 // A DialFunc opens a connection, as net.Dialer.DialContext does.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// HasSockets is false in a browser, which can neither listen nor choose its own route. It is a constant so that
+// the code behind it stays out of the web app's download.
+const HasSockets = runtime.GOOS != "js"
 
 // Config says how to reach the network. The zero value follows the environment.
 type Config struct {

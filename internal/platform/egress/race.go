@@ -249,7 +249,7 @@ func (c *contest[T]) repeat(ctx context.Context, t target, period time.Duration,
 }
 
 func (c *contest[T]) connect(ctx context.Context, t target) (net.Conn, error) {
-	if t.proxy != nil {
+	if HasSockets && t.proxy != nil {
 		return c.dialer.through(ctx, t.proxy, t.address) // which is a race of its own
 	}
 	if t.beside == nil {

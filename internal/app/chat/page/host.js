@@ -3,7 +3,7 @@
 /** @import {Child} from "./dom.js" */
 
 export const host = {
-  /** The app's device lives in this page, so a reload would stop it. It has no camps and no bridges. */
+  /** The app's device lives in this page, so a reload would stop it. It has no camps. */
   isApp: false,
 
   /** @type {(url: string, init?: RequestInit) => Promise<Response>} calls the local API */

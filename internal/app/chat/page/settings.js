@@ -26,16 +26,16 @@ export function openSettings(changed) {
     box("buttons",
       button(words.importRoster, importRoster),
       host.point(element("a", { className: "plain", download: "newest.roster" }, words.exportRoster), "v1/roster")),
-    ...(host.isApp ? [] : otherWays()),
+    fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
+    box("buttons", button(words.addBridges, addBridges), !!status.bridges_cautious && button(words.allowDirect, allowDirect)),
+    ...(host.isApp ? [] : campRows()),
     fact(words.lock, words.protection[protection]),
     protection !== "key" && box("buttons", button(protection === "none" ? words.setPassphrase : words.changePassphrase, () => setPassphrase(changed))),
     ...host.settings(),
     offerNotifications() || element("p", { className: "hint" }, permission() === "granted" ? words.notifying : words.notifyBlocked));
 }
 
-const otherWays = () => [
-  fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
-  box("buttons", button(words.addBridges, addBridges), !!status.bridges_cautious && button(words.allowDirect, allowDirect)),
+const campRows = () => [
   fact(words.camp, membersNear() ?? words.noCamp),
   box("buttons",
     button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp)),
