@@ -24,6 +24,8 @@ With 16 cores or more there are five lanes. The linters, the cross-builds, the s
 minds being slow. So `sim.Main` may use every core, where it had stopped at eight. The three lanes in real time each run at most a third
 as many packages as there are cores. A smaller machine runs the stages in turn. A failure no longer hides the later stages.
 
+Under the detector, with four packages sharing about four cores of a busy machine, the longest were `sqlitekv` (287 s), `devicedir` (172 s) and `mailbox` (169 s), of eight that were timed.
+
 ## The load
 
 `cases/load` runs for 30 s with two cells, eight devices, six senders that are destroyed, and the ordinary faults. With its set-up and its rest it took 146 s on a
