@@ -275,7 +275,8 @@ These are retired, since [their whole subject is gone](old-programs.md). Command
 | Script | Its subject |
 | --- | --- |
 | `bug-ops-a-fetched-backup-is-overwritten-beside-3.0.0`, `bug-ops-backups-pile-up-beside-a-running-3.0.0`, `bug-ops-new-passphrase-keeps-the-key-beside-a-running-3.0.0`, `bug-ops-remind-fails-beside-a-running-3.0.0`, `bug-ops-upgrade-says-done-beside-a-running-3.0.0` | commands beside a running 3.0.0 |
-| `bug-ops-restart-lets-a-script-upgrade-early`, `bug-ops-upgrade-calls-relays-from-a-phone-with-only`, `bug-ops-packaged-service-ignores-the-cards-copy` | the change-over, and `upgrade --when-ready` |
+| `bug-ops-restart-lets-a-script-upgrade-early`, `bug-ops-upgrade-calls-relays-from-a-phone-with-only`, `bug-ops-packaged-service-ignores-the-cards-copy`, `bug-ops-late-device-never-changes-over`, `bug-ops-service-never-changes-over-without-udp` | the change-over, and `upgrade --when-ready` |
+| `bug-ops-undelivered-fails-before-the-switch` | a command beside a running 1.0.0 |
 | `bug-mail-move-from-old-relays-saves-nothing` | a move from relays of 3.0.0 |
 | `bug-ops-old-mail-waits-for-relays-that-are-gone` | the wait for old acks |
 | `upgrade-under-load` | an upgrade from 3.0.0. `UPGRADE_FROM=DIR cases/load` does that from any release that this one talks to. |
