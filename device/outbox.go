@@ -150,7 +150,7 @@ func (d *Device) Cancel(ctx context.Context, pos uint64) (Outgoing, error) {
 }
 
 // GiveUp is Cancel, but it also ends a long text that has partly left and is not saved, which frees the mail behind it.
-// That text is then Abandoned, and may still arrive.
+// So it does a restored message that awaits the relays' word of a cancel. Either is then Abandoned, and may still arrive.
 func (d *Device) GiveUp(ctx context.Context, pos uint64) (Outgoing, error) {
 	var ended Outgoing
 	err := d.awaitDisk(ctx, func(done func(error)) {

@@ -37,6 +37,7 @@ It is given up for a new phone, for its own refusal or damage, for a date that p
 `TestErasing` deletes posts and lets them expire through restores, new phones, lost keys, burns, moves and camps, with one member out of reach. It has a model of its own, since the other storms take it that mail stays.
 Its first runs failed three ways, all in the storm. It looked for the gap only on a name's last phone. It took a phone's keys while that owed a grant, which then held none.
 And it cut a cell's power before a new card was on disk, so relays said that the name had no phone, and its copy was made blank. That is the rule: a team often lists people who have not joined, and the text must not wait for them.
+Three planted faults were each caught within 20 seeds: no gap for a notice in 2, no start of the other copies' lives in 12, and a text that stays in all 20.
 `TestASeizedFolderGivesAwayNothingThatWasErasedOnItsWay` reads all that a running device's files give with their key, and tries every offset as the salt.
 
 A message that was delivered only nearby, and is then erased, is still not sent again if that phone proves stolen. That is as before.

@@ -12,7 +12,6 @@ Independent tests of 4.0.0 left these. Those that were only read may be no bugs.
 | Lead | Evidence |
 | --- | --- |
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
-| The 20 s wait for marks of cancels, and the 30 s wait for a third owner in `outbox/inquiry.go`, do not add up over short wakes. | Read. One try at the first did not show it. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
 
 ## A recovery passes over mail that its sender then sends again

@@ -45,3 +45,8 @@ three texts and a restart left three bubbles "Not sent", and a fourth text overt
 The start is now stored in the message's row, with its turn and whether to check keys. `Open` gives those messages their places again before it returns, also
 for a command that does not connect. Moving them to the outbox at a clean stop was the simpler choice, but it misses a crash, and skips the check.
 A restored or copied folder takes the starts back, since its user may have sent, changed or deleted those messages since.
+
+## A send that waits behind a post
+
+A test under load saw a send with `lookup=false` wait 18 s. By reading, and not by a repeat of it: a post waits up to 20 s for its team's list, and holds every later send meanwhile,
+since its recipients are not known until then. Holding only the sends to known members would let a text overtake the post at someone whom that list adds. Order is promised and the wait is bounded, so it stays, and the manual now says so.

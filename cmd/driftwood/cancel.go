@@ -17,7 +17,7 @@ type cancelCommand struct {
 	format
 	Pos    uint64 `arg:"" optional:"" help:"The message's position, which 'driftwood outbox' prints after a #."`
 	Post   string `placeholder:"ID" help:"Take back each message of this post that has not left, and print how many that was."`
-	GiveUp bool   `help:"If it is a long text that has partly left, abandon it, so that later mail can go. It may still arrive."`
+	GiveUp bool   `help:"If it is a long text that has partly left, or restored mail that awaits word of a cancel, abandon it, so that later mail can go. It may still arrive."`
 }
 
 func (cancelCommand) Help() string {

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -137,18 +138,82 @@ func TestUnsureRelaysAreAskedAboutEveryCancel(t *testing.T) {
 	}
 }
 
-func TestARestoredSenderThatHearsNothingOfCancelsSendsItsQueue(t *testing.T) {
-	n, from, to, backup, order := cancelAfterBackup(t)
-	to.Kill()
-	for _, r := range n.Relays {
+// muteReplies keeps some relays from replying to questions, until it is undone.
+func muteReplies(relays ...*sim.Relay) (undo func()) {
+	muted := true
+	for _, r := range relays {
 		r.Tap().Speak = func(l host.Link, f wire.Frame) {
-			if _, isReply := f.(*wire.Reply); !isReply {
+			if _, isReply := f.(*wire.Reply); !isReply || !muted {
 				l.Send(f)
 			}
 		}
 	}
+	return func() { muted = false }
+}
+
+func TestARestoredSenderThatHearsNothingOfCancelsHoldsItsQueue(t *testing.T) {
+	n, from, to, backup, order := cancelAfterBackup(t)
+	undo := muteReplies(from.Home()...)
 	from.Restore(backup)
-	n.AwaitSaved(minute, order)
+	n.Run(5 * minute)
+	if sent := order.Outgoing(); sent.State != report.Queued || !strings.Contains(sent.Reason, "whether this was cancelled") {
+		t.Fatalf("in silence it is %+v", sent)
+	}
+	undo()
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
+		t.Errorf("it is %v, and was received: %v", state, order.Received)
+	}
+}
+
+func TestMailThatAwaitsWordOfACancelCanBePassed(t *testing.T) {
+	for name, c := range map[string]struct {
+		pass func(from *sim.Device, to string)
+		want report.State
+	}{
+		"by giving it up": {func(from *sim.Device, _ string) { from.Endpoint.GiveUp(1, func(report.Outgoing, error) {}) }, report.Abandoned},
+		"by a roll call": {func(from *sim.Device, to string) {
+			from.Endpoint.Inject(to, []byte("HELP"), label.Field{Kind: label.RollCall})
+		}, report.Saved},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			n.ByCommand = true
+			cut := n.Confine(from)
+			held, later := from.Send(to, 100), report.Outgoing{}
+			n.Run(second)
+			backup := sim.BackUpAndRestart(from)
+			to.Kill()
+			muteReplies(from.Home()...)
+			from.Restore(backup)
+			from.Unwatched = true
+			cut.Heal()
+			n.On(from, func() {
+				from.Endpoint.Send(to.Identity.Name, []byte("Later"), "", func(sent report.Outgoing, _ error) { later = sent })
+			})
+			n.Run(2 * minute)
+			n.On(from, func() { c.pass(from, to.Identity.Name) })
+			n.Await("later mail to be saved", minute, func() bool {
+				now, _ := from.Endpoint.Outgoing(later.Pos)
+				return now.State == report.Saved && held.Outgoing().State == c.want
+			})
+		})
+	}
+}
+
+func TestTheWaitForASecondWordOnCancelsAddsUpOverShortRuns(t *testing.T) {
+	n, from, _, backup, order := cancelAfterBackup(t)
+	muteReplies(from.Home()[1:]...)
+	from.Restore(backup)
+	for range 12 {
+		n.Run(8 * second)
+		from.Kill()
+		n.Run(minute)
+		from.Start()
+	}
+	if state := order.Outgoing().State; state != report.Cancelled {
+		t.Errorf("after twelve runs it is %v", state)
+	}
 }
 
 func TestACancelDoesNotWaitBehindKeyMarks(t *testing.T) {

@@ -35,13 +35,16 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 }
 
 // GiveUp is Cancel, but it also ends a long text that has partly left, so that later mail need not wait for the rest.
-// Such a text is abandoned and not cancelled, since relays may have had all of it unseen.
+// Such a text is abandoned and not cancelled, since relays may have had all of it unseen. So is a restored message that awaits word of a cancel.
 func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
 	row, _ := o.rowAt(pos) // a message that has ended waits until that is on disk
 	if m := o.waiting[pos]; m != nil && !row.Cancelled && pos <= o.synced && m.left && m.stage < acknowledged && m.holdsBack() {
 		o.endAsAbandoned(m)
 		o.reportGivenUp(m)
 		o.parts.GaveUp(m.row.Peer)
+	} else if m != nil && m.mayBeCancelled && m.stream.has(m) && m.stage <= sealed && !m.row.Erased { // the lost store may have sent it
+		o.endAsAbandoned(m)
+		o.transmitter.proceed(m.stream)
 	}
 	o.Cancel(pos, done)
 }

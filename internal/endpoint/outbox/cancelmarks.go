@@ -19,8 +19,11 @@ import (
 // relays, and a store that went back asks for those before it uploads what it holds. A mark stops only a message that
 // this store has not sent, so it never recalls saved mail.
 
-// marksPatience is how long mail waits for relays that do not reply. It is then sent, since nothing says that it was cancelled.
+// marksPatience is how long mail waits for a second relay, once one has replied. Silence alone frees nothing, since the link may be
+// dead. Only a roll call's mail, or a camp, then makes it go unasked.
 const marksPatience = 20 * time.Second
+
+const awaitsMarksReason = "this device was restored, and its relays have yet to say whether this was cancelled since: it waits for them, unless you give it up"
 
 func cancelMark(id wire.ID) wire.ID {
 	sum := sha256.Sum256(append([]byte("driftwood/3 cancelled\x00"), id[:]...))
@@ -31,7 +34,8 @@ func cancelMark(id wire.ID) wire.ID {
 type markSearch struct {
 	left     []*message
 	question *wire.Ask     // about the first of those, or nil if there are none
-	askedAt  time.Duration // when that first left, or zero
+	askedAt  time.Duration // when that first left or, if it has one, had its first reply; or zero
+	patience time.Duration // from then on
 	replied  []roster.Key
 	unsure   bool // a relay has replied to that question without being sure
 	overdue  bool // the search has used up its patience, so such replies count too
@@ -69,8 +73,13 @@ func (o *Outbox) searchForMarks() {
 func (o *Outbox) nextMarks() {
 	search, own := &o.marks, o.env.Identity.Name
 	search.question, search.askedAt, search.replied, search.found, search.unsure = nil, 0, nil, nil, false
+	search.patience = marksPatience
+	if since := (heldSince{}); record.Get(o.env.Store, heardOfMarks.Key(), &since) { // in an earlier run
+		search.patience -= min(o.env.Host.Clock().Wall.Sub(since.Time).Abs(), marksPatience)
+	}
 	if len(search.left) == 0 {
 		search.alarm.Stop()
+		heardOfMarks.Take(o.env.Store)
 		heldForMarks.Take(o.env.Store)
 		return
 	}
@@ -89,14 +98,13 @@ func (o *Outbox) askForMarks() {
 		return
 	}
 	timeout := 2*o.parts.Links.Budget().RetryTimeout() + time.Second
-	if search.askedAt = cmp.Or(search.askedAt, now); now > search.askedAt+marksPatience+timeout {
-		search.overdue = true
+	if search.askedAt = cmp.Or(search.askedAt, now); now > search.askedAt+search.patience+timeout {
 		if search.unsure || len(search.replied) > 0 { // whoever has replied may have marks for the rest
+			search.overdue = true
 			o.settleMarks(len(search.question.IDs))
-		} else {
-			o.settleMarks(len(search.left))
+			return
 		}
-		return
+		o.holdInSilence()
 	}
 	for _, p := range o.parts.Links.Ranked() {
 		if p.AtHome() && !slices.Contains(search.replied, p.Relay().Key) {
@@ -104,11 +112,25 @@ func (o *Outbox) askForMarks() {
 			p.Send(search.question)
 		}
 	}
-	o.env.After(&search.alarm, timeout+now-search.askedAt, o.askForMarks)
+	o.env.After(&search.alarm, timeout+min(now-search.askedAt, marksPatience), o.askForMarks)
+}
+
+// holdInSilence says why the mail waits. What holds up a roll call's goes, since a call for help matters more than a cancel.
+func (o *Outbox) holdInSilence() {
+	for _, m := range o.marks.left {
+		if s := m.stream; s.priority() == ahead {
+			o.settleMark(m, false)
+		} else if m.mayBeCancelled && s.has(m) && s.reason == "" {
+			o.explain(s, awaitsMarksReason)
+		}
+	}
 }
 
 // heldForMarks has the time, by the device's clock, at which mail for a camp first waited for the search.
 const heldForMarks rows.Rewind = 'm'
+
+// heardOfMarks has the time of the first reply to the open question, so that the wait for a second adds up over short runs.
+const heardOfMarks rows.Rewind = 'n'
 
 type heldSince struct{ time.Time }
 
@@ -141,6 +163,12 @@ func (o *Outbox) takeMarks(p *links.Path, f *wire.Reply) {
 			search.found = append(search.found, a.Ref.ID)
 		}
 	}
+	if !search.unsure && len(search.replied) == 0 { // the others get their time, however long the link was dead
+		search.askedAt = o.env.Now()
+	}
+	if o.env.Store.Get(heardOfMarks.Key()) == nil {
+		record.Put(o.env.Store, heardOfMarks.Key(), &heldSince{o.env.Host.Clock().Wall})
+	}
 	if search.overdue || !f.Unsure && !f.Partial {
 		search.replied = append(search.replied, p.Relay().Key)
 	} else {
@@ -156,18 +184,25 @@ func (o *Outbox) takeMarks(p *links.Path, f *wire.Reply) {
 func (o *Outbox) settleMarks(count int) {
 	settled, found := o.marks.left[:count], o.marks.found
 	o.marks.left = o.marks.left[count:]
+	heardOfMarks.Take(o.env.Store)
 	o.nextMarks()
 	for _, m := range settled {
-		if !m.mayBeCancelled || !m.stream.has(m) {
-			continue
-		}
-		m.mayBeCancelled = false
-		atRelays := m.stage > sealed || m.receipts != receipts{}
-		if !atRelays && slices.Contains(found, cancelMark(m.ref.ID)) {
-			o.cancel(m)
-		} else {
-			m.save(o.env.Store)
-		}
-		o.transmitter.proceed(m.stream)
+		o.settleMark(m, slices.Contains(found, cancelMark(m.ref.ID)))
 	}
+}
+
+func (o *Outbox) settleMark(m *message, marked bool) {
+	if !m.mayBeCancelled || !m.stream.has(m) {
+		return
+	}
+	m.mayBeCancelled = false
+	if m.stream.reason == awaitsMarksReason {
+		o.explain(m.stream, "")
+	}
+	if atRelays := m.stage > sealed || m.receipts != (receipts{}); marked && !atRelays {
+		o.cancel(m)
+	} else {
+		m.save(o.env.Store)
+	}
+	o.transmitter.proceed(m.stream)
 }

@@ -66,6 +66,7 @@ type inquiry struct {
 type inquired struct {
 	next    wire.KeyID
 	through uint64
+	waited  bool // for the third owner, so a later run need not give that all its time again
 }
 
 // ackAmong returns a key's ack of an id, or nil.
@@ -99,6 +100,7 @@ func (x *inquirer) settled(s *stream, next wire.KeyID) bool {
 		if s.inquired.next != next {
 			s.inquired = inquired{next: next}
 		}
+		s.inquiry.waitedInVain = s.inquired.waited
 		if x.prepare(s.inquiry) {
 			x.line = append(x.line, s.inquiry)
 			x.serveSoon()
@@ -156,7 +158,7 @@ func (x *inquirer) end(s *stream) {
 		x.closeQuestion(s.inquiry)
 		s.inquiry = nil
 	}
-	if s.inquired.through != 0 {
+	if s.inquired.through != 0 || s.inquired.waited {
 		s.inquired = inquired{}
 		s.save(x.env.Store)
 	}
@@ -298,6 +300,11 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 	if replies == 2 && slices.ContainsFunc(byOne, disputed) {
 		if q.deadline == 0 {
 			q.deadline = x.env.Now() + x.patienceFor(q)
+			if s := q.stream; s.inquiry == q && !s.inquired.waited {
+				s.inquired.waited = true
+				s.save(x.env.Store)
+				x.env.Store.Sync(func() {})
+			}
 		}
 		if x.env.Now() < q.deadline {
 			return false

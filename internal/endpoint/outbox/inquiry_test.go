@@ -61,6 +61,24 @@ func TestTwoOwnersThatDifferWaitForTheThirdOnlySoLong(t *testing.T) {
 	r.wantStates(queued)
 }
 
+func TestTheWaitForTheThirdOwnerEndsThoughEveryRunIsShorter(t *testing.T) {
+	r := start(t)
+	letters := r.saveMany(1)
+	r.enrol(2)
+	for range 4 {
+		ask := await[*wire.Ask](r, second)
+		r.reply(ask, 0, r.bilal.sign(wire.Acked, refOf(letters[0])))
+		r.reply(ask, 1)
+		for range thirdOwnerWait / second / 3 {
+			if r.Run(second); len(r.uploads()) > 0 {
+				return
+			}
+		}
+		r.crash()
+	}
+	t.Fatal("nothing is sealed for the new phone")
+}
+
 func TestOwnersThatHaveRepliedAreSeldomAskedAgainForTheThirdsSake(t *testing.T) {
 	r := start(t)
 	letters := r.saveMany(1)

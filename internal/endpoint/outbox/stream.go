@@ -79,6 +79,9 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 		c.Fixed(r.inquired.next[:])
 		c.Uint(&r.inquired.through)
 	}
+	if c.More() {
+		c.Flags(&r.inquired.waited)
+	}
 }
 
 // followsAcked reports whether a message comes straight after the newest that is acknowledged. An older one may still
