@@ -13,8 +13,3 @@ Independent tests of 4.0.0 left these. Those that were only read may be no bugs.
 | --- | --- |
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
-
-## A recovery passes over mail that its sender then sends again
-
-Seed 880083 of `TestUpgraded` fails at 83bbb6eb, in ordinary mail. A phone takes two texts, is backed up, and is replaced before its acks leave. The new phone's `recover` takes the later texts, and not those two.
-Their sender then sends them again. They come marked `late`, but not `may_repeat`, which the check requires there. The cause in the code has not been traced.

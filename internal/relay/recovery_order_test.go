@@ -259,3 +259,44 @@ func TestAFileThatCameAfterTwoRecoveriesIsNotCalledMissed(t *testing.T) {
 		t.Errorf("its sender shows the file as %v", file.State)
 	}
 }
+
+// takeUnacknowledged has a phone take a text whose ack reaches nobody, and stops that phone.
+func takeUnacknowledged(n *sim.Network, from, to *sim.Device) {
+	to.Kill()
+	m := from.Send(to, 100)
+	n.AwaitSaved(minute, m)
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if ack, is := f.(*wire.Acknowledge); is && ack.Answer.ToKey == to.Card.KeyID() {
+			ack.Answer.Sig, ack.Tags = wire.Signature{}, wire.Acknowledge{}.Tags
+		}
+		return 0
+	})
+	to.Start()
+	n.AwaitReceived(minute, m)
+	to.Kill()
+}
+
+// The owners have no ack, so only the backup shows that the lost phone had the text.
+func TestWhatARecoveryLeftOutIsMarkedWhenItsSenderSendsItAgain(t *testing.T) {
+	for later := range 2 {
+		t.Run(fmt.Sprint(later, " later texts"), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			takeUnacknowledged(n, from, to)
+			backup := to.Backup()
+			n.AwaitSaved(minute, sim.SendSome(from, to, later, 100)...)
+			from.Kill()
+			next := replaced(n, to)
+			next.Start()
+			if got, err := next.Recover(to, backup); got.Taken != later || err != nil {
+				t.Fatal(got, err)
+			}
+			next.Kill()
+			next.Start()
+			from.Start()
+			n.Await("the text to come again", 5*minute, func() bool { return len(next.Inbox) == later+1 })
+			if again := next.Endpoint.Inbox(0, 2)[later]; again.Late != (later > 0) || !again.MayRepeat {
+				t.Errorf("it is shown as %+v", again)
+			}
+		})
+	}
+}

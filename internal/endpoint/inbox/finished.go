@@ -20,3 +20,16 @@ func ReadFinished(store host.Store, former *card.Identity, awaited []*Awaited) f
 	}
 	return func(from string, id wire.ID) bool { return known[string(l.knownKey(from, id))] }
 }
+
+// NoteFinished keeps what a backup has shown of one message. Its sender never got the ack either, and may send it again.
+// It is then shown, since the user may not have seen it, and marked.
+func (in *Inbox) NoteFinished(from string, id wire.ID) {
+	in.ledger.noteClaimAnswer(from, id, wire.Acked)
+}
+
+func (in *Inbox) wasFinishedByFormer(l *wire.Letter) (finished bool) {
+	if l.Again {
+		_, finished = in.ledger.claimAnswer(l.From, l.ID)
+	}
+	return finished
+}

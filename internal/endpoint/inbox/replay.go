@@ -82,7 +82,7 @@ func (in *Inbox) lostStoreMayHave(h *held) bool {
 // that knows of no other has that word once they have answered its greeting. Until then it may be a copy that was put back by hand.
 func (in *Inbox) mayBeRepeat(h *held) bool {
 	switch history := in.history; {
-	case h.formerAcked, in.mayBeResentToItself(h):
+	case h.formerAcked, in.wasFinishedByFormer(h.letter), in.mayBeResentToItself(h):
 		return true
 	case in.countTakeovers(h).sure >= 2:
 		return false

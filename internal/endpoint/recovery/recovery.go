@@ -5,7 +5,7 @@
 // on two, and one alone may be a liar that replays what the former phone had. Whatever two owners hold, one of any two
 // has it, so no earlier letter can then be missing.
 //
-// Nothing is stored but the messages. A recovery that is cut short is simply run again.
+// Nothing is stored but the messages, and the ids of those that the backup had. A recovery that is cut short is simply run again.
 package recovery
 
 import (
@@ -129,11 +129,20 @@ func (r *Run) TakePage(p *links.Path, f *wire.Leftovers) {
 	for i := range r.listers {
 		if l := &r.listers[i]; l.asked == p && l.takePage(f) {
 			p.Account(f, links.Needed)
+			r.noteFinished(l.letters)
 			if l.last || r.secondFurthest() != before {
 				r.movedAt = r.env.Now()
 			}
 			r.advance()
 			return
+		}
+	}
+}
+
+func (r *Run) noteFinished(letters []*given) {
+	for _, g := range letters {
+		if r.finished(g.at.From, g.at.Ref.ID) {
+			r.inbox.NoteFinished(g.at.From, g.at.Ref.ID)
 		}
 	}
 }
