@@ -24,9 +24,10 @@ That rule is the signer's and not the reader's, or 4.0.0 would take a roster tha
 
 - The sketch downloaded in its `install` event. Browsers end an event after five minutes at most, and 6 MB take 27 at
   30 kbit/s. So the download runs outside any event, and the page asks how far it is each second, which keeps the worker alive.
+  A download that was slowed to take 400 s finished in Chromium and in Firefox, with no debugger attached.
 - A download resumes by file, so one that breaks in the program starts that again. Pieces would resume better, and compress worse. Not tried.
 - The highest number is in IndexedDB, written with `durability: "strict"`. The sketch kept it in a cache, which a power cut can leave unreadable.
-- Files are hashed when they arrive, and again at `/?install`. Hashing the program at every start would cost a copy of it in memory.
+- Files are hashed when they arrive, before a switch, and at `/?install`. Hashing the program at every start would cost a copy of it in memory.
 - The worker holds its own copy of the installer, so once it is installed, nothing unsigned from the site runs while the worker is honest.
 
 ## Which devices are web devices

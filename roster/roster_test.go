@@ -176,6 +176,7 @@ func TestFullestBundleFits(t *testing.T) {
 	}
 	r := n.draft(roster.MaxRecords*roster.Window - 1)
 	r.Network, r.ClockEpoch, r.Mirrors, r.Enrollers = name(), math.MaxUint64, urls(roster.MaxMirrors), nil
+	r.Web = roster.Web{Authority: urls(1)[0], Site: urls(1)[0]}
 
 	var chain []*roster.Record
 	root, signers := n.Root, n.Successors[:0]

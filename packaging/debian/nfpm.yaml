@@ -13,6 +13,8 @@ description: |-
   service units, alert rules and the files of the web app.
 depends:
   - adduser
+recommends:
+  - ca-certificates
 scripts:
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh

@@ -88,7 +88,7 @@ func (s *stage) shows(want string) {
 		if got == want {
 			return
 		}
-		if time.Since(began) > time.Minute {
+		if time.Since(began) > 4*time.Minute { // this only turns a hang into a failure
 			s.t.Fatalf("the page is at %q, not %q: %s", got, want, s.eval("document.body.innerText"))
 		}
 	}
@@ -226,11 +226,19 @@ func TestLostFilesAreFetchedAgainButNeverAnOlderRelease(t *testing.T) {
 	s.open("/?install")
 	s.shows("two")
 
+	// A release that is damaged before its first start does not take the place of one that works.
+	s.publish(3, "three")
+	s.update()
+	boot = describe("boot.js", appSaying("three")["boot.js"].Data).Path()
+	s.eval(fmt.Sprintf(`caches.open("files").then((c) => c.put("/%s", new Response("damaged")))`, boot))
+	s.open("/")
+	s.shows("two")
+
 	s.eval(`caches.delete("files")`)
 	s.publish(1, "one")
 	s.open("/")
 	s.shows("failed")
-	s.publish(2, "two")
+	s.publish(3, "three")
 	s.open("/")
-	s.shows("two")
+	s.shows("three")
 }

@@ -208,7 +208,10 @@ let serving;
 /** Makes the newest release the one that is served, and reports whether that is a change. No device may be running. */
 async function switchRelease() {
   const { running, newest } = await releases();
-  if (newest?.number === running?.number || !(await isWhole(newest))) return false;
+  if (!newest || newest.number === running?.number) return false;
+  // A power cut since the download may have damaged it, and there is no way back from a switch.
+  await dropDamaged(newest);
+  if (!(await isWhole(newest))) return false;
   serving = (await releases((held) => ({ ...held, running: held.newest }))).running;
   if (!download) await dropOthers(serving);
   return true;
