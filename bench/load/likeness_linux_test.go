@@ -20,7 +20,11 @@ func TestLightDevicesSendWhatRealOnesDo(t *testing.T) {
 	const texts = 5
 	real, light := newCensus(), newCensus()
 
-	n := dt.Start(t, 1)
+	// Real devices exchange keys once their link is idle, which a slow machine lets happen between the texts.
+	n := dt.New(t, 1)
+	n.RelayLayer = dt.DropAsks
+	n.StartRelays()
+	n.AwaitReady()
 	open := func(name string) *product.Device {
 		d := dt.Must(product.OpenWith(n.Folder(name), product.Options{}, seam.Seams{Layer: watching(real.note)}))
 		t.Cleanup(func() { d.Close() })
@@ -71,7 +75,7 @@ func (c *census) note(frame wire.Frame) {
 	e, size := entry{kind: fmt.Sprintf("%T", frame)}, len(wire.Append(nil, frame))
 	switch f := frame.(type) {
 	case *wire.Upload:
-		if f.Before != nil { // an owner was behind
+		if f.Before != nil || f.Letter.Form == wire.KeyAsk { // an owner was behind, or the link was idle
 			return
 		}
 		e.id = f.Letter.ID

@@ -14,4 +14,4 @@ It is not [the seized bridge's delay](a-seized-bridge-delays-word-of-delivery.md
 
 **Not tried.** No fix was built. The debt could be kept in bytes, or priced again when the rate rises.
 
-**Test.** `TestKnownARestoredSenderSoonPollsAfterAShortBreak` plays the seed. The faults have not been scripted.
+**Test.** `TestKnownADebtShrinksWhenTheLinkProvesQuick` in `endpoint/budget` scripts the cause. The test used to play the seed, which later changes moved off the bug.
