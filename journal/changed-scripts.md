@@ -298,3 +298,7 @@ Nobody else has checked these yet.
 - `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate` is gone with [the polling that it tested](bugs/hasty-burns-and-a-move-delay-a-gap.md). It handed over no mail, and two tests with real burns keep its limit.
 - The test of [a thin start](bugs/a-thin-start-earns-a-mark.md) now requires the stated limit, and no mark on later mail.
 - The simulation [is told which messages a recovery took](bugs/the-check-missed-a-recovered-message.md).
+
+## A new phone's gap for old mail
+
+`TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain` required no gap once a sender had written, which [hid a loss](bugs/an-old-backups-mail-passed-for-whole-and-in-order.md). Its successor requires exactly one, marked `unsure`.

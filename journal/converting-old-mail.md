@@ -48,7 +48,7 @@ The first run that restored old backups showed a replacement phone a file that i
 
 A later run gave a replacement phone a false gap for each sender whose old mail was set aside. An owner looks for an ack of that
 letter's id, and a message that is sent again has another. So the owner says that the mail is converted, and the phone goes by
-the rule of 2.1.0: no gap if that key has written to it.
+the rule of 2.1.0: no gap if that key has written to it. That [hid a loss](bugs/an-old-backups-mail-passed-for-whole-and-in-order.md), and is gone.
 
 ## Costs
 

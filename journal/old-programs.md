@@ -36,7 +36,7 @@ An old ack told a restored or new phone that its lost store had taken an old let
 
 Now a phone hides what its own store has taken, and marks every other old message `may_repeat`. We first meant to mark them only at a phone that knows of a restore. But a folder
 that is put back by hand knows nothing, and only an old ack had told it. So no converted store can prove that a message is new.
-Old letters go by their dates. From the first that does not follow the one before, they are marked `order_unknown`, or `late` if their sender's cards show it.
+Old letters go by their dates. From the first that does not follow the one before, they are marked `order_unknown`, or `late` if their sender's cards show it. So is [all old mail that is sent again](bugs/an-old-backups-mail-passed-for-whole-and-in-order.md).
 
 A letter whose predecessor a lost copy took had been freed by the old ack. Without that it waited for all three owners, and so for ever beside a dead relay. It now waits as long as for any earlier mail.
 

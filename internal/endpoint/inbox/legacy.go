@@ -26,8 +26,6 @@ type Legacy interface {
 	ClaimedAs(l *wire.Letter, from *card.Card) wire.ID
 	// OldID returns the id that a message had before it was sealed anew, if it was.
 	OldID(m *rows.Message) (id proof.MessageID, resent bool)
-	// HasHeardFrom reports whether this phone has had old mail, in either form, from the key that starts so.
-	HasHeardFrom(from string, keyStart [8]byte) bool
 	// Knows reports whether an earlier release took the message that a claim names.
 	Knows(from string, id wire.ID) bool
 }

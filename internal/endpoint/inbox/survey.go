@@ -281,19 +281,19 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 			break
 		}
 		p.after = item.From
-		switch {
-		case !s.stranded:
+		if s.stranded {
+			s.takeStranded(p, strandedMail{item.From, item.Key})
+		} else {
 			in.believe(item.Answer)
 			s.lookBehind(item.Answer)
-		case !item.Converted || in.legacy == nil || !in.legacy.HasHeardFrom(item.From, item.Key):
-			s.takeStranded(p, strandedMail{item.From, item.Key})
 		}
 	}
 	s.save()
 	s.next()
 }
 
-// takeStranded reports a key's stranded mail once, on the word of two owners.
+// takeStranded reports a key's stranded mail once, on the word of two owners. They can't tell whether mail of 2.1.0 or earlier has been
+// sent again, and neither can the device: what has come may be from a backup that lacks the rest.
 func (s *survey) takeStranded(lister *page, mail strandedMail) {
 	store, key := s.in.env.Store, append(rows.NamePrefix(rows.SurveyTable, mail.from), mail.key[:]...)
 	switch {

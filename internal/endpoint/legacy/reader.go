@@ -167,9 +167,6 @@ func (f *former) claimIDs(l *wire.Letter, sender roster.Key, blob wire.Blob) []w
 // Take decides on a letter for which AskAbout gave ids, in its turn and once the owners have replied. It gives the
 // message its old id.
 func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
-	if heard := heardKey(sender.Name, [8]byte(sender.Key[:])); r.env.Store.Get(heard) == nil {
-		r.env.Store.Put(heard, []byte{1})
-	}
 	m.MayRepeat = true
 	if l.Form == wire.Converted {
 		return r.takeConverted(l, sender, m, ev)
@@ -183,6 +180,7 @@ func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inb
 	if r.IsRepeat(l, sender, m, ev) {
 		return inbox.Hide, nil
 	}
+	m.OrderUnknown = true // its sender may be a backup, whose lost store's later mail has been shown
 	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
 	r.dropPartsOf(sender.Key, written)
 	return inbox.Show, []wire.ID{fingerprintOf(sender.Key, written)}
@@ -333,25 +331,6 @@ func (r *Reader) countOf(from string, segment wire.ID) int {
 		return row.count
 	}
 	return 0
-}
-
-func heardKey(from string, keyStart [8]byte) []byte {
-	return append(rows.NamePrefix(heardTable, from), keyStart[:]...)
-}
-
-// HasHeardFrom shows that a sender has turned to this phone, and so sent again what its predecessor left untaken.
-func (r *Reader) HasHeardFrom(from string, keyStart [8]byte) bool {
-	heard := r.env.Store.Get(heardKey(from, keyStart)) != nil
-	if heard {
-		return true
-	}
-	r.env.Store.Scan([]byte{inSegmentTable}, nil, func(_, value []byte) bool {
-		var row inSegmentRow
-		record.Read(value, &row)
-		heard = row.from == from && [8]byte(row.fromKey[:]) == keyStart
-		return !heard
-	})
-	return heard
 }
 
 // Knows reports whether an id is that of a place which was taken before the upgrade. An old claim bears such an

@@ -159,14 +159,6 @@ func TestAReplacementIsShownAllButWhatItsPredecessorTookSinceTheUpgrade(t *testi
 	p.expectShown(0, "its file never came", "never taken")
 }
 
-func TestASenderWasHeardFromIfItsMailCameBeforeTheUpgrade(t *testing.T) {
-	p := newPhone(t)
-	p.tookBefore(p.segment(bare, old.Header{}), 1, 0)
-	if !p.HasHeardFrom("bilal", [8]byte(p.sender.Key[:])) || p.HasHeardFrom("bilal", [8]byte{1}) {
-		t.Error("it does not go by the sender's key")
-	}
-}
-
 func TestNewMailIsNoneOfTheReadersBusiness(t *testing.T) {
 	p := newPhone(t)
 	if ids := p.AskAbout(&wire.Letter{Form: wire.Boxed}, p.sender, &rows.Message{Body: []byte("new")}); ids != nil {

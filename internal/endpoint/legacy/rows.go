@@ -23,7 +23,6 @@ const (
 // This package's own tables. Releases 3.0.0 and 4.0.0 also used the numbers between them.
 const (
 	stalledTable = rows.LegacyTables + 2 // a message's first segment and its id, while some of its parts are missing
-	heardTable   = rows.LegacyTables + 4 // sender, and the start of a key whose old mail has come since the conversion
 	chainTable   = rows.LegacyTables + 5 // sender of converted letters
 )
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -117,5 +118,48 @@ func TestRelease4IsToldThatARelayHasNoOldAcks(t *testing.T) {
 		}) {
 			t.Errorf("a question about %x gets %v", c.ids, phone.Heard)
 		}
+	}
+}
+
+// forkedByABackup has a sender whose backup has one text undelivered. Its lost store saw that delivered, and had another saved.
+func forkedByABackup(t *testing.T) (n *Network, writer, reader *Device) {
+	n, _, _ = Script(t, Config{Cells: 1})
+	writer, reader = n.outsider("writer", 1), n.outsider("reader", 1)
+	order := newOldSegment(writer, reader, uint64(n.Time().Unix()-9000), nil)
+	order.add()
+	correction := newOldSegment(writer, reader, order.header.Index+60, order)
+	correction.add()
+	writer.convert(order.putInOutbox)
+	order.acked = 1
+	for _, owner := range reader.Home() {
+		owner.convertFrom([]*oldSegment{order, correction})
+	}
+	AwaitSettled(n)
+	return n, writer, reader
+}
+
+// All old mail is marked as a possible repeat, so that mark does not tell a reader which of two texts is the newer.
+func TestOldMailThatABackupSendsBehindLaterMailIsMarkedForItsPlace(t *testing.T) {
+	n, writer, reader := forkedByABackup(t)
+	inbox := func() []report.Incoming { return reader.Endpoint.Inbox(0, math.MaxInt) }
+	reader.convert(func(*world.Store) {})
+	reader.Start()
+	n.Await("the correction", 2*minute, func() bool { return len(inbox()) == 1 })
+	writer.Start()
+	n.Await("the order", 2*minute, func() bool { return len(inbox()) == 2 })
+	if order := inbox()[1]; !order.Late && !order.OrderUnknown {
+		t.Errorf("behind its correction, the order is %+v", order)
+	}
+}
+
+func TestAReplacementIsWarnedOfOldMailThatItsSendersBackupLacks(t *testing.T) {
+	n, writer, _ := forkedByABackup(t)
+	next := n.outsider("reader", 2)
+	writer.Start()
+	n.Run(minute)
+	next.Start()
+	n.Run(2 * minute)
+	if inbox := next.Endpoint.Inbox(0, math.MaxInt); len(inbox) != 1 || len(next.Gaps()) != 1 {
+		t.Errorf("it has %d of the two texts, and the gaps %v", len(inbox), next.Gaps())
 	}
 }

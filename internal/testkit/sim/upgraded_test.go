@@ -111,8 +111,9 @@ func TestOldMailDoesNotWaitForGoodForALetterThatDoesNotOpen(t *testing.T) {
 	n.Await("all the letters that open", 2*timers.LongestHold, func() bool { return len(p.reader.Endpoint.Inbox(0, math.MaxInt)) == want })
 }
 
-func TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain(t *testing.T) {
-	for sendsAgain, gaps := range map[bool]int{true: 0, false: 1} {
+// Nothing shows whether a sender has sent all of it again.
+func TestAReplacementIsWarnedOnceOfItsPredecessorsOldMail(t *testing.T) {
+	for _, sendsAgain := range []bool{true, false} {
 		n, _, _ := Script(t, Config{Cells: 1})
 		p := newOldPair(n, noFork)
 		p.convert(sendsAgain)
@@ -123,7 +124,7 @@ func TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain(t *testing.T) {
 		n.outsider("writer", 2)
 		next.Kill()
 		next.Start()
-		if n.Run(minute); len(next.Gaps()) != gaps {
+		if n.Run(minute); len(next.Gaps()) != 1 || !next.Gaps()[0].Unsure {
 			t.Errorf("it has %d messages, and the gaps %v", len(next.Endpoint.Inbox(0, math.MaxInt)), next.Gaps())
 		}
 	}
