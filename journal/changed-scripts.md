@@ -297,6 +297,7 @@ Nobody else has checked these yet.
 - `TestASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace` has [a link that really is thin](bugs/a-liar-trickles-an-unsaved-body.md). The expected failure of that name only spaced its chunks out.
 - `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate` is gone with [the polling that it tested](bugs/hasty-burns-and-a-move-delay-a-gap.md). It handed over no mail, and two tests with real burns keep its limit.
 - The test of [a thin start](bugs/a-thin-start-earns-a-mark.md) now requires the stated limit, and no mark on later mail.
+- The simulation's `fillsUnprovenGap` takes `order_unknown` in place of `late`, but only on a message that no relay timed.
 - The simulation [is told which messages a recovery took](bugs/the-check-missed-a-recovered-message.md).
 
 ## A new phone's gap for old mail

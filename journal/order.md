@@ -40,7 +40,7 @@ And a sender that knows of no break times its offline mail afterwards, by its cl
 The model used to excuse any run with offline mail, and now only those that have such a copy or such a time. Its other excuse, `lateNeedlessly`, is for a model that has dates and no times of writing. The model of places has those, and lacks the excuse.
 
 **A late repeat inside a gap** (T7, `fillsUnprovenGap`). A restored phone is brought an old letter, and no relay that runs has an ack of it. In one run its lost store took the message, and the ack is on relays that are burned or down.
-In the other no store ever took it, and those relays never come back. To drop it, or to wait, loses saved mail in the second run. So it is shown, marked.
+In the other no store ever took it, and those relays never come back. To drop it, or to wait, loses saved mail in the second run. So it is shown, marked `late` or, if no relay timed it, `order_unknown` (`Harsh` 69800598).
 
 Two reports about release 3.0.0 end only with its upgrade. Its letters carry no `--id`, so a standby's repeat looks like a second message. And a restored phone that still runs it reports no gap for refused mail.
 

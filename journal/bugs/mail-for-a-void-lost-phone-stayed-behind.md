@@ -11,6 +11,15 @@ one doubted it for ten minutes (6610049). Adoption signs such a key only a card 
 
 **Cost.** None.
 
-**Left.** Until the key is adopted or ended, its mail is still nobody's. A phone that has already asked finds the gap at its next start, or within an hour.
-
 **Test.** `TestMailForALostPhoneWithAVoidCardIsReported`. Both seeds pass at their commits with the same change.
+
+## The old relays were destroyed before the adoption
+
+That fix left the mail nobody's until the key was adopted. In `Harsh` 69701255 at 3e734962 the cell was replaced first. Its relays handed nothing on, were called safe to destroy, and were destroyed.
+So saved mail that the lost phone's backup could have opened was lost, with no gap. The manual says that it moves with its mailbox.
+
+**Fix.** The void card is evidence enough, since any relay can check it and no sender can make one up. Such a mailbox is that of any lost phone at once.
+
+**Cost.** Mail that was sent to a thief's key, under a disowned enroller's card, now moves too, and can give the true phone an `unsure` gap.
+
+**Test.** `TestMailForALostPhoneWithAVoidCardOutlivesItsOwners`, which also requires that the verdict does not wait for the adoption.

@@ -15,3 +15,11 @@ cannot share the first one's wait since it does not open. But a letter is refuse
 **Cost.** A thief of a sender's key who also has two owners kept silent can add one wait of 55 s.
 
 **Test.** `TestWaitsForSilentOwnersTakeNothingOffTheWaitForANewSealing`.
+
+## Two more ways to shorten that wait
+
+In `Fickle` 69001115 at 64983c4b the wait ended after 54.6 s. A stopwatch stores each second before it spends it, and a break of the link had it read back, rounded up. Many short links could so have made the wait far shorter.
+A letter that is let go in this wait now stores the exact time (`putDown`; `TestALinkThatBreaksDoesNotShortenTheWaitForANewSealing`). To do so for every wait broke `TestRunsThatEndBeforeTheRepliesAddUpToo`, which needs the rounding.
+
+My first guess at that seed was wrong, but showed a fault of its own: a refusal that the owners' old lists do not name is no progress, so the stopwatch ran on from an earlier wait.
+The first refusal in a queue now starts it again (`TestTheWaitForANewSealingBeginsWithTheRefusal`). Later ones do not, or a thief could do so for ever.

@@ -55,6 +55,7 @@ type queue struct {
 	listedTo   map[roster.Key]wire.Ref  // likewise
 	// remembered says that some of the name's mail has been taken since the queue began.
 	remembered bool
+	hasRefused bool // likewise, that a letter which does not open has been refused
 }
 
 // A held is a letter that its sender has signed, and that has no answer yet.
@@ -215,6 +216,9 @@ func (in *Inbox) review(q *queue) {
 			h := q.letters[at]
 			h.ways = slices.DeleteFunc(h.ways, func(c carrier) bool { return c.Closed() })
 			if len(h.ways) == 0 {
+				if h.state == awaitsSealing && q.stuck != nil { // its sender is owed the whole wait, however often the link breaks
+					q.stuck.putDown()
+				}
 				q.listAfresh()
 				waits = waits || in.mayHoldNews(h)
 			} else if !in.advance(q, h) {

@@ -57,6 +57,13 @@ func (w *stopwatch) store(spent time.Duration) {
 	record.Put(w.env.Store, w.key, &storedWait{spent, w.waiter})
 }
 
+// putDown gives back what tick has stored ahead, for a wait that is let go in good order. Even the shortest counts for one look.
+func (w *stopwatch) putDown() {
+	if spent := max(w.spent, w.loaded+timers.HoldLook); w.stored > spent {
+		w.store(spent)
+	}
+}
+
 // credit takes some time off.
 func (w *stopwatch) credit(d time.Duration) {
 	w.spent = max(w.spent-d, 0)

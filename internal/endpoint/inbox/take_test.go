@@ -124,6 +124,42 @@ func TestWaitsForSilentOwnersTakeNothingOffTheWaitForANewSealing(t *testing.T) {
 	r.has("one", "two", "three")
 }
 
+// The owners' lists are older than the first two letters, so those are no progress for the last, which waits for earlier mail.
+func TestTheWaitForANewSealingBeginsWithTheRefusal(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	listed := bilal.writes("listed")
+	one := bilal.writes("one")
+	spoilt := bilal.spoils(one)
+	two := bilal.writes("two", after(spoilt))
+	r.a.says(bilal.writes("new", broken))
+	for end := r.Now() + 30*second; r.Now() < end; r.wait(100 * milli) {
+		for _, o := range r.owners() {
+			o.replies(wire.Reply{Earlier: []wire.Ref{refOf(listed)}})
+		}
+	}
+	r.a.says(spoilt, two)
+	r.wait(timers.LongestHold-5*second, r.owners()...)
+	r.Expect(r.a.answers(one.Letter.ID) != nil, "it was not refused")
+	r.Expect(r.a.answers(two.Letter.ID) == nil, "the letter behind it has not waited")
+}
+
+func TestALinkThatBreaksDoesNotShortenTheWaitForANewSealing(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	spoilt := bilal.spoils(bilal.writes("one"))
+	two := bilal.writes("two", after(spoilt))
+	r.a.says(spoilt)
+	for began := r.Now(); r.Now() < began+timers.LongestHold-5*second; {
+		way := &Carrier{Reply: func(wire.Frame) {}}
+		r.do(func() { r.in.Received(way, two) })
+		r.wait(1300 * milli)
+		way.Close()
+		r.wait(300 * milli)
+	}
+	r.has()
+}
+
 func TestALetterOfAnUnknownFormWaits(t *testing.T) {
 	r := start(t)
 	bilal := r.writer("bilal")

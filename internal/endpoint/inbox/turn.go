@@ -186,6 +186,10 @@ func (in *Inbox) refuse(q *queue, h *held) {
 	in.env.Log.Warn("a letter does not open", "from", q.name)
 	in.ledger.refuse(q.name, h.ref, in.serials.noted)
 	in.noteAnswered(q, h)
+	if q.stuck != nil && !q.hasRefused { // the wait for a new sealing begins now, but a thief may not begin it again and again
+		q.stuck.reset()
+	}
+	q.hasRefused = true
 	if !q.hasOpened(h.ref) {
 		// A sound letter may bear the same id. Only those that will be shown must learn of it before their turn.
 		q.listAfreshFor(func(other *held) bool { return other.contents != falseSeal })

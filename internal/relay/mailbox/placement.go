@@ -113,9 +113,9 @@ func (m *Mailbox) locate() {
 	v := m.store.cards.View(m.address.Name)
 	m.revoked, m.gone = v.Excludes(m.address.Key), v.Gone(m.address.Key)
 	if m.revoked && !m.gone {
-		// The card that gave a lost phone its name may be void. One that adoption has signed for its mail shows that there was one.
-		proof := m.store.cards.Bearing(m.address.Name, m.address.Key)
-		m.gone = proof != nil && proof.Serial == 0
+		// The card that gave a lost phone its name may be void. It still shows that there was such a phone, and its mail must move
+		// with the mailbox, since adoption may come only once these relays are destroyed.
+		m.gone = m.store.cards.Bearing(m.address.Name, m.address.Key) != nil
 	}
 	if v.Holds(m.address.Key) || m.gone {
 		m.doubts = 0
