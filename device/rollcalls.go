@@ -26,11 +26,12 @@ type (
 	Question = rollcall.Question
 	// RollCall has an ID, a Caller, the question's Text, perhaps a Team, when it Started and is ValidUntil, and the Clock
 	// that those are a TimeBy; its Phase, any ClosingText, how many were Asked, any Hindrance to its answers, and whether it is PutAway.
+	// Its Alerts grow with each question, reminder and closing text that comes, or at the caller with each call for help.
 	//
 	// One that is Mine has Counts by PersonState, and how many more are Unknown because it was Recovered from its answers,
 	// perhaps with its TextCut, or Unconfirmed because none of them has its caller's signature. It says if LateHelp was asked
 	// for after its close, and if it is Uncounted: a lost store may have asked more people. Members who have joined
-	// its Team since are NotAsked, until RemindTeam.
+	// its Team since are NotAsked, until a reminder.
 	//
 	// Any other has its caller's
 	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
@@ -280,8 +281,9 @@ type Reminder struct {
 	Key  string // if it is not empty, a repeated call sends nothing new
 }
 
-// Remind asks again those who have not answered. It also asks any of some names that have no row, which
-// is how a table that was Recovered gets its Unknown people back. If it has been closed meanwhile, they are told that.
+// Remind asks again those who have not answered, and those who are NotAsked unless their team's list is in doubt. It
+// also asks any of some names that have no row, which is how a table that was Recovered gets its Unknown people back.
+// If it has been closed meanwhile, they are told that.
 func (r RollCalls) Remind(ctx context.Context, id string, names ...string) (RollCall, error) {
 	return r.RemindWith(ctx, id, Reminder{To: names})
 }
@@ -296,6 +298,10 @@ func (r RollCalls) RemindTeam(ctx context.Context, id, team string) (RollCall, e
 
 // RemindWith is Remind with all that a Reminder may have.
 func (r RollCalls) RemindWith(ctx context.Context, id string, m Reminder) (RollCall, error) {
+	var joined string // the roll call's own team, if that has newcomers
+	if call, _ := r.Find(id); len(call.NotAsked) > 0 {
+		joined = call.Team
+	}
 	remind := func() (err error) {
 		var members []string
 		if m.Team != "" {
@@ -304,14 +310,20 @@ func (r RollCalls) RemindWith(ctx context.Context, id string, m Reminder) (RollC
 		if err != nil {
 			return err
 		}
+		if joined != "" { // a list that is in doubt must not keep the reminder from the others
+			if _, all, err := r.d.core.Teams().Audience(joined); err == nil {
+				members = append(members, all...)
+			}
+		}
 		return r.d.rollCalls.RemindOf(id, m.Text, slices.Concat(m.To, members))
 	}
 	content := fmt.Sprintln(slices.Sorted(slices.Values(m.To)), m.Team, m.Text)
 	once := func() error { return r.d.rollCalls.Once(id, m.Key, content, remind) }
-	if m.Team == "" {
+	team := cmp.Or(m.Team, joined)
+	if team == "" {
 		return changeInTurn(ctx, r.d, nil, r.then(id, once))
 	}
-	if err := r.withTeam(ctx, m.Team, once); err != nil {
+	if err := r.withTeam(ctx, team, once); err != nil {
 		return RollCall{}, err
 	}
 	return r.Find(id)

@@ -22,3 +22,18 @@ func TestAStandDownAtATerminalAsksWhileSomeoneNeedsHelp(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandDownAtATerminalAsksIfAnswersMayWaitAtTheRelays(t *testing.T) {
+	t.Parallel()
+	r := newRehearsal(t, installation{programs(t), "../packaging/debian/driftwood-relay.service", "../packaging/debian/relay.env"})
+	r.runbooks["all but the end"], _, _ = strings.Cut(r.runbooks["Evacuation"], "**5.")
+	r.play("Day one")
+	r.play("all but the end")
+	r.switchOff["bilal"]()
+	r.on("chen", `driftwood rollcall answer "$(head -c 16 asked.txt)" help`)
+
+	screen, err := r.typeIn(t.Context(), r.localise("bilal", `driftwood rollcall close "$(cat flood.id)" "Stand down"`), "n")()
+	if !strings.Contains(screen, "2 safe") || !strings.Contains(screen, "There may be newer answers") || err == nil {
+		t.Errorf("the command ends with %v:\n%s", err, screen)
+	}
+}

@@ -22,7 +22,8 @@ type RollCall struct {
 	ClosingText         string
 	Asked               int64
 	Mine                bool
-	PutAway             bool // it has ended, and the user has dealt with its calls for help so far
+	PutAway             bool  // it has ended, and the user has dealt with its calls for help so far
+	Alerts              int64 // grows with each question, reminder and closing text that comes, or at the caller with each call for help
 
 	// If it is Mine, how many people are in each state, and how many have no row.
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
@@ -57,7 +58,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked,
 		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: delivery,
 		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
-		PutAway: r.PutAway, NotAsked: strings.Join(r.NotAsked, " "),
+		PutAway: r.PutAway, Alerts: int64(r.Alerts), NotAsked: strings.Join(r.NotAsked, " "),
 	}, nil
 }
 

@@ -26,7 +26,7 @@ type rollCallCommand struct {
 	List   rollCallList   `cmd:"" help:"Print the roll calls that you started, and those that you were asked in."`
 	Answer rollCallAnswer `cmd:"" help:"Tell the caller alone that you are safe, or need help."`
 	Show   rollCallShow   `cmd:"" help:"Print a row for each person, with those who need help first."`
-	Remind rollCallRemind `cmd:"" help:"Ask again those who have not answered."`
+	Remind rollCallRemind `cmd:"" help:"Ask again those who have not answered, and anyone who has joined its team."`
 	Close  rollCallClose  `cmd:"" help:"Tell everyone that the roll call is over."`
 	Delete rollCallDelete `cmd:"" help:"Erase a roll call and its table from this device."`
 }
@@ -261,14 +261,19 @@ func (c *rollCallRemind) Run(ctx context.Context) error {
 		return err
 	}
 	err = c.change(ctx, "the reminder", c.namedRollCall.path()+"/remind", body, shownRollCall)
-	return c.reportUntold(c.reportStuck(ctx, "question", more.To, err))
+	err = c.reportUntold(c.reportStuck(ctx, "question", more.To, err))
+	if left := c.stored.NotAsked; err == nil && len(left) > 0 {
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("the reminder is stored, but these members were not asked: %s. Remind with --team %s, which says why if it cannot ask them",
+			text.Safe(strings.Join(left, ", ")), text.Safe(c.stored.Team)))
+	}
+	return err
 }
 
 type rollCallClose struct {
 	rollCallChange
 	namedRollCall
 	Text []string `arg:"" optional:"" help:"What everyone should know, in quotes."`
-	Yes  bool     `help:"Do not ask, even at a terminal while someone needs help or has not been reached."`
+	Yes  bool     `help:"Do not ask, even at a terminal while someone needs help or has not been reached, or answers may be missing."`
 }
 
 func (rollCallClose) Help() string {
@@ -286,25 +291,36 @@ func (c *rollCallClose) Run(ctx context.Context) error {
 		}
 	}
 	err = c.change(ctx, "the end of the roll call", c.namedRollCall.path()+"/close", body, shownRollCall)
+	if n := c.stored.Counts; n != nil && n.Help > 0 { // a call may have waited at the relays until this command connected
+		cli.Remarkf("Still in need of HELP: %d. 'driftwood rollcall show %s' lists them.", n.Help, c.stored.ID)
+	}
 	return c.reportUntold(c.reportStuck(ctx, "stand-down", nil, err))
 }
 
-// confirm asks before a close that leaves anyone behind, and again if someone has called for help meanwhile.
+// confirm asks before a close that leaves anyone behind or goes by an old table, and again if someone has called for help meanwhile.
 func (c *rollCallClose) confirm(ctx context.Context) error {
 	for accepted := -1; ; {
 		r, err := callOnce[localapi.RollCall](ctx, &c.folder, http.MethodGet, c.namedRollCall.path(), nil)
 		if err != nil || !r.Mine || r.State == "closed" {
 			return err
 		}
+		status, err := callOnce[localapi.Status](ctx, &c.folder, http.MethodGet, "/v1/status", nil)
+		if err != nil {
+			return err
+		}
+		behind := whyBehind(status)
 		unreached := r.Counts.NotReached + r.Counts.Revoked + r.Counts.Unknown + len(r.NotAsked)
-		if r.Counts.Help <= accepted || (r.Counts.Help+unreached == 0 && !r.Uncounted) {
+		if r.Alerts == accepted || (r.Counts.Help+unreached == 0 && !r.Uncounted && behind == "") {
 			return nil
 		}
 		cli.Remarkf("%s", shownRollCall(r))
+		if behind != "" {
+			cli.Remarkf("There may be newer answers: %s.", behind)
+		}
 		if err := cli.Confirm(fmt.Sprintf("Need help: %d. Not reached: %d. Tell everyone that it is over all the same?", r.Counts.Help, unreached)); err != nil {
 			return err
 		}
-		accepted = r.Counts.Help
+		accepted = r.Alerts
 	}
 }
 

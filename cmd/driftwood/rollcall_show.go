@@ -94,7 +94,7 @@ func shownRollCall(r localapi.RollCall) string {
 			shown += "\n    nobody counts as safe, since newer answers cannot reach this device: " + keptAway[r.Hindrance]
 		}
 		if len(r.NotAsked) > 0 {
-			shown += fmt.Sprintf("\n    %d of the team were NOT ASKED. To ask them, give 'driftwood rollcall remind' --team %s", len(r.NotAsked), text.Safe(r.Team))
+			shown += fmt.Sprintf("\n    %d of the team were NOT ASKED. 'driftwood rollcall remind' asks them", len(r.NotAsked))
 		}
 		if r.LateHelp {
 			shown += "\n    someone has called for HELP since it was closed"

@@ -96,7 +96,7 @@ func TestEachPartOfARollCallNamesItAndANewMemberIsMissed(t *testing.T) {
 
 	desk.run(0, "team", "set", "north", "amina", "chen")
 	expect(t, desk.run(0, "rollcall", "show", id, "--json").column("state"), "not_reached safe")
-	contains(t, desk.run(0, "rollcall", "remind", id).out, "1 of the team were NOT ASKED")
+	contains(t, desk.run(0, "rollcall", "list").out, "1 of the team were NOT ASKED")
 
 	desk.run(0, "rollcall", "close", id, "All clear", "--wait", "delivered")
 	read := amina.run(0, "read", "desk").out
@@ -156,4 +156,38 @@ func TestATableSaysSoIfItsDeviceTakesNoAnswers(t *testing.T) {
 	expect(t, whyBehind(localapi.Status{Connected: relays}), "")
 	contains(t, whyBehind(localapi.Status{Connected: relays, RoomWanted: 1}), "disk is full")
 	contains(t, whyBehind(localapi.Status{Connected: relays, Copied: true}), "a copy")
+}
+
+func TestAPlainReminderAsksWhoeverHasJoinedTheTeam(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk, standby := user{t, n.Folder("desk")}, user{t, t.TempDir()}
+	n.Absent("amina")
+	n.Absent("bilal")
+	n.Absent("chen")
+	desk.run(0, "team", "set", "north", "amina")
+	id := strings.TrimSpace(desk.run(0, "rollcall", "start", "--team", "north", "Are you safe?").out)
+	desk.run(0, "team", "add", "north", "bilal")
+	desk.run(0, "rollcall", "remind", id)
+	expect(t, desk.run(0, "rollcall", "show", id, "--json").column("name"), "amina bilal")
+	if shown := desk.run(0, "rollcall", "list").out; strings.Contains(shown, "NOT ASKED") {
+		t.Errorf("bilal was not asked: %s", shown)
+	}
+
+	// A restored device's list may be old, so it asks nobody new, and says so.
+	backup := filepath.Join(t.TempDir(), "backup")
+	desk.run(0, "team", "add", "north", "chen")
+	desk.run(0, "backup", "--out", backup)
+	standby.run(0, "restore", backup)
+	contains(t, standby.run(4, "rollcall", "remind", id).remarks, "were not asked: chen")
+}
+
+func TestAStandDownTellsOfACallForHelpThatWaitedAtTheRelays(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk, amina := user{t, n.Folder("desk")}, user{t, n.Folder("amina")}
+	amina.start("run").await("running")
+	id := strings.TrimSpace(desk.run(0, "rollcall", "start", "--to-file", file(t, []byte("amina")), "Are you safe?", "--wait", "delivered").out)
+	amina.run(0, "rollcall", "answer", id, "help")
+	contains(t, desk.run(0, "rollcall", "close", id, "Stand down", "--wait", "delivered").remarks, "need of HELP: 1")
 }

@@ -69,8 +69,15 @@ func TestALockedPageAlertsToo(t *testing.T) {
 	answer(t, bilal, id, device.Help, "")
 	p.alerted(1, "Someone has called for help")
 	p.shows("#locked", "Someone has called for help")
-	ask(t, bilal, device.Question{Text: "Flood"})
+	answer(t, bilal, id, device.Help, "The roof is on fire too")
+	p.alerted(2, "Someone has called for help")
+	id = ask(t, bilal, device.Question{Text: "Flood"})
 	p.alerted(1, "A roll call waits")
+	dt.Must(bilal.RollCalls().Remind(dt.Context(t), id))
+	p.alerted(2, "A roll call waits")
+	end(t, bilal, id, "Do not go back")
+	p.alerted(1, "A roll call is over")
+	p.shows("#locked", "A roll call is over")
 }
 
 // silence is a WAV file that is too long for a browser to read ahead to its end.

@@ -1,9 +1,6 @@
 package chat_test
 
 import (
-	"context"
-	"net"
-	"sync/atomic"
 	"testing"
 
 	"tideline.example/driftwood/device"
@@ -41,18 +38,7 @@ func TestProtectionIsUnknownWhileNoRelayAnswers(t *testing.T) {
 func TestProtectionIsUnknownAsSoonAsTheLinkIsDownAndCheckedWhenItIsBack(t *testing.T) {
 	t.Parallel()
 	n := dt.Start(t, 1)
-	var isDown atomic.Bool
-	online, cut := context.WithCancel(t.Context())
-	amina := dt.Open(t, n.Folder("amina"), device.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if isDown.Load() {
-			return nil, net.ErrClosed
-		}
-		link, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err == nil && online.Err() == nil {
-			context.AfterFunc(online, func() { link.Close() })
-		}
-		return link, err
-	}})
+	amina, link := openOnCable(t, n, "amina")
 	p := open(t, amina, phone)
 	p.talkTo("bilal")
 	p.run(`performance.now = () => 1`) // so that no check comes by the clock
@@ -60,11 +46,9 @@ func TestProtectionIsUnknownAsSoonAsTheLinkIsDownAndCheckedWhenItIsBack(t *testi
 		p.shows("#peer", "Protected when you send")
 		p.until(`performance.getEntriesByType("resource").some(({name}) => name.endsWith("/check"))`)
 	})
-	isDown.Store(true)
-	cut()
+	link.unplug()
 	p.shows("#peer", "protection unknown")
-	isDown.Store(false)
-	amina.NetworkChanged()
+	link.plugIn()
 	p.shows(".notice", "bilal has a new key")
 }
 

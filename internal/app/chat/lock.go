@@ -82,11 +82,16 @@ func (l *lock) unlock(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// waiting tells even a locked page how many answers its user owes, and how many people wait for her help.
+// waiting tells even a locked page how many answers its user owes, how many people wait for her help, and how many
+// closing texts she has. The alerts grow with any news of those, even if they stay the same, as when one call for help follows another's end.
 func (l *lock) waiting(w http.ResponseWriter, _ *http.Request) {
 	calls, _ := l.device.RollCalls().List()
-	var owed, help int
+	var owed, help, ended, alerts int
 	for _, c := range calls {
+		alerts += c.Alerts
+		if !c.Mine && c.ClosingText != "" {
+			ended++
+		}
 		if c.Owed {
 			owed++
 		}
@@ -95,7 +100,7 @@ func (l *lock) waiting(w http.ResponseWriter, _ *http.Request) {
 		}
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	json.NewEncoder(w).Encode(map[string]int{"owed": owed, "help": help})
+	json.NewEncoder(w).Encode(map[string]int{"owed": owed, "help": help, "ended": ended, "alerts": alerts})
 }
 
 func refuse(w http.ResponseWriter, status int, code, message string) {

@@ -32,6 +32,7 @@ type RollCall struct {
 	Asked       int       `json:"asked"`
 	Hindrance   string    `json:"hindrance,omitempty"`
 	PutAway     bool      `json:"put_away,omitempty"`
+	Alerts      int       `json:"alerts"` // grows whenever it has something urgent for the user
 
 	Counts      *Counts  `json:"counts,omitempty"`
 	Recovered   bool     `json:"recovered,omitempty"`
@@ -121,7 +122,7 @@ func rollCallOf(r device.RollCall) RollCall {
 		ID: r.ID, Caller: r.Caller, Mine: r.Mine, Text: r.Text, Team: r.Team, Started: r.Started.UTC(), ValidUntil: r.ValidUntil.UTC(),
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
-		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, NotAsked: r.NotAsked,
+		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, Alerts: r.Alerts, NotAsked: r.NotAsked,
 		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {

@@ -164,3 +164,25 @@ func TestAnUpgradedTableCountsAsItsRowsRead(t *testing.T) {
 		t.Errorf("her row is %v, and the counts are %v", s.row().State, counts)
 	}
 }
+
+func TestACallForHelpThatStandsAgainAlertsAndUndoesPuttingAway(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Help)
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	s.On(s.caller, func() {
+		s.Must(s.caller.RollCalls.Close(s.id, ""))
+		s.Must(s.caller.RollCalls.PutAway(s.id))
+	})
+	s.Run(5 * time.Second)
+	before := s.at(s.caller).Alerts
+	s.PublishCards(s.her.Revoke())
+	s.On(s.caller, func() { // a closed call checks nobody, so the caller hears of it by writing to her
+		_, err := s.caller.RollCalls.Start(rollcall.Question{Text: "And now?", To: []string{s.her.Identity.Name}})
+		s.Must(err)
+	})
+	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+	if call := s.at(s.caller); before != 1 || call.Alerts != 2 || call.PutAway || !call.LateHelp {
+		t.Errorf("with %d alerts before, the call is %+v", before, call)
+	}
+}

@@ -142,6 +142,11 @@ func (s *Set) CardChanged(name string) {
 // followCard notes who holds a peer's name. A new phone has none of the old one's mail, so it is told
 // again of an open call, or of a call for help.
 func (s *Set) followCard(c *call, p *peer) {
+	defer func(before State) {
+		if c.mine && before != Help && p.judge() == Help { // the phone that said "safe" has lost her name
+			c.alertToHelp()
+		}
+	}(p.judge())
 	view := s.Cards.View(p.name)
 	p.revoked = view.Holder == nil && len(view.EndedKeys()) > 0
 	if view.Holder == nil || view.Holder.KeyID() == p.key {

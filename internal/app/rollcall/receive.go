@@ -52,6 +52,10 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	} else if isRepeat {
 		field.Kind = label.RollCallNote
 	}
+	if c := s.callOf(n, m.Peer, s.Env.Identity.Name); c != nil && !c.mine && !c.deleted && field.Kind == label.RollCall {
+		c.alert()
+		s.save(c)
+	}
 }
 
 // mostOfOne bounds the calls that one name can make this device hold in memory, and watch.
@@ -191,7 +195,9 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 		}
 		p.answers.add(a, inTurn)
 		news = !stood && slices.Contains(p.answers.ids(answer.standingHelp), a.id)
-		c.lateHelp, c.putAway = c.lateHelp || (news && c.closedMs != 0), c.putAway && !news
+		if news {
+			c.alertToHelp()
+		}
 		if p.answers.contested() {
 			s.owe(duty{c.id, p.name}, quietly)
 		}

@@ -54,6 +54,7 @@ type Set struct {
 	issuedAtOpenMs int64   // the date of the roster that the device held at its start
 	outlook        outlook
 	reviewing      host.Alarm
+	pacing         pacing
 
 	changed      []*call // since the last events
 	announcement host.Alarm

@@ -44,6 +44,7 @@ type call struct {
 	withheld    bool       // the user has cancelled the post of its closing text, so that goes to nobody new
 	erasedHelps []answerID // the calls for help that the user had seen when she deleted it
 	putAway     bool       // it has ended, and the user has dealt with its calls for help so far
+	alerts      int        // how often it has had something urgent for the user
 
 	// These are not stored.
 	id        id
@@ -99,6 +100,18 @@ func (c *call) Code(w *wire.Coder) {
 		w.Flags(&c.putAway)
 		c.watch.round.Code(w)
 	}
+	if w.More() {
+		wire.Int(w, &c.alerts, math.MaxInt32)
+	}
+}
+
+// alert notes something that the user must not miss.
+func (c *call) alert() { c.alerts = min(c.alerts, math.MaxInt32-1) + 1 }
+
+// alertToHelp follows a call for help that has come, or that stands again.
+func (c *call) alertToHelp() {
+	c.alert()
+	c.lateHelp, c.putAway = c.lateHelp || c.closedMs != 0, false
 }
 
 // A peer is the other end of a call. A caller has one for each row of its table, and an answerer has one, for the caller.

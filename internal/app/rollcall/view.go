@@ -94,6 +94,7 @@ type Call struct {
 	Asked       int
 	Hindrance   endpoint.Hindrance // that keeps answers from this device, or holds its own back
 	PutAway     bool               // it has ended, and the user has dealt with its calls for help so far
+	Alerts      int                // grows with each question, reminder and closing text that comes, or at the caller with each call for help
 
 	// If it is Mine:
 	Counts      [states]int // by State
@@ -173,7 +174,7 @@ func (all answers) describe(c *call) (described []Answer) {
 func (s *Set) describe(c *call) Call {
 	d := Call{
 		ID: c.id.String(), Caller: c.caller, Mine: c.mine, Text: c.question, Team: c.team, Started: time.UnixMilli(c.startMs),
-		Phase: s.phase(c), ClosingText: c.closingText, Asked: c.asked, PutAway: c.putAway,
+		Phase: s.phase(c), ClosingText: c.closingText, Asked: c.asked, PutAway: c.putAway, Alerts: c.alerts,
 	}
 	if c.untilMs != 0 {
 		d.ValidUntil = time.UnixMilli(c.untilMs)

@@ -16,13 +16,33 @@ import (
 // since a phone may never run for longer than a rest.
 type watch struct {
 	from            string // the name with which the round goes on
-	width           int    // how many are looked up at once
 	sinceMs, restMs int64  // the start of its rest by this device's clock, which also runs while the program does not; and the length
 	round           round
 
 	// These are not stored.
 	alarm  host.Alarm
 	asking *lookUps
+}
+
+// pacing is shared by all watches, as the link is. It is not stored, since the next run may have another link.
+type pacing struct {
+	width    int           // how many are looked up at once; zero until a batch has been timed
+	restsEnd time.Duration // of those that follow the latest batches
+}
+
+// adapt follows a batch's time, so that the next one holds up mail for no longer than longestQueue.
+func (p *pacing) adapt(batch *lookUps, roundTrip time.Duration) {
+	switch width, queued := len(batch.names), batch.took-roundTrip; {
+	case width == 0:
+	case batch.answered < width: // the rest are still being asked for
+		p.width = 1
+	case queued > longestQueue:
+		p.width = max(width/2, 1)
+	case queued < longestQueue/2:
+		p.width = min(max(2*width, p.width), widestWatch)
+	default:
+		p.width = width
+	}
 }
 
 // A round goes through the list twice: for those who are safe, and then for all whom it has yet to check.
@@ -37,17 +57,18 @@ func (r *round) Code(c *wire.Coder) {
 }
 
 const (
-	widestWatch = 64
+	widestWatch = 16   // a link may turn thin at any moment, and mail then waits behind a whole batch
 	watchShare  = 20   // a batch is followed by a rest of this many times the link's time for its bytes, which leaves the link to mail
 	lookUpBytes = 1000 // about what three relays' answers for one name take
 
+	longestQueue  = time.Second      // that a batch should put before mail
 	shortestPause = 10 * time.Second // between rounds
 	watchPatience = 3 * time.Second  // this, and two retry timeouts, is how long a name holds up those after it
 )
 
 func (w *watch) Code(c *wire.Coder) {
 	c.Name(&w.from)
-	wire.Int(c, &w.width, widestWatch)
+	c.Uint(new(uint64)) // release 4.0.0 stored the width
 	wire.Int(c, &w.sinceMs, lastMs)
 	wire.Int(c, &w.restMs, lastMs)
 }
@@ -111,17 +132,18 @@ func (s *Set) nextBatch(c *call) *lookUps {
 	people, batch := s.listing(c), new(lookUps)
 	first, _ := slices.BinarySearchFunc(people, c.watch.from, listed.compare)
 	round, passed := c.watch.round, 0
+	width := cmp.Or(s.pacing.width, min(max(int(longestQueue.Seconds())*s.Links.Budget().DownRate()/lookUpBytes, 1), widestWatch))
 	for _, p := range people[first:] {
 		isSafe := c.mine && p.state == Safe
 		if !isSafe && !round.safeDone {
 			continue
 		}
-		if len(batch.names) == max(c.watch.width, 1) || passed == batchSize {
+		if len(batch.names) == width || passed == batchSize {
 			batch.next = p.name
 			break
 		}
 		passed++
-		isDone := isSafe && round.safeDone && s.checked(p.name).UnixMilli() >= round.beganMs
+		isDone := c.mine && s.checked(p.name).UnixMilli() >= round.beganMs // perhaps for another call
 		if !isDone && s.Cards.Known(p.name) {
 			batch.names = append(batch.names, p.name)
 		}
@@ -151,7 +173,7 @@ func (s *Set) lookUp(c *call) {
 	}
 	s.Env.After(&w.alarm, batch.took, func() { s.endBatch(c) })
 	for _, name := range batch.names {
-		s.Cards.Refresh(name, func(fresh bool) {
+		s.Cards.RefreshRoutinely(name, func(fresh bool) {
 			if fresh && c.mine && s.hasRoomForRow() {
 				s.Cards.Confirm(name, time.UnixMilli(askedMs))
 			}
@@ -175,11 +197,11 @@ func (s *Set) endBatch(c *call) {
 		return
 	}
 	busy := s.timeOfBytes(batch)
-	w.from, w.width = batch.next, min(max(2*len(batch.names), w.width), widestWatch)
-	if busy > time.Second {
-		w.width = len(batch.names) / 2
-	}
-	rest := min(watchShare*busy, time.Minute)
+	w.from = batch.next
+	s.pacing.adapt(batch, s.Links.Budget().RoundTrip())
+	// Each rest follows those of the other calls, so that many take no more of the link than one.
+	s.pacing.restsEnd = max(s.pacing.restsEnd, s.Env.Now()) + min(watchShare*busy, time.Minute)
+	rest := s.pacing.restsEnd - s.Env.Now()
 	switch {
 	case batch.next != "":
 	case w.round.safeDone:
@@ -197,11 +219,12 @@ func (s *Set) endBatch(c *call) {
 // out of date or only a floor, so it counts only within what the batch's own time allows.
 func (s *Set) timeOfBytes(batch *lookUps) time.Duration {
 	link := s.Links.Budget()
-	if link.Thin() { // there even the round trip is mostly the time of bytes
-		return batch.took
-	}
 	byRate := pace.Transfer(len(batch.names)*lookUpBytes, link.DownRate())
-	return max(min(byRate, batch.took-link.RoundTrip()), batch.took-link.RetryTimeout(), 0)
+	busy := min(byRate, batch.took-link.RoundTrip())
+	if link.Thin() { // there even the round trip is mostly the time of bytes, and the rate is no better than a guess
+		busy = min(2*byRate, batch.took)
+	}
+	return max(busy, batch.took-link.RetryTimeout(), 0)
 }
 
 // checked is the last time at which relays took a name's present phone to hold it, or zero.

@@ -70,10 +70,32 @@ func TestNamesWithoutPhonesHideNoRevocation(t *testing.T) {
 
 // crowd has a caller on a radio ask 40 people, of whom only the last by name answers.
 func crowd(t *testing.T, kbit int, trip time.Duration) *scene {
+	s, _ := crowdOnACable(t)
+	s.restartOnRadio(kbit, trip)
+	return s
+}
+
+func (s *scene) restartOnRadio(kbit int, trip time.Duration) {
+	sim.Radio(s.caller, kbit, trip)
+	s.caller.Kill()
+	s.caller.Start()
+}
+
+// countLookUps adds up the bytes of the answers to the caller's look-ups of others.
+func (s *scene) countLookUps(each func(name string)) (bytes *int) {
+	return sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
+		if lookup, is := f.(*wire.Lookup); is && from == s.caller.Node && lookup.Name != s.caller.Identity.Name {
+			each(lookup.Name)
+			return 350
+		}
+		return 0
+	})
+}
+
+func crowdOnACable(t *testing.T) (s *scene, names []string) {
 	t.Parallel()
 	n, caller, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 41, RollCalls: true})
-	s := &scene{Network: n, caller: caller}
-	var names []string
+	s = &scene{Network: n, caller: caller}
 	for _, d := range s.Devices {
 		if d == caller {
 			continue
@@ -86,10 +108,7 @@ func crowd(t *testing.T, kbit int, trip time.Duration) *scene {
 	s.awaitOwed()
 	s.answer(rollcall.Safe)
 	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
-	sim.Radio(caller, kbit, trip)
-	caller.Kill()
-	caller.Start()
-	return s
+	return s, names
 }
 
 func TestALongRoundTripDoesNotKeepARevokedPhoneSafe(t *testing.T) {
@@ -103,19 +122,49 @@ func TestOnAThinLinkTheSafeAreCheckedFirstAndTheLinkIsLeftToMail(t *testing.T) {
 	const kbit, span = 4, 10 * time.Minute
 	s := crowd(t, kbit, time.Second)
 	var asked []string
-	bytes := sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
-		if lookup, is := f.(*wire.Lookup); is && from == s.caller.Node && lookup.Name != s.caller.Identity.Name {
-			asked = append(asked, lookup.Name)
-			return 350
-		}
-		return 0
-	})
+	bytes := s.countLookUps(func(name string) { asked = append(asked, name) })
 	s.Run(span)
 	if len(asked) == 0 || asked[0] != s.her.Identity.Name {
 		t.Errorf("the look-ups are for %v, and only %s is safe", asked, s.her)
 	}
 	if share := float64(*bytes) / (kbit * 1000 / 8 * span.Seconds()); share > 0.1 {
 		t.Errorf("the look-ups take %.0f%% of the link", 100*share)
+	}
+}
+
+func TestManyOpenCallsTakeNoMoreOfAThinLinkThanOne(t *testing.T) {
+	const kbit, span = 4, 10 * time.Minute
+	s, names := crowdOnACable(t)
+	for some := range slices.Chunk(names, 5) {
+		s.On(s.caller, func() {
+			_, err := s.caller.RollCalls.Start(rollcall.Question{Text: "Are you all safe?", To: some})
+			s.Must(err)
+		})
+	}
+	s.Run(time.Minute)
+	s.restartOnRadio(kbit, time.Second)
+	s.Run(time.Minute)
+	bytes := s.countLookUps(func(string) {})
+	s.Run(span)
+	if share := float64(*bytes) / (kbit * 1000 / 8 * span.Seconds()); share == 0 || share > 0.1 {
+		t.Errorf("the look-ups take %.0f%% of the link", 100*share)
+	}
+}
+
+func TestChecksDoNotHoldUpACallForHelpWhenTheLinkTurnsThin(t *testing.T) {
+	s, _ := crowdOnACable(t)
+	s.Run(time.Minute)
+	s.countLookUps(func(name string) { // just as a wide batch leaves
+		if name != s.her.Identity.Name && s.caller.Radio == nil {
+			sim.Radio(s.caller, 4, time.Second)
+		}
+	})
+	s.Await("a round", time.Minute, func() bool { return s.caller.Radio != nil })
+	for range 6 {
+		given := len(s.row().Answers)
+		s.answer(rollcall.Help)
+		s.Await("her call for help", time.Minute, func() bool { return len(s.row().Answers) > given })
+		s.Run(15 * time.Second)
 	}
 }
 

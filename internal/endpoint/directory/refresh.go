@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -15,13 +16,17 @@ import (
 // A device hears that a key has ended only if it writes to that name. So before it acts on a signature
 // that someone else has passed on, it asks again.
 
-const mostRefreshTries = 12
+const (
+	mostRefreshTries = 12
+	routineRetry     = 30 * time.Second
+)
 
 // A refresh waits for two relays' records of a name, since one may leave out a revocation.
 type refresh struct {
 	answered []roster.Key
 	waiters  []func(fresh bool)
 	member   *card.Card // if only a Recheck waits
+	routine  bool       // only calls of RefreshRoutinely wait
 	tries    int
 	alarm    host.Alarm
 }
@@ -32,9 +37,22 @@ func (d *Directory) Refresh(name string, done func(fresh bool)) {
 	if r == nil {
 		r = new(refresh)
 		d.refreshes[name] = r
+	}
+	if r.tries == 0 || r.routine {
 		d.env.After(&r.alarm, 0, func() { d.askAgain(name, r) })
 	}
-	r.waiters, r.member = append(r.waiters, done), nil
+	r.waiters, r.member, r.routine = append(r.waiters, done), nil, false
+}
+
+// RefreshRoutinely is Refresh for one of many names that nobody is waiting for. It is slow to ask again, since a link
+// that has just turned thin still has a short retry timeout, and the repeats would fill it for minutes.
+func (d *Directory) RefreshRoutinely(name string, done func(fresh bool)) {
+	if r := d.refreshes[name]; r != nil {
+		r.waiters, r.member = append(r.waiters, done), nil
+		return
+	}
+	d.Refresh(name, done)
+	d.refreshes[name].routine = true
 }
 
 func (d *Directory) askAgain(name string, r *refresh) {
@@ -49,7 +67,11 @@ func (d *Directory) askAgain(name string, r *refresh) {
 	}
 	r.tries++
 	timeout := d.links.Budget().RetryTimeout()
-	d.env.After(&r.alarm, pace.Backoff(timeout, r.tries, max(timeout, timers.SlowestRetry)), func() { d.askAgain(name, r) })
+	wait := pace.Backoff(timeout, r.tries, max(timeout, timers.SlowestRetry))
+	if r.routine {
+		wait = max(wait, routineRetry)
+	}
+	d.env.After(&r.alarm, wait, func() { d.askAgain(name, r) })
 }
 
 // refreshed follows the learning of a relay's records.

@@ -54,10 +54,11 @@ async function copy(message) {
 
 /** @param {Message} message */
 async function remove(message) {
-  // What nobody has yet is taken back. A post that has left for anybody goes on to all.
+  // What nobody has yet is taken back. A post that has left for anybody goes on to all. So does any part of a roll
+  // call, since tidying up must not take back a call for help.
   const [tally] = message.post ? await call(pathOf(message)) : [];
   const hasLeft = (/** @type {unknown} */ error) => (error instanceof Refusal && error.code === "left" ? [] : Promise.reject(error));
-  const isHeld = tally ? tally.queued && !tally.saved && !tally.delivered : canCancel(message);
+  const isHeld = !message.rollcall && (tally ? tally.queued && !tally.saved && !tally.delivered : canCancel(message));
   const [cancelled] = isHeld ? await post(`${pathOf(message)}/cancel`).catch(hasLeft) : [];
   await erase(pathOf(message));
   if (cancelled?.cancelled && (cancelled.queued || cancelled.saved)) throw new Error(words.partlyCancelled);

@@ -77,7 +77,7 @@ export const notAsked = ({ not_asked }) => not_asked && box("reason", fill(words
  * @param {HTMLDialogElement} dialog
  */
 function showLive(part, roll, make, dialog) {
-  const draw = (/** @type {RollCall} */ now) => arrange(part, [{ key: [now], make: () => make(now) }]);
+  const draw = (/** @type {RollCall} */ now) => arrange(part, [{ key: [now, !status.connected.length], make: () => make(now) }]);
   draw(roll);
   keepLive(dialog, roll.id, draw);
 }
@@ -102,19 +102,22 @@ function atStake(roll) {
   const { help = 0, not_reached = 0, reached = 0, seen = 0, revoked = 0, unknown = 0 } = roll.counts ?? {};
   const line = (/** @type {string} */ sentence, /** @type {number} */ n) => n > 0 && box("reason", fill(sentence, { n }));
   return box("", heading(roll), line(words.stillNeedHelp, help), line(words.stillNotReached, not_reached + revoked),
-    line(words.stillSilent, reached + seen), line(words.unknownUntold, unknown), notAsked(roll));
+    line(words.stillSilent, reached + seen), line(words.unknownUntold, unknown), notAsked(roll),
+    !!roll.hindrance && box("reason", words.tableHindered), !status.connected.length && box("reason", words.tableOffline));
 }
 
 /**
- * Returns a check that fails once for each rise in the calls for help, since its user may not have noticed that.
+ * Returns a check that fails once after each new call for help, since its user may not have noticed that. The count may not even
+ * have changed, if someone else has answered "safe" meanwhile.
  * @param {RollCall} roll as she saw it when she chose to end or erase it
  */
-function noNewHelp({ id, counts }) {
-  let known = counts?.help ?? 0;
+function noNewHelp({ id, alerts }) {
+  let known = alerts;
   return async () => {
-    const [before, help] = [known, (await readRollCall(id)).counts?.help ?? 0];
-    known = help;
-    if (help > before) throw new Error(words.errors.needs_help);
+    const [before, now] = [known, await readRollCall(id)];
+    const help = now.counts?.help ?? 0;
+    known = now.alerts;
+    if (help && known !== before) throw new Error(words.errors.needs_help);
     return help;
   };
 }

@@ -51,16 +51,18 @@ function alertUser(title, options, id) {
 }
 
 /**
- * Returns a function that asks the device what is urgent, and says so in words. It alerts whenever there is more of that.
+ * Returns a function that asks the device what is urgent, and says so in words. It alerts whenever there is news of that.
  * It works while the page is locked, and needs no events.
  */
 export function urgencyWatch() {
-  let known = { owed: 0, help: 0 };
+  let known = { owed: 0, help: 0, ended: Infinity, alerts: 0 };
+  let hasEnded = false;
   return async () => {
     const [before, [now]] = [known, await call("waiting").catch(() => [known])];
     known = now;
-    const body = [now.owed && words.rollCallWaits, now.help && words.helpWaits].filter(Boolean).join(" ");
-    if (now.owed > before.owed || now.help > before.help) alertUser("Driftwood", { body, tag: "roll calls", requireInteraction: true });
+    hasEnded ||= now.ended > before.ended;
+    const body = [now.owed && words.rollCallWaits, now.help && words.helpWaits, hasEnded && words.rollCallOver].filter(Boolean).join(" ");
+    if (body && (now.alerts > before.alerts || now.owed > before.owed || now.help > before.help)) alertUser("Driftwood", { body, tag: "roll calls", requireInteraction: true });
     return body;
   };
 }
