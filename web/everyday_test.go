@@ -21,6 +21,17 @@ import (
 func TestTheMainPathInChromium(t *testing.T) { mainPath(startPairIn(t, webtest.Chromium)) }
 func TestTheMainPathInFirefox(t *testing.T)  { mainPath(startPairIn(t, webtest.Firefox)) }
 
+func TestBackFromAConversationStaysInAnAppThatWasJustInstalled(t *testing.T) {
+	p := startPairIn(t, webtest.Chromium)
+	p.phone.Run(`window.isSamePage = true`)
+	p.phone.TalkTo("bilal")
+	p.phone.Run(`history.back()`)
+	p.phone.Until(`!find("#peer")`)
+	if !webtest.Get[bool](p.phone, `!!window.isSamePage`) {
+		t.Errorf("Back has left the app for %q", webtest.Get[string](p.phone, `document.body.innerText`))
+	}
+}
+
 func mainPath(p *pair) {
 	p.talk("The road north")
 	photos(p)

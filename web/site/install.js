@@ -69,9 +69,10 @@ async function run() {
     const { refused, message } = /** @type {Error & {refused?: boolean}} */ (error);
     return show(refused ? "refused" : "failed", message);
   }
-  // An invitation comes after the #, which no server sees.
-  history.replaceState(null, "", `/${location.hash}`);
-  location.reload();
+  // After a reload, Chromium would keep this page and bring it back at the app's first Back. A replaced one is dropped.
+  // The address changes first, or this would only be a move within the page. An invitation comes after the #, which no server sees.
+  history.replaceState(null, "", `/?install${location.hash}`);
+  location.replace(`/${location.hash}`);
 }
 
 Object.assign(part("again"), { textContent: words.again, onclick: run });
