@@ -218,7 +218,12 @@ func (c Conversations) ReplaceDraft(ctx context.Context, id, tag string, draft D
 // that with 0. Either of two people may set it, and a team's managers. Another member's timer covers only what she posts, and
 // cannot be longer than the team's. A roll call's messages have no timer.
 func (c Conversations) SetTimer(ctx context.Context, id string, timer time.Duration) (Conversation, error) {
-	return c.write(ctx, id, func(_ *index.Index, id string) error { return c.d.core.SetTimer(id, timer) })
+	return c.write(ctx, id, func(_ *index.Index, id string) error {
+		if err := c.mistakenTeam(id); err != nil {
+			return err
+		}
+		return c.d.core.SetTimer(id, timer)
+	})
 }
 
 // Delete erases a conversation's draft and messages, sent or not, as far as DeleteSent can. Its timer stays.

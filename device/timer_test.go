@@ -48,3 +48,13 @@ func TestATimerCoversEveryWayOfSendingButARollCall(t *testing.T) {
 		t.Errorf("they expire at %v, %v, %v and %v", listed.Expires, reply.Expires, question.Expires, help.Expires)
 	}
 }
+
+func TestATeamsNameIsNotTakenForAPersonsInATimer(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	amina := n.Device("amina")
+	dt.Must(amina.Teams().Set(ctx, "north", []device.Member{{Name: "bilal"}}))
+	if _, err := amina.Conversations().SetTimer(ctx, "north", time.Hour); !errors.Is(err, device.ErrNoMessage) {
+		t.Errorf("it gave %v", err)
+	}
+}

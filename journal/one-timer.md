@@ -18,4 +18,5 @@ These were weighed on paper.
 Either of two people can end their timer. The page says who did, and `timer` prints it. A script that must keep its mail has to copy it as it comes, since its correspondent can now time what it sends too.
 
 On a full disk the timer is set without a notice. Refusing it was the first design, and failed `TestTheCardsOfALongListWaitForRoom`. That test also showed that a notice to a name without a phone counted as unsaved for good, so it is dropped.
-A member who joins a team learns its timer from a manager's next post. Until then the others time her posts, and her own copies stay.
+Whoever writes without the timer is sent a notice, unless one is on its way. In a team a manager sends it. So only the first copies of a new member, or of a restored phone, stay with their writer.
+That costs a notice for each reply from 4.0.0, which cannot be told from those.

@@ -52,12 +52,10 @@ func (c *teamChange) change(ctx context.Context, call teamCall) error {
 			teams, err = call(ctx, client)
 			set = err == nil
 		}
-		for pause := 20 * time.Millisecond; err == nil && c.Wait != device.Queued.String(); pause = min(2*pause, time.Second) {
-			moving, stuck, err = c.unsent(ctx, client, teams)
-			if moving == 0 || time.Now().After(deadline) {
-				break
-			}
-			time.Sleep(pause)
+		if err == nil {
+			moving, stuck, err = awaitAutomatic(ctx, client, c.Wait, deadline, func(o localapi.Outgoing) bool {
+				return slices.ContainsFunc(teams, func(t localapi.Team) bool { return t.ID == o.TeamID })
+			})
 		}
 		return err
 	})
@@ -85,25 +83,6 @@ func (c *teamChange) changeOne(ctx context.Context, method, name string, change 
 		return cli.Usagef("the team's name is empty")
 	}
 	return c.change(ctx, callTeams(method, teamPath(name), change))
-}
-
-// unsent counts the teams' lists that are on their way, and returns those that have a reason to wait.
-func (c *teamChange) unsent(ctx context.Context, client *localapi.Client, teams []localapi.Team) (moving int, stuck []localapi.Outgoing, err error) {
-	path := "/v1/outbox?state=queued"
-	if c.Wait == device.Delivered.String() {
-		path += ",saved"
-	}
-	err = localapi.Each(ctx, client, http.MethodGet, path, nil, func(o localapi.Outgoing) error {
-		switch {
-		case !o.Automatic || !slices.ContainsFunc(teams, func(t localapi.Team) bool { return t.ID == o.TeamID }):
-		case o.Reason == "" || o.OldReason:
-			moving++
-		case !slices.ContainsFunc(stuck, func(other localapi.Outgoing) bool { return other.To == o.To }):
-			stuck = append(stuck, o)
-		}
-		return nil
-	})
-	return moving, stuck, err
 }
 
 // typedMembers reads NAME, NAME,NAME or NAME=DISPLAY NAME.

@@ -31,10 +31,6 @@ func (e *Endpoint) SetTimer(conversation string, life time.Duration) error {
 		}
 		others, note.Team = shown.Everyone(), conversation
 	}
-	if life == 0 && timer.Version == 0 { // nobody else has one to end
-		e.index.SetTimer(conversation, index.Timer{})
-		return nil
-	}
 	if e.outbox.MayKeep(0, len(others)) != nil {
 		others = nil // a full disk must not keep a timer off; they hear of it with the next message
 	}
@@ -87,8 +83,21 @@ func (e *Endpoint) heedTimer(m *rows.Message) {
 		if timer.Since != 0 && m.WrittenAt > timer.Since { // it may have been on its way for days
 			m.TimerLife = timer.Life
 		}
-		if !inTeam && (told || m.KeyChanged) {
-			e.outbox.TellTimer(m.Peer, label.TimerNote{Setting: timer.Setting})
+		if told || timer.Life != 0 {
+			e.remindOfTimer(m.Peer, conversation, timer.Setting)
 		}
 	}
+}
+
+// remindOfTimer tells a setting to someone who has written without it. In a team, she would heed only a manager.
+func (e *Endpoint) remindOfTimer(name, conversation string, setting label.Setting) {
+	note := label.TimerNote{Setting: setting}
+	if id, isTeam := team.ParseID(conversation); isTeam {
+		shown := e.teams.Describe(id)
+		if !slices.Contains(shown.Managers, e.env.Identity.Name) || !slices.Contains(shown.Everyone(), name) {
+			return
+		}
+		note.Team = conversation
+	}
+	e.outbox.TellTimer(name, note)
 }

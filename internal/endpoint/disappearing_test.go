@@ -167,3 +167,67 @@ func TestARepeatUnderAnotherTimerIsStillARepeat(t *testing.T) {
 		t.Errorf("it has come %d times", count)
 	}
 }
+
+// forgetTimer leaves a device as a backup from before the timer would, or as one that the timer's notice has missed.
+func forgetTimer(d *sim.Device, conversation string) {
+	d.Kill()
+	delete(d.Disk.Table(), string(record.Key(rows.TimerTable, conversation)))
+	d.Start()
+}
+
+func TestAPhoneWithNoTimerAtAllLearnsItByWriting(t *testing.T) {
+	w := startCrew(t)
+	w.lifeAt(w.a, w.b, w.a, "Hello")
+	w.Must(w.setTimer(w.a, nameOf(w.b), time.Hour))
+	w.Must(w.setTimer(w.manager, w.id, day))
+	forgetTimer(w.b, nameOf(w.a))
+	forgetTimer(w.b, w.id)
+	w.lifeAt(w.a, w.b, w.a, "Unaware")
+	w.lifeAt(w.a, w.b, nil, "A newcomer's post")
+	w.Run(minute)
+	if private, shared := w.b.Endpoint.Conversation(nameOf(w.a)).Timer, w.b.Endpoint.Conversation(w.id).Timer; private != time.Hour || shared != day {
+		t.Errorf("its timers are %v and %v", private, shared)
+	}
+}
+
+func TestABacklogFromUnderAnOldTimerGetsFewNotices(t *testing.T) {
+	w := startCrew(t)
+	w.Must(w.setTimer(w.a, nameOf(w.b), day))
+	w.a.Kill()
+	for range 20 {
+		w.write(w.b, w.a, "Unaware", report.Terms{})
+	}
+	w.Run(minute)
+	w.b.Kill()
+	cut := w.Confine(w.a)
+	w.a.Start()
+	w.Must(w.setTimer(w.a, nameOf(w.b), time.Hour))
+	cut.Heal()
+	w.Await("the backlog", spread, func() bool { _, count := received(w.a, "Unaware"); return count == 20 })
+	if waiting := w.a.Status().Undelivered; waiting != 1 {
+		t.Errorf("%d notices wait", waiting)
+	}
+}
+
+func TestAPhoneThatHasNotHeardOfATimerCanEndIt(t *testing.T) {
+	w := startCrew(t)
+	w.Must(w.setTimer(w.a, nameOf(w.b), time.Hour))
+	forgetTimer(w.b, nameOf(w.a))
+	w.Must(w.setTimer(w.b, nameOf(w.a), 0))
+	if life := w.lifeAt(w.a, w.b, w.a, "Keep this"); life != 0 {
+		t.Errorf("the text has a life of %v", life)
+	}
+}
+
+func TestATimerThatAnEarlierReleaseKeptCoversRepliesFromTheUpgradeOn(t *testing.T) {
+	w := startCrew(t)
+	w.a.Kill()
+	w.a.Disk.Table()[string(record.Key(rows.TimerTable, nameOf(w.b)))] = []byte{120}
+	w.write(w.b, w.a, "Before the upgrade", report.Terms{})
+	w.Run(minute)
+	w.a.Start()
+	w.Run(minute)
+	if before, after := w.lifeOf(w.a, "Before the upgrade"), w.lifeAt(w.a, w.b, w.a, "The address"); before != 0 || after != 2*minute {
+		t.Errorf("the lives are %v and %v", before, after)
+	}
+}

@@ -21,6 +21,7 @@ func (e *Error) Error() string { return e.Message }
 // The codes that the commands branch on.
 const (
 	CodeNoMessage    = "no_message"
+	CodeUnknownName  = "unknown_name"
 	CodeVoidPosition = "void_position"
 	CodeUndelivered  = "undelivered"
 	CodeHasPlace     = "has_place"
@@ -58,7 +59,7 @@ var knownErrors = []struct {
 	{device.ErrNoAttachment, "no_attachment", http.StatusNotFound},
 	{device.ErrIncomplete, "incomplete", http.StatusConflict},
 	{device.ErrDeclined, "declined", http.StatusConflict},
-	{device.ErrUnknownName, "unknown_name", http.StatusNotFound},
+	{device.ErrUnknownName, CodeUnknownName, http.StatusNotFound},
 	{device.ErrNoMessage, CodeNoMessage, http.StatusNotFound},
 	{device.ErrUnwritten, CodeUnwritten, http.StatusInsufficientStorage},
 	{device.ErrNoRoom, "no_room", http.StatusInsufficientStorage},

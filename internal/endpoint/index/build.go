@@ -28,6 +28,7 @@ func (x *Index) oldOrder(table byte, pos uint64) uint64 {
 // Build makes the index, in one transaction, if the store has none or has been salvaged. Mail from
 // before there were read marks counts as read.
 func (x *Index) Build(salvaged bool) {
+	x.shareOldTimers()
 	if !salvaged && x.store.Get(builtKey) != nil {
 		return
 	}

@@ -32,13 +32,24 @@ func (t Timer) ForSending() time.Duration { return label.Shorter(t.Life, t.Own) 
 
 func timerKey(id string) []byte { return record.Key(rows.TimerTable, id) }
 
-// Timer returns a conversation's. One that an earlier release kept for a person is now shared with her, and yields to any other.
+// Timer returns a conversation's.
 func (x *Index) Timer(id string) (t Timer) {
 	record.Get(x.store, timerKey(id), &t)
-	if t.Own != 0 && !isTeam(id) {
-		return Timer{Setting: label.Setting{Life: t.Own, Version: 1}, By: x.env.Identity.Name}
-	}
 	return t
+}
+
+// shareOldTimers has a timer that an earlier release kept for a person cover her messages too, from now on. It yields to any other.
+func (x *Index) shareOldTimers() {
+	var old []string
+	for key, t := range record.Values[Timer](x.store, []byte{rows.TimerTable}, nil) {
+		if id := string(key[1:]); t.Own != 0 && !isTeam(id) {
+			old = append(old, id)
+		}
+	}
+	for _, id := range old {
+		setting := label.Setting{Life: x.Timer(id).Own, Version: 1}
+		record.Put(x.store, timerKey(id), &Timer{Setting: setting, By: x.env.Identity.Name, Since: wire.DateOf(x.env.Keeper.Latest())})
+	}
 }
 
 // SetTimer stores a conversation's timer.

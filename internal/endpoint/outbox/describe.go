@@ -30,9 +30,9 @@ func (o *Outbox) describe(m *message) report.Outgoing {
 		sent.Where = m.where
 	}
 	sent.NoDevice, sent.Expires = s.standing == denied, o.parts.Expiry.OnWall(sent.Expires)
-	if m.row.Erased {
+	if m.row.Erased && m.stage < acknowledged {
 		sent.Reason = strings.TrimSuffix(m.row.Outgoing(m.pos, m.shown).Reason+"; "+sent.Reason, "; ")
-	} else if len(m.claims) > 0 {
+	} else if !m.row.Erased && len(m.claims) > 0 {
 		o.describeClaims(m, &sent)
 	}
 	return o.withFate(sent, &m.row)

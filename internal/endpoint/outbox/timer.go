@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -18,8 +20,15 @@ func (o *Outbox) fieldsIn(conversation string, terms report.Terms) label.Fields 
 	return append(fieldsOf(terms), note.Field())
 }
 
-// TellTimer queues a notice of a conversation's timer.
+// TellTimer queues a notice of a conversation's timer, unless the same is on its way.
 func (o *Outbox) TellTimer(to string, note label.TimerNote) {
+	isSame := func(m *message) bool {
+		told, _ := m.row.Fields.Timer()
+		return isTimerNotice(&m.row) && told == note
+	}
+	if s := o.streams[to]; s != nil && slices.ContainsFunc(s.queue, isSame) {
+		return
+	}
 	o.report(to, label.Report{}, note.Field())
 }
 
