@@ -2,7 +2,6 @@ package photo
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 )
 
@@ -114,7 +113,7 @@ func (t *tree) clearTrack(track []byte) {
 	coding, _ := part(samples, 12, 4)
 	isPhonesOwn := (box{kind: coding}).is("mebx", "mett") && !bytes.Contains(samples, []byte("location")) // of focus, light and motion
 	if !(box{kind: handler}).is("vide", "soun", "pict", "auxv", "tmcd") && !isPhonesOwn && t.err == nil {
-		t.err = fmt.Errorf("%w, in a track of data that cannot be removed", ErrPlace)
+		t.err = errDataTrack
 	}
 }
 

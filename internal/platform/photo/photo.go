@@ -19,7 +19,10 @@ import (
 // ErrPlace reports a file that may say where it was made, and of which that cannot be taken out.
 var ErrPlace = errors.New("this photo or video may tell where it was taken")
 
-var errDamaged = fmt.Errorf("%w, which cannot be removed from a file that is damaged or of an unknown kind", ErrPlace)
+var (
+	errDamaged   = fmt.Errorf("%w, which cannot be removed from a file that is damaged or of an unknown kind", ErrPlace)
+	errDataTrack = fmt.Errorf("%w, in a track of data that cannot be removed", ErrPlace)
+)
 
 // Head is how many of a file's first bytes Is needs.
 const Head = 16
@@ -42,9 +45,11 @@ func formatOf(file []byte) (f format, known bool) {
 		return format{imagemeta.WebP, stripWebP}, true
 	case has(0, "\x00\x00\x00\x0cJXL "):
 		return format{imagemeta.JXL, stripJXL}, true
-	case has(0, "\x00\x00") && has(4, "ftyp"):
+	case has(0, "\x00\x00") && has(4, "ftyp", "wide", "free", "skip"), has(4, "moov", "mdat") && file[0] < '\t': // older videos have no ftyp
 		return format{imagemeta.HEIF, stripBoxes}, true
-	case has(0, "II*\x00", "MM\x00*", "IIRO\x08\x00", "IIRS\x08\x00", "MMOR\x00\x00", "IIU\x00"): // the last four are Olympus's and Panasonic's
+	case has(0, "\x1a\x45\xdf\xa3"):
+		return format{strip: stripMatroska}, true
+	case has(0, "II*\x00", "MM\x00*", "II+\x00\x08\x00", "MM\x00+\x00\x08", "IIRO\x08\x00", "IIRS\x08\x00", "MMOR\x00\x00", "IIU\x00"): // the last four are Olympus's and Panasonic's
 		return format{imagemeta.TIFF, stripTIFF}, true
 	case has(0, "FUJIFILMCCD-RAW"):
 		return format{imagemeta.TIFF, func(file, _ []byte) ([]byte, error) { return file, clearEmbedded(file) }}, true
@@ -76,14 +81,25 @@ func Strip(file []byte) ([]byte, error) {
 	return stripped, nil
 }
 
-// HasPlace reports whether a file is a photo in which a place can be read.
+// HasPlace reports whether a file is a photo or a video in which a place can be read.
 func HasPlace(file []byte) bool {
 	f, known := formatOf(file)
 	if !known {
 		return false
 	}
-	_, placed := f.inspect(file)
-	return placed
+	if _, placed := f.inspect(file); placed {
+		return true
+	}
+	// The second reader knows no video and few raw files. A field's name counts only outside the picture, where it is no chance.
+	stripped, _ := f.strip(slices.Clone(file), nil)
+	isTakenOut := func(name string) bool { return bytes.Count(file, []byte(name)) > bytes.Count(stripped, []byte(name)) }
+	return slices.ContainsFunc(placeFields, isTakenOut)
+}
+
+// placeFields are how videos and XMP name a place, and how a latitude's entry starts in each kind of TIFF.
+var placeFields = []string{
+	"\xa9xyz", "loci\x00\x00\x00\x00", "quicktime.location", "mdtalocation", "LOCATION", "GPSLatitude",
+	"\x02\x00\x05\x00\x03\x00\x00\x00", "\x00\x02\x00\x05\x00\x00\x00\x03", "\x00\x02\x00\x05\x00\x00\x00\x00\x00\x00\x00\x03",
 }
 
 var placeTag = regexp.MustCompile(`(?i)GPS.*(Latitude|Longitude)|^(City|Sub-?location)$`)

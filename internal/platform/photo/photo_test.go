@@ -61,6 +61,22 @@ func video(handler, coding string) string {
 	return box("ftyp", "qt  ") + box("moov", box("trak", media, place), place, box("meta", pt.Town)) + box("mdat", pixels) + box("uuid", pt.XMP)
 }
 
+// bigTIFF has a directory of GPS with a latitude.
+func bigTIFF() string {
+	wide := func(n int) string { return big(0) + big(n) }
+	return "MM\x00+\x00\x08\x00\x00" + wide(16) +
+		wide(1) + "\x88\x25\x00\x12" + wide(1) + wide(52) + wide(0) +
+		wide(1) + "\x00\x02\x00\x05" + wide(3) + wide(88) + wide(0) + pt.Degrees + pixels
+}
+
+// matroska is a live recording, whose segment and cluster have no size.
+func matroska(trackType string) string {
+	element := func(id, body string) string { return id + string([]byte{0x80 | byte(len(body))}) + body }
+	tag := element("\x73\x73", element("\x67\xc8", element("\x45\xa3", "LOCATION")+element("\x44\x87", pt.Town)))
+	return element("\x1a\x45\xdf\xa3", element("\x42\x82", "webm")) + "\x18\x53\x80\x67\xff" + element("\x16\x54\xae\x6b", element("\xae", element("\x83", trackType))) +
+		element("\x12\x54\xc3\x67", tag) + "\x1f\x43\xb6\x75\xff" + element("\xa3", pixels) + element("\x12\x54\xc3\x67", tag)
+}
+
 var placed = map[string]string{
 	"JPEG":                    string(pt.JPEG()),
 	"PNG":                     placedPNG(),
@@ -68,6 +84,9 @@ var placed = map[string]string{
 	"HEIC":                    placedHEIC(),
 	"JPEG XL":                 box("JXL ", "\r\n\x87\n") + box("ftyp", "jxl ") + box("Exif", big(0), pt.Exif) + box("jxlc", pixels),
 	"a video":                 video("vide", "avc1"),
+	"an old QuickTime video":  strings.Replace(video("vide", "avc1"), "ftyp", "wide", 1),
+	"WebM":                    matroska("\x01"),
+	"BigTIFF":                 bigTIFF(),
 	"a raw file with preview": pt.Exif + pixels + "Exif\x00\x00" + pt.Exif + pt.XMP,
 	"Fujifilm's raw file":     "FUJIFILMCCD-RAW " + "Exif\x00\x00" + pt.Exif + pixels,
 }
@@ -84,7 +103,7 @@ func TestEachFormatLosesItsPlaceAndKeepsItsPicture(t *testing.T) {
 		if undecoded == nil && !reflect.DeepEqual(before, after) || undecoded != nil && !bytes.Contains(stripped, []byte(pixels)) {
 			t.Errorf("%s has lost its picture", name)
 		}
-		if saysItElsewhere := strings.Contains(file[:20], "ftyp"); !saysItElsewhere && !bytes.Contains(stripped, []byte(pt.Turned)) {
+		if saysItElsewhere := strings.Contains(file[:20], "ftyp") || !strings.Contains(file, pt.Turned); !saysItElsewhere && !bytes.Contains(stripped, []byte(pt.Turned)) {
 			t.Errorf("%s no longer says which way is up", name)
 		}
 	}
@@ -92,7 +111,7 @@ func TestEachFormatLosesItsPlaceAndKeepsItsPicture(t *testing.T) {
 
 func TestAFileWithNothingToTellStaysAsItIs(t *testing.T) {
 	plain := pt.PlainJPEG()
-	for _, file := range [][]byte{nil, []byte("We are in " + pt.Town), plain, plain[:len(plain)-9]} {
+	for _, file := range [][]byte{nil, []byte("We are in " + pt.Town), []byte("The free road is wide"), plain, plain[:len(plain)-9]} {
 		if stripped, err := photo.Strip(slices.Clone(file)); err != nil || !bytes.Equal(stripped, file) {
 			t.Errorf("%q gives %v, and %q", file, err, stripped)
 		}
@@ -100,7 +119,7 @@ func TestAFileWithNothingToTellStaysAsItIs(t *testing.T) {
 }
 
 func TestWhatCannotBeTakenApartIsRefused(t *testing.T) {
-	refused := map[string]string{"a video with a route": video("meta", "gpmd"), "Canon's CR3": box("ftyp", "crx ")}
+	refused := map[string]string{"a video with a route": video("meta", "gpmd"), "a video with subtitles": matroska("\x11"), "Canon's CR3": box("ftyp", "crx ")}
 	for name, file := range placed {
 		refused[name+", cut short"] = file[:min(len(file)/3, 50)]
 	}
@@ -108,6 +127,18 @@ func TestWhatCannotBeTakenApartIsRefused(t *testing.T) {
 		if _, err := photo.Strip([]byte(file)); !errors.Is(err, photo.ErrPlace) {
 			t.Errorf("%s gives %v", name, err)
 		}
+	}
+}
+
+func TestAPlaceIsFoundInEachFormat(t *testing.T) {
+	for name, file := range placed {
+		stripped, _ := photo.Strip([]byte(file))
+		if before, after := photo.HasPlace([]byte(file)), photo.HasPlace(stripped); !before || after {
+			t.Errorf("%s has a place: %v before, and %v after", name, before, after)
+		}
+	}
+	if sound := box("ftyp", "M4A ") + box("moov", box("udta", "its encoder")) + box("mdat", "location"); photo.HasPlace([]byte(sound)) {
+		t.Error("a sound has a place")
 	}
 }
 

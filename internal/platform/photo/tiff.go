@@ -18,7 +18,7 @@ const (
 	gpsTag       = 0x8825
 )
 
-var typeSizes = map[uint64]uint64{1: 1, 2: 1, 3: 2, 4: 4, 5: 8, 6: 1, 7: 1, 8: 2, 9: 4, 10: 8, 11: 4, 12: 8, 13: 4}
+var typeSizes = map[uint64]uint64{1: 1, 2: 1, 3: 2, 4: 4, 5: 8, 6: 1, 7: 1, 8: 2, 9: 4, 10: 8, 11: 4, 12: 8, 13: 4, 16: 8, 17: 8, 18: 8}
 
 func stripTIFF(file, _ []byte) ([]byte, error) {
 	if !clearPlaces(file) {
@@ -49,7 +49,7 @@ func clearEmbedded(file []byte) error {
 	return nil
 }
 
-// blank overwrites some XMP with spaces, as which it is still well formed.
+// blank overwrites some XMP with spaces, as which its packets are padded anyway.
 func blank(text []byte) {
 	for i := range text {
 		text[i] = ' '
@@ -59,6 +59,8 @@ func blank(text []byte) {
 // A tiff is a structure whose directories are being gone through.
 type tiff struct {
 	data    []byte
+	word    uint64 // the size of an offset, which is 8 in BigTIFF
+	tally   uint64 // and of a directory's count
 	seen    map[uint64]bool
 	entries int
 	failed  bool
@@ -66,9 +68,13 @@ type tiff struct {
 
 // clearPlaces reports whether it could read all of a TIFF structure's directories.
 func clearPlaces(data []byte) bool {
-	t := tiff{data: data, seen: make(map[uint64]bool)}
-	header := t.at(4)
-	t.walk(header.number(4), false)
+	const bigTIFF = 43
+	t := tiff{data: data, word: 4, tally: 2, seen: make(map[uint64]bool)}
+	if t.at(2).number(2) == bigTIFF {
+		t.word, t.tally = 8, 8
+	}
+	header := t.at(t.word)
+	t.walk(header.number(t.word), false)
 	return !t.failed && !header.failed
 }
 
@@ -87,8 +93,8 @@ func (t *tiff) walk(offset uint64, isGPS bool) {
 	t.seen[offset] = true
 	c := t.at(offset)
 	whole := c.rest
-	count := c.number(2)
-	t.entries += 1 + int(count)
+	count := c.number(t.tally)
+	t.entries += 1 + int(min(count, mostEntries))
 	if t.failed = t.entries > mostEntries; t.failed {
 		return
 	}
@@ -99,17 +105,18 @@ func (t *tiff) walk(offset uint64, isGPS bool) {
 		return
 	}
 	if isGPS {
-		clear(whole[:2+12*count])
+		clear(whole[:len(whole)-len(c.rest)])
 	} else {
-		t.walk(c.number(4), false)
+		t.walk(c.number(t.word), false)
 	}
 }
 
 func (t *tiff) clearEntry(c *cursor, isGPS bool) {
-	tag, size := c.number(2), typeSizes[c.number(2)]*c.number(4)
-	value := cursor{rest: c.take(4), little: c.little}
-	if size > 4 {
-		far := t.at(value.number(4))
+	tag, each := c.number(2), typeSizes[c.number(2)]
+	size := each * min(c.number(t.word), 1<<32)
+	value := cursor{rest: c.take(t.word), little: c.little}
+	if size > t.word {
+		far := t.at(value.number(t.word))
 		value.rest, value.failed = far.take(size), far.failed
 	}
 	switch {
@@ -119,7 +126,7 @@ func (t *tiff) clearEntry(c *cursor, isGPS bool) {
 		blank(value.rest)
 	case tag == gpsTag, tag == exifTag, tag == subIFDsTag:
 		for len(value.rest) > 0 {
-			t.walk(value.number(4), tag == gpsTag)
+			t.walk(value.number(max(each, 4)), tag == gpsTag)
 		}
 	default:
 		return
