@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -58,17 +59,22 @@ func erasingStorm(t *testing.T, config Config) *Network {
 	s.PublishCards(p.sleeper.Card)
 	p.sleeper.Start()
 	s.Run(2 * time.Second) // until its card is on the relays' disks, they rightly say that it has no phone
-	s.Garbling, s.span = true, s.Between(2*time.Second, 30*time.Second)
+	s.Garbling, s.mute, s.span = true, true, s.Between(2*time.Second, 30*time.Second)
 	s.Confine(p.sleeper)
 	p.watch()
-	if config.Seed%3 == 0 {
-		s.NewCamp(s.Devices[s.IntN(2):]...)
-	}
-	mishaps := s.some([]func(*storm){
+	kinds := []func(*storm){
 		(*storm).crashRelay, (*storm).cutCellPower, (*storm).partition, (*storm).crashDevice, (*storm).goOffline, (*storm).goOffline, (*storm).thinLink,
 		(*storm).loseDisk, (*storm).burn, (*storm).replaceCell, (*storm).addCell, (*storm).retireCell, (*storm).restoreDevice,
 		func(*storm) { p.replacePhone() }, func(*storm) { p.loseKeys() }, func(*storm) { p.restart() },
-	})
+		(*storm).pause, (*storm).turnOne, (*storm).skewClock, (*storm).confine, (*storm).renew,
+	}
+	pace := 2 * time.Second
+	if config.Seed%3 == 0 {
+		cryptotest.SetGlobalRandom(t, config.Seed) // for pouches
+		s.NewCamp(s.Devices[s.IntN(2):]...)
+		kinds, pace = slices.Concat(kinds, campFaults, campFaults), pick(s, []time.Duration{pace, 5 * pace})
+	}
+	mishaps := s.some(kinds)
 	for range 60 {
 		switch {
 		case s.OneIn(3):
@@ -79,7 +85,7 @@ func erasingStorm(t *testing.T, config Config) *Network {
 			pick(s, mishaps)(s)
 		}
 		p.watch()
-		s.Run(s.Between(0, 2*time.Second>>s.IntN(8)))
+		s.Run(s.Between(0, pace>>s.IntN(8)))
 	}
 	s.over = true
 	s.Heal()

@@ -104,6 +104,7 @@ type storm struct {
 	*Network
 	span    time.Duration // the longest that a fault lasts
 	over    bool
+	mute    bool // its faults write no mail, since a test writes its own
 	backups map[*Device]Backup
 	disks   map[*Relay]*world.Disk
 	retired []string
@@ -187,7 +188,7 @@ func (s *storm) anyNode() *world.Node {
 func (s *storm) talk() { s.burst(pick(s, s.Devices), s.anyDevice()) }
 
 func (s *storm) burst(from, to *Device) {
-	if from.Destroyed || s.attach(from, to) {
+	if s.mute || from.Destroyed || s.attach(from, to) {
 		return
 	}
 	size, count := 16+s.IntN(300), 1+s.IntN(3)
