@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
@@ -123,8 +124,18 @@ func (s *smallDisk) deleteAll() {
 	if errors.Is(err, device.ErrNoMessage) {
 		err = nil
 	}
-	if err := errors.Join(err, s.bilal.DeleteSentThrough(ctx, math.MaxUint64)); err != nil {
+	delivered := all(s.bilal.Sent(device.Filter{States: []device.State{device.Delivered}}, 0))
+	sentErr := s.bilal.DeleteSentThrough(ctx, math.MaxUint64)
+	if errors.Is(sentErr, report.ErrQueued) { // what has not left stays on any disk, and is named
+		sentErr = nil
+	}
+	if err := errors.Join(err, sentErr); err != nil {
 		s.t.Fatalf("deleting gave %v", err)
+	}
+	for _, sent := range delivered {
+		if _, err := s.bilal.Outgoing(sent.Pos); !errors.Is(err, device.ErrNoMessage) {
+			s.t.Fatalf("message %d is delivered, and has stayed: %v", sent.Pos, err)
+		}
 	}
 }
 
