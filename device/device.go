@@ -89,6 +89,7 @@ type Device struct {
 	files   *devicedir.Files // nil if the lab has given the device no folder
 	opened  time.Time
 	offline bool
+	brief   bool
 	proxy   string
 
 	neighbours *neighbours
@@ -134,7 +135,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{started: make(chan struct{}), files: parts.Files, log: log, opened: time.Now(), offline: o.Offline, waiters: make(map[uint64][]*listener)}
+	d := &Device{started: make(chan struct{}), files: parts.Files, log: log, opened: time.Now(), offline: o.Offline, brief: o.Brief, waiters: make(map[uint64][]*listener)}
 	d.neighbours = newNeighbours(d, parts.Identity.Name)
 	d.proxy = egress.Config{Proxy: o.Proxy, Dial: o.Dial}.ChosenProxy()
 	config := live.Config{Key: parts.Identity.Key, Dial: o.Dial, Sockets: s.Sockets, Web: s.Web, Proxy: o.Proxy, Clock: s.Clock, Layer: s.Layer, Log: o.Log}

@@ -331,7 +331,7 @@ func (r RollCalls) RemindWith(ctx context.Context, id string, m Reminder) (RollC
 
 // withTeam makes a change once a team's list is one that could be posted to.
 func (r RollCalls) withTeam(ctx context.Context, team string, write func() error) error {
-	_, err := r.d.Teams().withList(ctx, team, false, func(done func(Outgoing, error)) {
+	_, err := r.d.Teams().withList(ctx, team, func(done func(Outgoing, error)) {
 		refusal := write()
 		r.d.core.Sync(func() { done(Outgoing{}, refusal) })
 	})

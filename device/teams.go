@@ -72,14 +72,28 @@ func (t Teams) List() ([]Team, error) { return read(t.d, t.d.core.Teams().List) 
 
 // Find returns one. It waits a moment for a change that has come, and whose signer is being looked up.
 func (t Teams) Find(name string) (found Team, err error) {
-	moment, cancel := context.WithTimeout(context.Background(), 2*time.Second)
-	defer cancel()
-	t.awaitRelays(moment, func() bool { return !t.d.core.Teams().Judging(name) })
+	t.awaitJudged(context.Background(), name)
 	_, stopped := read(t.d, func() any {
 		found, err = t.d.core.Teams().Find(name)
 		return nil
 	})
 	return found, cmp.Or(stopped, err)
+}
+
+func (t Teams) awaitJudged(ctx context.Context, names ...string) {
+	moment, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	t.awaitRelays(moment, func() bool { return !slices.ContainsFunc(names, t.d.core.Teams().Judging) })
+}
+
+// shown returns the lists as Find would show them now, so a change that was delivered before a call counts as seen. But a
+// device that was opened for this call has fetched its changes where nobody could see them.
+func (t Teams) shown(ctx context.Context, names ...string) teams.Shown {
+	if !t.d.brief {
+		t.awaitJudged(ctx, names...)
+	}
+	shown, _ := read(t.d, t.d.core.Teams().Shown)
+	return shown
 }
 
 // Set makes a team, or replaces the members of one that this device manages. Its managers stay. With no members, it
@@ -92,24 +106,33 @@ func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, er
 // who were removed are told so. If another manager removes someone at the same time, the removal stands.
 // It first waits a little for the changes that the relays hold. If it would undo one of those, it names each, changes nothing and
 // fails with ErrTeamChanged. After a restore, Replace needs the present list, as Post does.
-// A device that has lately lost a store makes a team only by its id, or once some members have said that it manages none of that name.
+// A device that has lately lost a store makes a team once some members have said that it manages none of that name or, by its id, have had 10 s to.
 func (t Teams) Update(ctx context.Context, name string, u TeamUpdate) (Team, error) {
-	shown, _ := read(t.d, t.d.core.Teams().Shown)
-	return t.updateFrom(ctx, shown, name, u)
+	p := t.d.line.join() // before any wait, so that no later post goes by the list as it was
+	defer p.leave()
+	return t.updateFrom(ctx, p, t.shown(ctx, name), name, u)
 }
 
-func (t Teams) updateFrom(ctx context.Context, shown teams.Shown, name string, u TeamUpdate) (Team, error) {
-	return t.update(ctx, name, func() (Team, error) {
-		if err := t.d.core.Teams().MayFound(name, u); err != nil {
+// mayFound runs on the loop. A device that connects to nothing cannot ask, so there the id is enough.
+func (t Teams) mayFound(name string, u TeamUpdate) error {
+	if _, isID := team.ParseID(name); isID && t.d.offline {
+		return nil
+	}
+	return t.d.core.Teams().MayFound(name, u)
+}
+
+func (t Teams) updateFrom(ctx context.Context, p *place, shown teams.Shown, name string, u TeamUpdate) (Team, error) {
+	return t.update(ctx, p, name, func() (Team, error) {
+		if err := t.mayFound(name, u); err != nil {
 			return Team{}, err
 		}
 		return t.d.core.Teams().UpdateFrom(shown, name, u)
 	})
 }
 
-func (t Teams) update(ctx context.Context, name string, write func() (Team, error)) (Team, error) {
+func (t Teams) update(ctx context.Context, p *place, name string, write func() (Team, error)) (Team, error) {
 	var updated Team
-	_, err := t.withList(ctx, name, true, func(done func(Outgoing, error)) {
+	_, err := t.withListAt(ctx, p, name, true, func(done func(Outgoing, error)) {
 		var refusal error
 		if updated, refusal = write(); refusal != nil {
 			done(Outgoing{}, refusal)
@@ -126,28 +149,50 @@ func (t Teams) update(ctx context.Context, name string, write func() (Team, erro
 // UpdateAll is Update for several teams, by name. It checks them all before it changes any.
 func (t Teams) UpdateAll(ctx context.Context, updates map[string]TeamUpdate) (updated []Team, err error) {
 	names := slices.Sorted(maps.Keys(updates))
-	shown, _ := read(t.d, t.d.core.Teams().Shown)
+	shown := t.shown(ctx, names...)
 	t.catchUpWithAll(ctx, names)
-	for _, name := range names {
-		refusal, stopped := read(t.d, func() error { return t.d.core.Teams().Check(shown, name, updates[name]) })
-		switch problem := errors.Join(refusal, stopped); {
-		case errors.Is(problem, ErrTeamChanged): // a repeat of the call undoes them all, so all are named
-			err = errors.Join(err, problem)
-		case problem != nil:
-			return nil, errors.Join(fmt.Errorf("%q: %w", name, problem), err)
-		}
-	}
-	if err != nil {
+	patient, cancel := context.WithTimeout(ctx, listWait)
+	defer cancel()
+	if err := t.whileOld(patient, func() error { return t.checkAll(shown, names, updates) }); err != nil {
 		return nil, err
 	}
 	for _, name := range names {
-		one, err := t.updateFrom(ctx, shown, name, updates[name])
-		if err != nil {
+		p := t.d.line.join()
+		one, err := t.updateFrom(ctx, p, shown, name, updates[name])
+		if p.leave(); err != nil {
 			return updated, fmt.Errorf("%q, after %d other teams were set: %w", name, len(updated), err)
 		}
 		updated = append(updated, one)
 	}
 	return updated, nil
+}
+
+// checkAll says why some of the updates would be refused. It goes on past a team whose members must be asked, so that all are asked at once.
+func (t Teams) checkAll(shown teams.Shown, names []string, updates map[string]TeamUpdate) error {
+	var unseen, old error
+	nameOf := make(map[team.ID]string)
+	for _, name := range names {
+		refusal, stopped := read(t.d, func() error {
+			if err := t.mayFound(name, updates[name]); err != nil {
+				return err
+			}
+			id, err := t.d.core.Teams().Check(shown, name, updates[name])
+			if earlier, twice := nameOf[id]; err == nil && twice {
+				return fmt.Errorf("%w: %q names the same team", ErrBadTeam, earlier)
+			}
+			nameOf[id] = name
+			return err
+		})
+		switch problem := errors.Join(refusal, stopped); {
+		case errors.Is(problem, ErrTeamChanged): // a repeat of the call undoes them all, so all are named
+			unseen = errors.Join(unseen, problem)
+		case errors.Is(problem, ErrOldList):
+			old = errors.Join(old, fmt.Errorf("%q: %w", name, problem))
+		case problem != nil:
+			return errors.Join(fmt.Errorf("%q: %w", name, problem), unseen)
+		}
+	}
+	return errors.Join(old, unseen)
 }
 
 // catchUpWithAll waits a little for the changes that the relays hold for those of some teams that exist.
@@ -182,7 +227,9 @@ func (t Teams) Edit(ctx context.Context, name string, version uint64, members []
 
 // UpdateVersion is to Update as Edit is to Set.
 func (t Teams) UpdateVersion(ctx context.Context, name string, version uint64, u TeamUpdate) (Team, error) {
-	return t.update(ctx, name, func() (Team, error) {
+	p := t.d.line.join()
+	defer p.leave()
+	return t.update(ctx, p, name, func() (Team, error) {
 		found, err := t.d.core.Teams().Find(name)
 		if err != nil || found.Version != version {
 			return Team{}, cmp.Or(err, ErrTeamChanged)
@@ -218,14 +265,14 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 	if err != nil {
 		return Outgoing{}, err
 	}
-	return t.withList(ctx, name, false, func(done func(Outgoing, error)) { t.d.core.Teams().Post(name, body, terms, done) })
+	return t.withList(ctx, name, func(done func(Outgoing, error)) { t.d.core.Teams().Post(name, body, terms, done) })
 }
 
 // withList runs try on the loop once the device has caught up with a team, and again for each new list while it is refused for an old one.
-func (t Teams) withList(ctx context.Context, name string, toChange bool, try func(done func(Outgoing, error))) (Outgoing, error) {
+func (t Teams) withList(ctx context.Context, name string, try func(done func(Outgoing, error))) (Outgoing, error) {
 	p := t.d.line.join()
 	defer p.leave()
-	return t.withListAt(ctx, p, name, toChange, try)
+	return t.withListAt(ctx, p, name, false, try)
 }
 
 func (t Teams) withListAt(ctx context.Context, p *place, name string, toChange bool, try func(done func(Outgoing, error))) (Outgoing, error) {
@@ -236,6 +283,19 @@ func (t Teams) withListAt(ctx context.Context, p *place, name string, toChange b
 	patient, cancel := context.WithTimeout(ctx, listWait)
 	defer cancel()
 	t.awaitRelays(patient, t.d.core.Teams().CatchUp(name, toChange))
+	var first Outgoing
+	err := t.whileOld(patient, func() (err error) {
+		first, err = t.d.storeInTurn(ctx, p, try)
+		return err
+	})
+	if err != nil {
+		return Outgoing{}, err
+	}
+	return first, nil
+}
+
+// whileOld runs try again for each new list, for as long as it fails with ErrOldList and the patience lasts.
+func (t Teams) whileOld(patient context.Context, try func() error) error {
 	changed := make(chan struct{}, 1)
 	defer t.d.listen(func(e Event) {
 		if e.Kind == report.TeamChanged {
@@ -243,12 +303,8 @@ func (t Teams) withListAt(ctx context.Context, p *place, name string, toChange b
 		}
 	})()
 	for {
-		first, err := t.d.storeInTurn(ctx, p, try)
-		if err == nil {
-			return first, nil
-		}
-		if !errors.Is(err, ErrOldList) || t.d.offline || patient.Err() != nil {
-			return Outgoing{}, err
+		if err := try(); !errors.Is(err, ErrOldList) || t.d.offline || patient.Err() != nil {
+			return err
 		}
 		t.d.host.Do(t.d.core.Teams().Ask)
 		t.d.sleep(patient, changed)

@@ -265,8 +265,9 @@ It now requires that one to be kept, and one of 40 days to be dropped. Nobody el
 ## A team command does all or nothing
 
 - `TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee` and `TestAnUpdateNamesNoRemovalThatItOnlyFetched` let such an update succeed in part. They now [require its refusal](bugs/a-team-command-did-less-than-it-was-asked.md), and the same list as before.
-- `bug-client-team-remove-says-done-and-removes-nobody` added someone again before that manager's phone had judged his removal. That is now refused, where 4.0.0 could exit with 0 and add nobody. The copy in `cases/` waits until she is shown the removal. Its fault and its verdict are unchanged.
 - `TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsAskedAbout` required [the bug](bugs/a-late-removal-loses-to-an-appointment.md). Its successor requires the removal.
+
+[An independent test](check-of-teams-after-4.0.0.md) has reviewed these.
 
 ## Scripts that were retired or deleted after 4.0.0
 

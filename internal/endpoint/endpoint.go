@@ -197,6 +197,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		Opened: func(p *links.Path, first bool) {
 			if first {
 				e.cards.ResumeSearches()
+				e.outbox.Connected()
 				e.teams.Connected()
 			}
 			e.fresh.AskThrough(p)
@@ -262,11 +263,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants}
 	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {
-			if e.inbox.History().Greeted() {
-				e.outbox.WasCopied()
-			} else {
-				e.outbox.WentBack()
-			}
+			e.outbox.WentBack()
 			e.grants.WentBack()
 			e.pouches.WentBack()
 			e.teams.WentBack()

@@ -37,3 +37,30 @@ func TestADeviceThatHearsOfItsStandbyWarnsOfAnUnsentMessageFromThisRun(t *testin
 		t.Errorf("it is %+v", kept)
 	}
 }
+
+// The text needs nothing but a link, so it could leave beside the greeting whose answer shows the standby.
+func TestADeviceThatWakesSendsNothingThatItsStandbyHasCancelled(t *testing.T) {
+	t.Run("it has had a link in this run", func(t *testing.T) { wakeAfterACancel(t, func(*sim.Device) {}) })
+	t.Run("it started with none", func(t *testing.T) { wakeAfterACancel(t, restartDevice) })
+}
+
+func wakeAfterACancel(t *testing.T, withNoLink func(*sim.Device)) {
+	w := startCrew(t)
+	asleep := w.Confine(w.manager)
+	withNoLink(w.manager)
+	w.Await("the links to be lost", spread, func() bool { return len(w.manager.Status().Connected) == 0 })
+	var pos uint64
+	w.On(w.manager, func() {
+		w.manager.Endpoint.Send(w.a.Identity.Name, []byte("Come at six"), "", func(o report.Outgoing, err error) { pos = o.Pos; w.Must(err) })
+	})
+	w.Run(minute)
+	standby := w.manager.Copy(w.manager.Snapshot())
+	w.On(standby, func() { standby.Endpoint.Cancel(pos, func(_ report.Outgoing, err error) { w.Must(err) }) })
+	w.Run(minute)
+	standby.Kill()
+	asleep.Heal()
+	w.Never("the text", spread, func() bool { _, count := received(w.a, "Come at six"); return count > 0 })
+	if !w.manager.Status().Restored {
+		t.Error("the device has not heard of its copy")
+	}
+}

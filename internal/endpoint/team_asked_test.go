@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -153,5 +154,52 @@ func TestAnOldDismissalLetsNobodyDismissAManagerWhoHearsOfHerStandby(t *testing.
 	w.offer(w.a, w.manager, revenge)
 	if !slices.Equal(w.team(w.manager).Managers, just(w.manager)) {
 		t.Errorf("she has %+v", w.team(w.manager))
+	}
+}
+
+// The id spares her the wait for members who are away, and not the question.
+func TestAFoundersNewPhoneThatGivesTheIDHearsOfRemovalsFirst(t *testing.T) {
+	for name, change := range map[string]func(*crew) team.Update{
+		"one was removed": func(w *crew) team.Update { return team.Update{Remove: just(w.c)} },
+		"it was ended":    func(*crew) team.Update { return only() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			w.save(w.manager, change(w))
+			w.expectOut(w.c, w.a, w.b)
+			w.manager.Destroy()
+			w.manager = w.replace(w.manager)
+			w.b.Kill()
+			w.Run(sim.Soon)
+			if err := w.setAsAUser(w.manager, w.id, w.a, w.b, w.c); !errors.Is(err, report.ErrTeamChanged) {
+				t.Fatalf("setting it gave %v", err)
+			}
+			w.Must(w.setAsAUser(w.manager, w.id, w.a, w.b, w.c))
+			w.b.Start()
+			w.Run(spread)
+			w.post(w.manager, "Leave the valley")
+			w.awaitPost("Leave the valley", w.a, w.b, w.c)
+		})
+	}
+}
+
+// The end of the team did not name c, who was out by then. So only her own phone has her removal.
+func TestKnownAFoundersNewPhoneKeepsSomeoneWhoWasAwayWhenItSetAnEndedTeam(t *testing.T) {
+	known.Bug(t, "A founder's new phone can lose someone whom it has listed", "the command has succeeded, and she is out")
+	w := startCrew(t)
+	w.save(w.manager, team.Update{Remove: just(w.c)})
+	w.save(w.manager, only())
+	w.expectOut(w.c, w.a, w.b)
+	w.manager.Destroy()
+	w.manager = w.replace(w.manager)
+	w.c.Kill()
+	w.Run(sim.Soon)
+	if err := w.setAsAUser(w.manager, w.id, w.a, w.b, w.c); !errors.Is(err, report.ErrTeamChanged) {
+		t.Fatalf("setting it gave %v", err)
+	}
+	w.Must(w.setAsAUser(w.manager, w.id, w.a, w.b, w.c))
+	w.c.Start()
+	if w.Run(spread); !w.lists(w.manager, w.c) && w.team(w.manager).Doubts == nil {
+		t.Error("the command has succeeded, and she is out")
 	}
 }

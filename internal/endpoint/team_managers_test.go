@@ -217,6 +217,9 @@ func (r *teamRun) update(d *sim.Device, u team.Update) error {
 		before = r.team(d)
 		_, err = teams.UpdateFrom(shown, r.id, u)
 		after = r.team(d)
+		if err == nil {
+			r.ousted = slices.Concat(r.ousted, u.Remove, u.Demote)
+		}
 		d.Endpoint.Sync(func() {})
 	})
 	if err != nil {
@@ -275,7 +278,8 @@ type teamRun struct {
 	people  []*sim.Device
 	backups []sim.Backup
 	heals   []func()
-	hastens bool // cuts come after a few changes
+	hastens bool     // cuts come after a few changes
+	ousted  []string // whom some change has removed or demoted, or whose phone has been replaced
 
 	removed, readded [5]bool         // readded is by a manager who showed that person as out
 	seenOut          map[[2]int]bool // by device and person: it has listed her, and then ceased to
@@ -295,7 +299,7 @@ func (r *teamRun) step() {
 			d.Restore(r.backups[i])
 		} else {
 			d.Destroy()
-			r.people[i] = r.replace(d)
+			r.people[i], r.ousted = r.replace(d), append(r.ousted, d.Identity.Name)
 			r.backups[i] = sim.BackUpAndRestart(r.people[i])
 		}
 		for j := range r.people {
@@ -365,6 +369,9 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 		if doubts := r.team(d).Doubts; doubts != nil {
 			// A manager is asked about what a cut has dropped. She lets nobody back in who was ever removed.
 			if r.hastens && doubts[0].ID == r.team(d).Version+1 {
+				if !r.isWarrantedByACut(d, doubts[0]) {
+					r.t.Fatalf("%s has %+v, and asks its user what the cut does not hide", d, r.team(d))
+				}
 				bringsBack := slices.ContainsFunc(r.people, func(whom *sim.Device) bool {
 					isGiven := slices.Contains(slices.Concat(doubts[0].Added(), doubts[0].Appoint), whom.Identity.Name)
 					return isGiven && !r.includes(d, whom) && r.removed[slices.Index(r.people, whom)]
@@ -378,6 +385,12 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 			r.On(d, func() { d.Endpoint.Teams().Settle(r.id, doubts[0].ID, !isForged(doubts[0])) })
 		}
 	}
+}
+
+// isWarrantedByACut reports whether the history has been cut and, for a doubt that removes someone, whether its signer has ever
+// lost her place or her phone. A phone must repeat any other removal by itself.
+func (r *teamRun) isWarrantedByACut(d *sim.Device, doubt report.Doubt) bool {
+	return team.IsCutVersion(r.team(d).Version) && (doubt.Remove == nil || slices.Contains(r.ousted, doubt.From))
 }
 
 // isWarranted reports whether a doubt has a change whose phone is gone, or whose signer was no manager by all that the device has been sent.

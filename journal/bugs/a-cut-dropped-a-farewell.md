@@ -17,5 +17,6 @@ The objection was that she would stay out for good if the signer was lost before
 A decline of a late removal is now signed too, where it used to stay on one phone. The same check stops an uncut list from between two removals, if the second had a signer whom that list does not know.
 
 **Cost.** While all its managers run 4.0.0, a team cannot take back someone whose phone alone has her removal, once the history is cut. Her phone shows `removed`, and still gets the posts.
+Her phone is right, and theirs have this bug, so the changelog says to upgrade managers first.
 
 **Tests.** `TestAListFromAnEarlierCutBringsNoRemovedPhoneBack`, `TestAFarewellThatOnlyItsSubjectHasIsSettledByAManagerAfterACut`, `TestAListFromBeforeHerLastRemovalBringsNoPhoneBack`.

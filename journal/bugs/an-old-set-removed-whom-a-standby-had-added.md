@@ -15,7 +15,7 @@ Each other hook for that news was then looked at in a device that has run for lo
 | Hook | Result |
 | --- | --- |
 | Teams, after a dismissal | The same fault: a manager who had ever dismissed another in this run took his backdated dismissal of her. It has the same bound now. |
-| Outbox | It doubted only what it had held at the start. A backup of a running device has later mail too, so the laptop sent a text that the standby had cancelled. After the greeting, it now doubts all that waits. A laptop that can send at once on waking still does so before it hears of its copy. |
+| Outbox | It doubted only what it had held at the start. A backup of a running device has later mail too, so the laptop sent a text that the standby had cancelled. It now doubts that too, and [holds it on waking](a-woken-laptop-sent-what-its-standby-had-cancelled.md). |
 | Unsent messages | Right, by `TestADeviceThatHearsOfItsStandbyWarnsOfAnUnsentMessageFromThisRun`. |
 | Roll calls, pouches, grants | Each doubts all that it holds, whenever that was stored. That was only read, though older tests run a copy beside the first two. |
 

@@ -123,17 +123,15 @@ func (o *Outbox) unsealUnsent() {
 	}
 }
 
-// WentBack follows the news that the store was restored or copied. What it held at the start may have left since, or been cancelled. What
-// has yet to leave is sealed again, so that it tells its recipient of the break.
-func (o *Outbox) WentBack() { o.doubtUpTo(o.loaded) }
-
-// WasCopied is WentBack for news that comes later in a run. The copy may be of a backup from this run, and so may have any message.
-func (o *Outbox) WasCopied() { o.doubtUpTo(max(o.loaded, o.synced)) }
-
-func (o *Outbox) doubtUpTo(last uint64) {
+// WentBack follows the news that the store was restored or copied. What it held at the start may have left since, or been cancelled. So may
+// later mail, since a device can be backed up while it runs. What has yet to leave is sealed again, so that it tells its recipient of the break.
+func (o *Outbox) WentBack() {
 	o.unsealUnsent()
 	for _, s := range o.active {
-		for _, m := range s.between(0, last) {
+		for _, m := range s.between(0, max(o.loaded, o.synced)) {
+			if !o.mayBeInACopy(m) {
+				continue
+			}
 			if m.pos <= o.loaded {
 				m.doubtWriting(o.env.Store)
 			}

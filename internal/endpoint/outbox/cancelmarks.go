@@ -43,14 +43,48 @@ type markSearch struct {
 	alarm    host.Alarm
 
 	unwelcomed []*message // see takeWelcome
+	ownersLate host.Alarm
 }
 
-// takeWelcome frees the mail that an earlier run could still have cancelled. A folder that was put back by hand finds that
-// out from its greeting, which an owner answers just before its welcome.
-func (o *Outbox) takeWelcome() {
-	if len(o.marks.unwelcomed) == 0 {
-		return
+// quickestStandby is less time than it takes to back a device up, restore it elsewhere, and cancel a message there.
+const quickestStandby = 10 * time.Second
+
+func (o *Outbox) mayBeInACopy(m *message) bool {
+	return m.pos <= o.loaded || o.env.Host.Clock().Wall.Sub(time.UnixMilli(m.row.SentMs)).Abs() >= quickestStandby
+}
+
+// Connected follows the first link to a relay, after a time without one. A standby may have run meanwhile.
+func (o *Outbox) Connected() {
+	for _, s := range o.active {
+		for _, m := range s.queue {
+			if o.mayBeInACopy(m) {
+				o.holdForWelcome(m)
+			}
+		}
 	}
+}
+
+func (o *Outbox) holdForWelcome(m *message) {
+	if !m.left && !m.awaitsWelcome {
+		m.awaitsWelcome, o.marks.unwelcomed = true, append(o.marks.unwelcomed, m)
+	}
+}
+
+// takeWelcome frees the mail that another copy of the store could have cancelled. A folder that was put back by hand, or has slept
+// beside its standby, finds that out from its greeting, which an owner answers just before its welcome.
+// Another cell's relay cannot tell. But it shows that the link is back, so the owners have one try's time to answer.
+func (o *Outbox) takeWelcome(p *links.Path) {
+	switch {
+	case len(o.marks.unwelcomed) == 0:
+	case p.AtHome():
+		o.freeUnwelcomed()
+	default:
+		o.marks.ownersLate.NoLater(o.env.Host, o.env.Now()+2*o.parts.Links.Budget().RetryTimeout()+time.Second, o.freeUnwelcomed)
+	}
+}
+
+func (o *Outbox) freeUnwelcomed() {
+	o.marks.ownersLate.Stop()
 	for _, m := range o.marks.unwelcomed {
 		m.awaitsWelcome = false
 	}

@@ -46,7 +46,7 @@ type message struct {
 	newFor wire.KeyID
 	// bypassed says that an answer has come by no link to a relay, so the message need never have been saved.
 	bypassed bool
-	// awaitsWelcome says that an earlier run wrote it and did not send it, and that no relay has spoken since; see cancelmarks.go.
+	// awaitsWelcome says that it has waited through a restart or a time with no link, and that no relay has spoken since; see cancelmarks.go.
 	awaitsWelcome bool
 }
 

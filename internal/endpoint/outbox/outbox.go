@@ -130,9 +130,7 @@ func (o *Outbox) Load() {
 	for _, m := range loaded {
 		m.row, _ = o.rowAt(m.pos)
 		m.left = m.left || m.stage > written // the last run may have sent it before it could note that
-		if m.awaitsWelcome = !m.left; m.awaitsWelcome {
-			o.marks.unwelcomed = append(o.marks.unwelcomed, m)
-		}
+		o.holdForWelcome(m)
 		o.track(m)
 	}
 	for _, m := range loaded {
@@ -211,7 +209,7 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 	}
 	switch f := frame.(type) {
 	case *wire.Welcome:
-		o.takeWelcome()
+		o.takeWelcome(p)
 	case *wire.Receipts:
 		o.transmitter.takeReceipts(p, f)
 	case *wire.Rejected:

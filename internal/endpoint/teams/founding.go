@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -16,9 +17,14 @@ import (
 // A name means the team of that name which this device manages, or else a new one. A device that has lately lost a store may manage one
 // that it has not heard of. So before it founds a team, it asks a few of those whom it would list. Each must say that she
 // knows of none, since any one may be a newcomer. If the team has ended, they show their farewells, which the new list must follow.
+// An id leaves no doubt which team is meant, but its removals would still win. So the device asks then too, and only does not insist.
 
-// canvassFor is how long after the loss it does so.
-const canvassFor = 30 * 24 * time.Hour
+const (
+	// canvassFor is how long after the loss it does so.
+	canvassFor = 30 * 24 * time.Hour
+	// idPatience is how long it waits for the answers if it was given the id.
+	idPatience = 10 * time.Second
+)
 
 // A loss is when the device last lost a store, in milliseconds.
 type loss int64
@@ -47,18 +53,21 @@ func (s *Set) mayLackTeams() bool {
 type canvass struct {
 	listed, awaited []string
 	began           time.Duration
+	patienceEnds    host.Alarm
 }
 
 // MayFound comes before an update. Its error is an ErrOldList, and it may pass after the next TeamChanged.
 func (s *Set) MayFound(typed string, u team.Update) error {
-	if _, isID := team.ParseID(typed); isID || !u.Replace || !s.mayLackTeams() {
+	if !u.Replace || !s.mayLackTeams() {
 		return nil
 	}
-	h, err := s.findToUpdate(typed, u)
-	if err != nil || h.list.Changes != nil || s.Check(s.Shown(), typed, u) != nil || s.outbox.MayAccept(0, 1) != nil {
+	if h, err := s.findToUpdate(typed, u); err != nil || h.list.Changes != nil {
+		return nil
+	}
+	id, err := s.Check(s.Shown(), typed, u)
+	if err != nil || s.outbox.MayAccept(0, 1) != nil {
 		return nil // the update itself says what is wrong
 	}
-	id := h.ref.ID
 	c := s.canvasses[id]
 	listed := slices.DeleteFunc(slices.Concat(u.Appoint, u.Added()), func(name string) bool { return name == s.self() })
 	if c == nil || s.env.Now() > c.began+askAfter || !slices.Equal(c.listed, listed) {
@@ -71,6 +80,10 @@ func (s *Set) MayFound(typed string, u team.Update) error {
 		// The first question is for whatever a member holds, which may be her farewell. Her answer to the second comes behind that.
 		s.tell(team.Ref{ID: id, Serial: anyList}, nil, c.awaited...)
 		s.tell(team.Ref{ID: id}, nil, c.awaited...)
+		s.env.After(&c.patienceEnds, idPatience, func() { s.notify(id) })
+	}
+	if _, isID := team.ParseID(typed); isID && s.env.Now() >= c.began+idPatience {
+		return nil
 	}
 	if len(c.awaited) > 0 || s.Judging(id.String()) {
 		return report.UnaskedTeam(id.String())

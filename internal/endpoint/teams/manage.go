@@ -90,13 +90,14 @@ func (s *Set) prepare(shown Shown, typed string, u team.Update) (h *held, base *
 
 func ends(u team.Update) bool { return u.Replace && len(u.Add)+len(u.Appoint) == 0 }
 
-// Check says why UpdateFrom would refuse, and changes nothing.
-func (s *Set) Check(shown Shown, typed string, u team.Update) error {
-	_, base, u, err := s.prepare(shown, typed, u)
-	if err == nil {
-		_, err = s.plan(base, u, 0)
+// Check says which team UpdateFrom would change, or why it would refuse. It changes nothing.
+func (s *Set) Check(shown Shown, typed string, u team.Update) (team.ID, error) {
+	h, base, u, err := s.prepare(shown, typed, u)
+	if err != nil {
+		return team.ID{}, err
 	}
-	return err
+	_, err = s.plan(base, u, 0)
+	return h.ref.ID, err
 }
 
 func (s *Set) plan(list *team.List, u team.Update, cutoff uint64) ([]*team.Change, error) {
