@@ -12,7 +12,9 @@ The real programs were driven by command, in Chromium and in Firefox, at a width
 | A locked page gave no alert for a reminder, a closing text, or a second call for help from one person. | The same cause and fix. | `TestALockedPageAlertsToo` |
 | A call for help that stood again, because the phone that ended it was revoked, stayed put away. | Only a new answer undid that. | `TestACallForHelpThatStandsAgainAlertsAndUndoesPuttingAway` |
 | `rollcall remind` exited with 0, and did not ask someone who had joined the team. | Every reminder now asks her. If the list is in doubt, the others are still reminded, and the command names her and exits with 4. | `TestAPlainReminderAsksWhoeverHasJoinedTheTeam` |
-| On the page, deleting a call for help that had not left took it back, under the words "Other people keep their copies". | The page cancelled it first. It is now refused, as by the command. Cancel still takes it back. | `TestWithoutALinkClosingSaysSoAndDeletingTakesBackNoCallForHelp` |
+| On the page, deleting a call for help that had not left took it back, under the words "Other people keep their copies". | The page cancelled it first. It is now refused, as by the command. Cancel still takes it back. "Send to someone else" did so too, and is no longer offered for a part of a roll call. | `TestWithoutALinkClosingSaysSoAndDeletingTakesBackNoCallForHelp` |
+| A question gave no alert if it came before a tab had begun to follow the events, as when the leading tab was closed. | The page asked what is urgent only after a broken stream. It now asks at each start of one. The same gap failed `TestUrgentMailAlwaysAlerts` on a busy machine, so that test now waits for the stream. | `TestAQuestionAlertsThoughItComesWhileOneTabTakesOverFromAnother` |
+| In a web app that had just been installed, the first Back from a conversation stopped the device, and showed "Downloading" for good. | Chromium had kept the reloaded installer for its back button. The installer now replaces itself. | `TestBackFromAConversationStaysInAnAppThatWasJustInstalled` |
 | Firefox cut off the first letter of a line that wrapped after a word of the other direction. «اخلوا» (evacuate) read as «خلوا». | It hangs the last space by moving the line. Texts now use `break-spaces`. | `TestFirefoxHidesNoLetterOfAQuestionInTwoScripts` |
 
 ## The pace of the checks
@@ -40,4 +42,35 @@ The change to 2 kbit/s met a batch of 16 after the fix, and by luck one of a sin
   Multiplying each rest by the number of calls failed: they all woke together, asked for one name, and slept for twelve minutes.
 - An idle link with a long round trip counts as thin, and there one name was checked every 40 s. The width now grows while a batch adds under half a second to the round trip. Capping it by the measured rate would have kept it at one.
 
-**Cost.** A fast link checks about half as many names a minute. On a thin one, the `safe` come first only within a round, and a round of 40 people takes 45 minutes at 2 kbit/s. Each row says when it was checked.
+**Cost.** On a fast link, a round of 1,000 people takes 14.7 s in place of 5.4 s. On a thin one, the `safe` come first only within a round, and a round of 40 people takes about 40 minutes at 2 kbit/s. Each row says when it was checked.
+
+## Tried, and right
+
+- Two calls at once, expiry, putting away and then a new call for help, a restored standby, and a phone of 4.0.0 as caller and as answerer.
+- Timers of 3 s on the conversation and on the team. A plain text went, and the question and the calls for help stayed. `delete --with` keeps a call for help that is still on its way.
+- In Firefox: removing a member, a mistyped name, deleting an unsent text, a hit in a long text, and four texts in order across paused relays and a kill.
+- In the web app: answering, a map's link, the lock, expiry and a reload.
+- 22 ways to write a place. Each was read rightly or refused.
+- The profiles of Chromium and Firefox, searched for names and texts after a session. Neither had any from the chat page.
+
+## Left as it is
+
+- The browser's history keeps the link that invited a web device, which holds her name and some relays' addresses. No page can erase that.
+- An unlocked page gives no notification when a revocation makes an old call for help stand again. Its row and count turn red.
+- Two calls for help in one roll call within half a second give one notification, with the second name.
+- No desktop's or phone's own notifications were watched.
+
+## Review of changed checks
+
+| Check | Verdict |
+| --- | --- |
+| `TestAStuckMessageSaysWhy...`, `TestEnterSendsNothingToTheStartOfAName` | As strict. Their stuck message now comes from the library, since the page refuses the name. `TestAMistypedNameIsRefused...` covers that. |
+| `TestADoubleTouchSendsOrErasesOneUnsentMessage`, and the steps added in `refusals_test.go` and `list_test.go` | Stricter: each answers the new question, and a second touch must not. |
+| `TestEnterLeavesTheResultsOfASearch` | As strict. It reads the open conversation from its heading, since the address names nobody. |
+| Two tests of the console | Only the wording changed. |
+| `TestPhotosAndFiles` | The same as in 4.0.0. The page was mended to pass it. |
+| `TestAPostsCountStaysTrueAsItsCopiesGo` | It follows the new rule for deleting, and adds that the copy on its way is not cancelled. |
+| `TestACallForHelpOutlastsItsRollCall...` | It lost a reload, and asks the device instead, which is stricter. |
+
+This work changed three. `TestEachPartOfARollCall...` reads "NOT ASKED" from `list`, since `remind` now asks her. `TestACallForHelpStaysInSightAtBothEnds` now expects Delete to stop once at the new call for help.
+`TestUrgentMailAlwaysAlerts` has the wait described above.

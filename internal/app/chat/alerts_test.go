@@ -31,9 +31,31 @@ func (p *page) alerted(times int, words string) {
 	p.until(`alerts.filter((each) => each.includes(%s)).length === %s`, words, times)
 }
 
+// awaitEvents returns once the page follows the device's events. Ordinary mail that comes earlier is shown with no notification.
+func (p *page) awaitEvents(d *device.Device) {
+	p.t.Helper()
+	p.until(`document.querySelector("#conversations > *")`)
+	say(p.t, d, "stranger", "Are you there?")
+	p.until(`document.querySelector("#conversations").textContent.includes("Are you there?")`)
+}
+
+func TestAQuestionAlertsThoughItComesWhileOneTabTakesOverFromAnother(t *testing.T) {
+	_, amina, bilal, p := pair(t)
+	p.awaitEvents(amina)
+	next, _ := p.another("")
+	next.recordAlerts()
+	next.hold("v1/events")
+	p.do(chromedp.Navigate("about:blank"))
+	ask(t, bilal, device.Question{Text: "Flood"})
+	eventually(t, "the question", func() bool { return len(dt.Must(amina.RollCalls().List())) == 1 })
+	next.release()
+	next.alerted(1, "A roll call waits")
+}
+
 func TestUrgentMailAlwaysAlerts(t *testing.T) {
 	n, amina, bilal, p := pair(t)
 	p.talkTo("nobody")
+	p.awaitEvents(amina)
 	p.recordAlerts()
 	say(t, bilal, "amina", "Lunch is at one")
 	p.alerted(1, "bilal: 1 unread")

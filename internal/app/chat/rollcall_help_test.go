@@ -46,6 +46,8 @@ func TestWithoutALinkClosingSaysSoAndDeletingTakesBackNoCallForHelp(t *testing.T
 	p.click("dialog header button", "Close")
 
 	p.talkTo("bilal")
+	p.shows("#messages .stuck button", "Cancel")
+	p.lacks("#messages .stuck button", "Send to someone else")
 	p.act("two injured", "Delete")
 	p.choose("Delete")
 	p.shows("dialog .problem", "messages stay until they arrive")

@@ -64,6 +64,8 @@ func TestACallForHelpStaysInSightAtBothEnds(t *testing.T) {
 		dt.Must(amina.RollCalls().Answer(dt.Context(t), id, device.Answer{State: device.Help}))
 		caller.shows("#rollcalls .row:nth-child(3):has(.help)", "Flood") // it pushes no open one out of sight
 		caller.click("dialog .danger", "")
+		caller.shows("dialog .problem", "has just called for help")
+		caller.click("dialog .danger", "")
 		caller.lacks("#rollcalls .row", "Flood")
 	})
 }

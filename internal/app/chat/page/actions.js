@@ -22,6 +22,12 @@ const pathOf = (message) => (message.post ? `v1/posts/${message.post.id}` : mail
 /** @param {Message} message */
 export const canCancel = ({ post, outgoing }) => (post ? post.queued > 0 : outgoing?.state === "queued" && !outgoing.where);
 
+/**
+ * A part of a roll call would leave as a plain text, and a call for help would be taken back from its caller.
+ * @param {Message} message
+ */
+export const canReaddress = ({ post, rollcall }) => !post && !rollcall;
+
 /** @param {Message} message */
 export const cancel = (message) => attempt(() => post(`${pathOf(message)}/cancel`));
 
@@ -31,7 +37,7 @@ export const cancel = (message) => attempt(() => post(`${pathOf(message)}/cancel
  */
 export function openActions(message, context) {
   const { expires, size, location } = mailOf(message);
-  const unsent = !message.post && (canCancel(message) || message.outgoing?.state === "cancelled");
+  const unsent = canReaddress(message) && (canCancel(message) || message.outgoing?.state === "cancelled");
   const { dialog } = sheet(words.message,
     expires && element("p", { className: "hint" }, fill(words.disappears, { when: moment(Date.parse(expires)) })),
     choices(

@@ -10,7 +10,7 @@ import { sleep } from "./pace.js";
 /** @import {Incoming} from "./api.js" */
 /**
  * @typedef {{status: boolean, rollCalls: boolean, all: boolean, changed: Set<string>, arrived: Set<string>, removed: Set<string>,
- *   urgent: Incoming[], resumed?: boolean}} News resumed says that events may have been missed
+ *   urgent: Incoming[], fresh?: boolean}} News fresh says that events may have been missed
  */
 
 const retryMs = 1000;
@@ -47,11 +47,11 @@ export function follow(take) {
     take(news, true);
   };
   navigator.locks.request(location.pathname, async () => {
-    for (let resumed = false; ; resumed = true) {
+    for (;;) {
       let fresh = true; // anything may have happened while nobody listened
       try {
         for await (const events of batches("v1/events?max_body=0")) {
-          tell({ ...digest(events), ...(fresh && { status: true, all: true, resumed }) });
+          tell({ ...digest(events), ...(fresh && { status: true, all: true, fresh }) });
           fresh = false;
         }
       } catch {

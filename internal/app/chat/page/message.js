@@ -1,6 +1,6 @@
 // A message's bubble.
 
-import { cancel, canCancel, openActions, readdress } from "./actions.js";
+import { cancel, canCancel, canReaddress, openActions, readdress } from "./actions.js";
 import { mailOf, mailPath } from "./api.js";
 import { nearbyNote, whereabouts } from "./camp.js";
 import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.js";
@@ -117,7 +117,7 @@ function reasonOf(message) {
 function stuck(message, reason, context) {
   return box("stuck", box("reason", reason), canCancel(message) && box("buttons",
     button(words.cancel, () => cancel(message)),
-    !message.post && button(words.readdress, () => readdress(message, context))));
+    canReaddress(message) && button(words.readdress, () => readdress(message, context))));
 }
 
 /**

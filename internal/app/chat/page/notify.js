@@ -104,6 +104,6 @@ export function notify(news, forAllTabs) {
   leading = forAllTabs;
   for (const id of news.arrived) arrived.add(id);
   if (leading) for (const incoming of news.urgent) urgent.set(`roll call ${incoming.rollcall?.id}`, incoming);
-  if (leading && news.resumed) urgencyWatch()();
+  if (leading && news.fresh) urgencyWatch()();
   if (news.arrived.size) announce();
 }
