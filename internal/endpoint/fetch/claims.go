@@ -1,9 +1,12 @@
 package fetch
 
 import (
+	"bytes"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -109,5 +112,22 @@ func (f *Fetcher) AnsweredByFormer(b wire.Blob, message wire.ID) {
 	if w := f.wants[b]; w != nil && !slices.ContainsFunc(w.claims, func(c Claim) bool { return c.Message != message }) {
 		w.answered = true
 		f.save(w)
+	}
+}
+
+// StopAwaiting follows a sender's word that it will upload no more of a message. A file that only that message claims then shows
+// as lost as soon as the owners lack it. One that they have is still fetched, so a thief of that key can recall nothing.
+func (f *Fetcher) StopAwaiting(sender roster.Key, message wire.ID) {
+	var ended []*want
+	for b, w := range f.wants {
+		if len(w.claims) == 1 && w.claims[0].Message == message && w.claims[0].ID == letter.ClaimID(sender, message, b) && !w.isBody() {
+			ended = append(ended, w)
+		}
+	}
+	slices.SortFunc(ended, func(a, b *want) int { return bytes.Compare(a.key(), b.key()) })
+	for _, w := range ended {
+		w.since, w.home = f.begin().Add(-timers.LostInCampAfter), f.homeSum()
+		f.save(w)
+		f.review(w)
 	}
 }

@@ -32,7 +32,15 @@ func (in *Inbox) readNotice(h *held) {
 		if key := noticeKey(h, wire.ID(id)); in.env.Store.Get(key) == nil {
 			in.env.Store.Put(key, []byte{noticeOpen})
 			in.markGivenUp(h, wire.ID(id))
+			in.files.StopAwaiting(h.from.Key, wire.ID(id))
 		}
+	}
+}
+
+// followNotice is for a text that has come all the same, after its notice. The rest of its files will not.
+func (in *Inbox) followNotice(h *held) {
+	if in.hasOpenNotice(h) {
+		in.files.StopAwaiting(h.from.Key, h.ref.ID)
 	}
 }
 

@@ -233,6 +233,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.noteAnswered(q, h)
 	in.answers.ack(q.name, h.ref, h.carriers()...)
 	in.files.took(h, show)
+	in.followNotice(h)
 }
 
 // formerPhoneTook returns an earlier phone's acks of a message and then of each of its files, or nil if none has given them all.

@@ -1,0 +1,12 @@
+# The file of a text that was given up was awaited for days
+
+**Who found it.** An independent check of the record: `FAULTS=all cases/load`, seed 950103.
+
+**How it showed.** A sender on a thin link gave up a long text with two files. The text arrived all the same, as the manual allows. One file stayed `pending`, with the reason that its sender may have no connection.
+That would have lasted for three days, and a timed message does not begin to expire meanwhile.
+
+**Cause.** The sender's notice only ended the wait for the text's own body.
+
+**Fix.** The notice also ends the patience for each file that only this message claims. Such a file shows as `lost` once the owners lack it, and is still fetched if they have it. No new state is stored: the wait's start is moved back.
+
+**Test.** `TestAFileOfATextThatWasGivenUpIsSoonShownAsLost`, with the notice before and after the text.
