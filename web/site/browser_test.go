@@ -43,6 +43,7 @@ func newStage(t *testing.T) *stage {
 		if down {
 			panic(http.ErrAbortHandler)
 		}
+		r.Header.Del("If-Modified-Since") // two releases may be written within one second
 		http.FileServer(http.Dir(s.dir)).ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
@@ -164,6 +165,28 @@ func TestTheAppTakesOnlyANewerReleaseOfItsRootAndSite(t *testing.T) {
 		}
 		s.open("/")
 		s.shows("five")
+	}
+}
+
+func TestAnOpenAppFollowsANewRootWithNoAlarmAndThenRefusesTheOld(t *testing.T) {
+	s := newStage(t)
+	s.publish(1, "one")
+	s.open("/")
+	s.shows("one")
+	former := s.root
+	s.root = newRoot()
+	s.publish(2, "two")
+	if got := s.update(); got != "true" {
+		t.Fatalf("the new root's release gave %q", got)
+	}
+	s.eval(`import("/release.js").then((r) => r.switchRelease()).then(() => location.reload())`)
+	s.shows("two")
+
+	s.publish(3, "evil")
+	stolen := Sign(appOf(t, "evil"), Terms{Network: "tideline", Site: s.url, Number: 3}, former)
+	must(t, os.WriteFile(filepath.Join(s.dir, ReleaseFile), stolen.Note, 0o644))
+	if got := s.update(); !strings.HasPrefix(got, "refused") {
+		t.Errorf("the old root's release gave %q", got)
 	}
 }
 

@@ -2,12 +2,16 @@
 
 /** @typedef {{running: number, newest: number, whole: boolean, progress?: {done: number, total: number}, error?: string, refused?: boolean}} Answer */
 
+/** Only this one has the key of a new root, and a browser may take minutes to make it the active one. @param {ServiceWorkerRegistration} registration */
+const newestWorker = ({ installing, waiting, active }) => installing ?? waiting ?? active;
+
 /** @param {{ask: "state" | "update" | "switch", mend?: boolean}} question @returns {Promise<Answer>} */
 async function ask(question) {
+  const registration = await navigator.serviceWorker.ready;
   // A worker that the browser ends in the middle of a question never answers it.
   for (let tries = 0; tries < 4; tries++) {
     const { port1, port2 } = new MessageChannel();
-    (await navigator.serviceWorker.ready).active?.postMessage(question, [port2]);
+    (question.ask === "update" ? newestWorker(registration) : registration.active)?.postMessage(question, [port2]);
     /** @type {Answer | undefined} */
     const answer = await new Promise((resolve) => {
       port1.onmessage = ({ data }) => resolve(data);
@@ -25,12 +29,21 @@ function check({ error, refused }) {
 }
 
 /** @param {boolean} mend @param {(share: number) => void} [onProgress] */
-async function update(mend, onProgress) {
+async function download(mend, onProgress) {
   for (;;) {
     const answer = await ask({ ask: "update", mend });
     if (!answer.progress) return answer;
     if (answer.progress.total) onProgress?.(answer.progress.done / answer.progress.total);
   }
+}
+
+/** A refusal may only mean that the root has been replaced, and that the browser has yet to fetch its sw.js. @type {typeof download} */
+async function update(mend, onProgress) {
+  const registration = await navigator.serviceWorker.ready;
+  const asked = newestWorker(registration);
+  const answer = await download(mend, onProgress);
+  if (answer.refused) await registration.update().catch(() => {});
+  return answer.refused && newestWorker(registration) !== asked ? download(mend, onProgress) : answer;
 }
 
 /** Returns the number of the release that is served. */
