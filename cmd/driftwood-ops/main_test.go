@@ -94,6 +94,7 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 				t.Error(err)
 			}
 		},
+		"no-web":      func(r *roster.Roster) { r.Web = roster.Web{} },
 		"short-lived": func(r *roster.Roster) { r.Expires = r.Issued.Add(48 * time.Hour) },
 		"run-down": func(r *roster.Roster) {
 			r.Issued = r.Issued.Add(-5 * 24 * time.Hour)

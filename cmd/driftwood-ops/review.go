@@ -56,6 +56,11 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		cli.Remarkf("Warning: %v.", review.Unchecked)
 	}
 	if before := review.Before(c.Override); before != nil {
+		if !review.Already && !c.EndWeb {
+			if err := checkKeepsWeb(before.Roster.Web, next.Roster); err != nil {
+				return err
+			}
+		}
 		if err := c.checkEnrollers(ctx, *client, review, before, next); err != nil {
 			return err
 		}

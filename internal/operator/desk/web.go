@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/roster"
 )
@@ -37,6 +38,7 @@ func (d *Desk) InviteWeb(ctx context.Context, b *roster.Bundle, names []string, 
 type WebUsers struct {
 	Devices []string // each may have a web device
 	Invited []string // the others, which may have an invitation for one
+	Unwiped []string // those whose last device was a web device, and was revoked with no order to erase itself
 }
 
 // note takes a name's every record, and the views of them in which a key may still be served.
@@ -47,6 +49,14 @@ func (w *WebUsers) note(name string, all *holder.Name, views ...*holder.Name) {
 		w.Devices = append(w.Devices, name)
 	case slices.ContainsFunc(views, (*holder.Name).MayBeInvitedToWeb):
 		w.Invited = append(w.Invited, name)
+	}
+	// A wipe reaches every key that the name has had, so it must not follow a move to the program.
+	records := all.Records()
+	if i := slices.IndexFunc(records, (*card.Card).HasKey); i >= 0 && len(all.Live()) == 0 && !slices.ContainsFunc(views, hasDevice) {
+		last := records[i].KeyID()
+		if all.IsWebDevice(last) && slices.ContainsFunc(views, func(n *holder.Name) bool { return !n.Wipes(last) }) {
+			w.Unwiped = append(w.Unwiped, name)
+		}
 	}
 }
 
