@@ -177,6 +177,55 @@ func TestErasingLeavesNothing(t *testing.T) {
 	p.phone.Until(isBlank)
 }
 
+// freezer stops the worker for good after the flush that makes a wipe's first file durable.
+const freezer = `{
+	const {write, flush} = FileSystemSyncAccessHandle.prototype;
+	let flushesLeft = Infinity;
+	Object.assign(FileSystemSyncAccessHandle.prototype, {
+		write(bytes, at) {
+			if (armed && new TextDecoder().decode(bytes).includes("wiping")) flushesLeft = Math.min(flushesLeft, 3);
+			return write.call(this, bytes, at);
+		},
+		flush() {
+			flush.call(this);
+			if (--flushesLeft > 0) return;
+			channel.postMessage("frozen");
+			for (;;);
+		},
+	});
+	const channel = new BroadcastChannel("freezer");
+	var armed = false;
+	channel.onmessage = () => channel.postMessage((armed = "armed"));
+}`
+
+func TestAWipeThatAKillCutShortIsFinishedAtTheNextStart(t *testing.T) {
+	p := startPairWith(t, freezer)
+	p.talk("A secret")
+	p.phone.Run(`void (Object.assign(new BroadcastChannel("freezer"), {onmessage: ({data}) => window.freezer = data}).postMessage(""))`)
+	p.phone.Until(`window.freezer === "armed"`)
+	dt.Must(p.net.Operate(dt.Context(t), "revoke --wipe --yes farah"))
+	p.phone.Until(`window.freezer === "frozen"`)
+	p.phone.Kill()
+
+	p.phone = p.phone.Tab()
+	p.phone.Go(p.net.Site)
+	p.phone.Until(`find("#wiped, #welcome, #evicted, #unlocking")`)
+	if !webtest.Get[bool](p.phone, isBlank+` && !!find("#wiped") && !document.cookie.includes("device")`) {
+		t.Errorf("something is left, and the app says %q", webtest.Get[string](p.phone, `document.body.innerText`))
+	}
+}
+
+// startPairWith has a script run in the device's worker before all else.
+func startPairWith(t *testing.T, script string) *pair {
+	t.Parallel()
+	net, app := webtest.Start(t), t.TempDir()
+	dt.Check(os.CopyFS(app, os.DirFS(webtest.App(t))))
+	worker := filepath.Join(app, "worker.js")
+	dt.Check(os.WriteFile(worker, append([]byte(script+";\n"), dt.Must(os.ReadFile(worker))...), 0o600))
+	dt.Check(net.Release(dt.Context(t), app))
+	return &pair{t, net, webtest.Chromium(t).Tab().Join(net.Link("farah")), net.Colleague("bilal")}
+}
+
 func TestTheOperatorCanWipeIt(t *testing.T) {
 	p := startPair(t)
 	p.talk("A secret")

@@ -88,6 +88,7 @@ export async function run() {
   host.fetch = (url, init) => started.fetch(url, init);
   const release = runningRelease().catch(() => 0);
   noteVolume((await started.ready).isNew);
+  if ((await life.stage()) === "erasing") return life.erase().then(() => end("wiped", ""));
   await untilOpen();
 
   noteDevice(true);

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 
-/** @typedef {"empty" | "unfinished" | "locked" | "open"} Stage */
+/** @typedef {"empty" | "unfinished" | "locked" | "open" | "erasing"} Stage */
 /** @typedef {{name: string, network: string, invitation: string}} Invitation */
 
 /**

@@ -10,6 +10,13 @@ func (b *Backup) OfBrowser() bool {
 }
 
 // HasJoined is true also if the folder may have a device that has joined. It needs no secret.
+// A join writes the card last, and a restore the store.
 func (f Folder) HasJoined() bool {
-	return !f.has(wipingFile) && (f.has(cardFile) || f.has(cardFile+spareSuffix))
+	return (f.has(cardFile) || f.has(cardFile+spareSuffix)) && f.has(mailFile)
+}
+
+// IsHalfWiped reports whether a wipe has begun and has not ended.
+func (f Folder) IsHalfWiped() bool {
+	wiping, _ := f.exists(wipingFile)
+	return wiping
 }

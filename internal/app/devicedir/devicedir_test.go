@@ -235,7 +235,8 @@ func TestARestoreThatIsCutShortCanBeRepeated(t *testing.T) {
 		dt.Check(devicedir.Folder{Dir: target, Secret: second, Disk: disk}.Restore(backup))
 		restored = true
 	}, func(image string) {
-		if !restored {
+		// The web app offers to restore again only if the folder does not look like a device.
+		if !restored && !hasty(image, second).HasJoined() {
 			hasty(image, second).Restore(backup)
 		}
 		if got, err := listing(hasty(image, second)); got != want {

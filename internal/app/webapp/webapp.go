@@ -96,13 +96,16 @@ const (
 	unfinished = "unfinished" // it has keys, on which its invitation may have been spent
 	locked     = "locked"
 	open       = "open"
+	erasing    = "erasing" // that was cut short, and any of the keys and the mail may be left
 )
 
 func (a *app) stage(*http.Request) (any, error) {
-	stage := empty
+	stage, folder := empty, devicedir.Folder{Dir: a.Dir}
 	if a.running.Load() != nil {
 		stage = open
-	} else if (devicedir.Folder{Dir: a.Dir}).HasJoined() {
+	} else if folder.IsHalfWiped() {
+		stage = erasing
+	} else if folder.HasJoined() {
 		stage = locked
 	} else if lock, err := device.LockOf(a.Dir); err != nil || lock.Protection != device.Unprotected {
 		stage = unfinished
