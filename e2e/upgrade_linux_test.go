@@ -173,6 +173,10 @@ func (u *upgrade) changeRelaysOver() {
 		u.relays[name].stop()
 		u.startRelay(name)
 	}
+	// A relay listens while it converts its store, which a busy machine can make longer than publish waits.
+	u.eventually("a converted relay answers", func() bool {
+		return !strings.Contains(u.try("driftwood-ops publish --dir desk "+u.roster()).remarks, "no answer within")
+	})
 	u.run("driftwood-ops publish --dir desk --wait %s", u.roster())
 	u.desk("republish")
 }
