@@ -34,7 +34,9 @@ notices=$(env "${fixed[@]}" GOOS=js GOARCH=wasm packaging/notices.sh ./web/devic
 env "${fixed[@]}" go run -trimpath ./web/build "$WEB"
 cat >"$WEB/THIRD-PARTY-NOTICES.txt" <<<"$notices"
 env "${fixed[@]}" go run -trimpath ./web/pack "$WEB" >&2
+# The package takes a tree's modes and dates from the disk.
 find "$WEB" -type d -exec chmod 755 {} + -o -exec chmod 644 {} +
+TZ=UTC find "$WEB" -exec touch -t "$(TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M.%S --format=%cd)" {} +
 
 for target in "${targets[@]}"; do
 	echo "building $VERSION for $target" >&2
