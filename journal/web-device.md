@@ -47,6 +47,33 @@ next start said that another window had the app. Each volume now has a name of i
 
 An eviction takes the app and its local storage too. Only a cookie is left to say that there was a device.
 
+## When a join counts
+
+A new volume's own name is in Chromium's LevelDB, which it does not sync. No call forces that to the disk, or says when it is there.
+
+| Option | Why not, or why |
+| --- | --- |
+| Join at once | A cut in the first half minute loses the keys on which the invitation was spent, and any mail that was acknowledged. |
+| Keep a second copy in IndexedDB, which does sync, while the volume is young | Not built. It would be real evidence, and need no wait. But deleted mail and shredded keys would stay in that database's log, and nothing says when the copy may go. |
+| Make so many names that LevelDB has to write a table | Not tried. It rests on one browser's buffer size. |
+| Wait until the volume is a minute old | Chosen. It is made at the first start, so installing and choosing a passphrase use up some of the minute. |
+
+This rests on the system's write-back, and so is weaker than a flush. The machine of the measurements has `dirty_expire_centisecs` at
+60,000, ten minutes, so there the minute is not enough and could not be tested. The benchmark syncs in its place. With the volume's
+flush taken out, that benchmark kept 1 text of 48 through four cuts.
+
+## Where the time and the memory go
+
+Nothing has been tuned. [Performance](../docs/performance.md#the-web-app) has the figures, which are worse than the prototype's. That
+had no passphrase, and was built with inlining. The two were not run side by side. Counting inside the worker, unslowed, showed:
+
+- For each saved text, 6.5 syncs, 13 flushes, 20 writes and 48 looks at a name. On a phone's flash the flushes will matter.
+- Each sync waited 5 ms for the look that finds an eviction, though other work ran meanwhile. Syncs that overlap could share one.
+- Go's memory was 21 MB before the passphrase, 63 MB after it, and 88 MB after 100 texts. The process had 190 MB of its own before the passphrase, and
+  peaked at 720 MB just after it, on 32 cores. So most of the memory is the browser's, probably for compiling. The peak was lower on four cores.
+- With inlining, one earlier run on all cores saved a text in 326 ms at p95, slowed. The runs without it were on four cores, so that is no fair comparison.
+- With the disk busy, a flush took 450 ms. The first runs shared their disk with the power cuts' copies, and were dropped.
+
 ## One window
 
 The prototype let every tab call whichever had the device. A phone freezes a tab that is out of sight, so the one in front would
