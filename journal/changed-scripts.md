@@ -304,3 +304,27 @@ Nobody else has checked these yet.
 ## A new phone's gap for old mail
 
 `TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain` required no gap once a sender had written, which [hid a loss](bugs/an-old-backups-mail-passed-for-whole-and-in-order.md). Its successor requires exactly one, marked `unsure`.
+
+## The load's checker follows erasing
+
+`delete` now erases a text that is on its way, and a post expires from its first delivery, so the checker failed every run on the old rules. `cases/lib/check/erasing.py` checks the new promises in their place.
+
+| Old rule | Now |
+| --- | --- |
+| A deleted message is in no listing and no backup. | It may be listed only as `erased` and not delivered, and neither its text nor its file can be read. Deleting a saved text must succeed. Nothing is erased without cause. |
+| No undelivered message is deleted. | One that is deleted must arrive, under the same rules as any other. |
+| `abandoned` needs damage or a user's word. | Or the message was erased and its recipient has lost a store. That recipient must then name a gap. |
+| A sender erases a copy only its life after that copy's delivery. | Or after another copy's. |
+
+New checks: a relay that was destroyed before its burn is never safe to destroy; a team call does all that it was asked or, with `team_changed`, nothing; and with `FAULTS=timers`, a timer covers every later message both ways. Twelve new planted faults test these.
+
+The tracing of limits accepts six more causes. The checker of `load-and-check-3` allowed the first four with no cause at all.
+
+- Mail came again, marked, since its cell was down as the first phone took it, or `doctor` ended that phone's links. A lost ack took 4 to 12 s to be given again in the simulation.
+- A cancel was not heard of, since its folder was cut off or ended within 1.5 s. That was accepted only in a camp.
+- A copy lacks a file that the other copy fetched, though the sender's damage had it counted as damage.
+- A saved message went back to `queued`, and was then abandoned as erased.
+- A file is `lost` whose sender gave its message up before it was saved.
+- An unread count includes unread mail that the device names as lost to damage, as it does until that is deleted or marked read.
+
+The rig of an upgrade failed when a cell was retired meanwhile, and was so slow that the load ended before any device was upgraded. It now upgrades the cells side by side.

@@ -40,7 +40,7 @@ Two faults of the load itself had given false alarms. The records of those runs 
 
 Of 221 scripts for single bugs, 10 lost their subject, and 171 were deleted. For each of those, its first sentence was compared with the names of the tests
 that its write-up gives, and those tests were found to exist. The tests' bodies were not read, and the bugs were not put back. A script stayed if its bug is open, if its write-up names no test or says that only the
-script covers some part, or if no test's name has its trigger. That left 40.
+script covers some part, or if no test's name has its trigger. That left 40. [A later check](test-of-the-record-and-old-programs.md) read the tests of 15, and put four scripts back.
 Twelve rigs went with them. `cases/` went from 14,900 lines to 7,700.
 
 ## The phone bindings

@@ -1,1 +1,1 @@
-"""The load's checker. Each module adds promises to the one before: promises, causes, repeats and camps. Module plant tests them."""
+"""The load's checker. Each module adds promises to the one before: promises, causes, repeats, erasing and camps. Module plant tests them."""

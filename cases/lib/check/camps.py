@@ -1,8 +1,8 @@
-"""check/repeats.py, with the promises about camps. It judges a record of rig/camping.py."""
-from check.repeats import *
+"""check/erasing.py, with the promises about camps. It judges a record of rig/camping.py."""
+from check.erasing import *
 
 
-class Camped(Strict):
+class Camped(Erasing):
     def __init__(self, record):
         for e in [e for e in record if e["k"] == "uplink"]:  # a roster's minute begins when an outage ends
             record.append({"k": "fault", "t": e["t"], "what": "over" if e["works"] else "cut", "who": e["life"]})
@@ -16,15 +16,13 @@ class Camped(Strict):
         for rule, cause, holds in (
                 ("MAIL-6 a state was taken back", "it was delivered nearby, to a phone whose key has ended", self.taken_back),
                 ("BAK-5/MSG-9 acknowledged mail came again", "the first folder took it without an uplink", self.came_again),
-                ("no cause found: cancelled after the backup, and sent by the restored folder", "one of the two folders was cut off", self.cancel_unheard),
+                ("no cause found: cancelled after the backup, and sent by the restored folder", "the restored folder was cut off", self.cancel_unheard),
                 ("no cause found: cancelled after the backup, and sent by the restored folder", "a running copy had it too", self.at_a_copy),
                 ("order_unknown, though that end never changed", "its recipient was restored or new", lambda case: len(self.by_name[case[0][1]]) > 1),
                 ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: "abandoned" in case[-1]),
                 ("REV-3 a revoked phone got new mail", "it came from nearby", lambda case: self.nearby((case[1], self.name(case[0])), case[0])),
                 ("REV-5 mail that a revoked phone wrote arrived", "it came from nearby", lambda case: self.nearby(case[0]))):
-            if traced := [case for case in self.broken.get(rule, []) if holds(case)]:
-                self.causes[rule, cause] = traced
-                self.drop(rule, holds)
+            self.trace(rule, cause, holds)
 
     def upset(self, who, first, last):
         return super().upset(who, first, last) or any(who(life) and self.dark(life, last, last) for life in self.lives)
@@ -45,8 +43,7 @@ class Camped(Strict):
 
     def cancel_unheard(self, case):
         when, by = case[1]["cancelled"]
-        return self.upset(by.__eq__, when, when + ACK_TIME) or self.buried.get(by, NEVER) - when < ACK_TIME or \
-            any(self.upset(e["life"].__eq__, e["t"], e["t"] + 20) for e in self.changed(self.name(by), "restored", after=when))
+        return any(self.upset(e["life"].__eq__, e["t"], e["t"] + 20) for e in self.changed(self.name(by), "restored", after=when))
 
     def at_a_copy(self, case):
         when, by = case[1]["cancelled"]
@@ -141,7 +138,7 @@ class Camped(Strict):
                 self.counts["messages in backups checked"] += 1
                 if at not in has and at not in deleted and (at[0] == "inbox" or (key := self.slot.get((source, at[1]))) and key[0] in self.requests and "expires_in" not in self.requests[key[0]]["query"]):
                     self.broken["BAK-1 a backup lacks a message"].append((e["life"], at, m))
-                elif at in has and at in deleted and deleted[at]["code"] == 200 and deleted[at]["t"] < t0:
+                elif at in has and at in deleted and deleted[at]["code"] == 200 and deleted[at]["t"] < t0 and not (has[at].get("erased") and has[at]["state"] != "delivered"):
                     self.broken["ERA-1 a backup has a deleted message"].append((e["life"], at, m))
                 elif at in has and m.get("state") in ("cancelled", "delivered") and has[at]["state"] != m["state"] and not self.changed(m["to"], "replacement"):
                     self.broken["BAK-1 a backup has an earlier state"].append((e["life"], at, m, has[at]))

@@ -2,6 +2,7 @@
 from check.promises import *
 
 ACK_TIME = 1.5  # seconds in which a device on a sound link gets its ack to two relays
+RESEND_TIME = 12  # and in which it gives one again that was lost with its links
 
 
 class Traced(Findings):
@@ -11,7 +12,8 @@ class Traced(Findings):
         tracers = {"saved went back": self.requeued, "mail came late": self.late, "mail came again": self.again, "mail came to both": self.at_both, "a timed message": self.timed,
                    "an unsure gap": self.unsure_gap, "received mail was lost": self.damage, "a restored folder went back": self.older_roster, "a restored folder or a copy": self.file_lacking,
                    "a roll call's answer": self.answer, "delivered to a phone that was wiped": lambda _: "the wiped phone had acknowledged it",
-                   "a file whose sender went": lambda _: "it was never shown as saved", "a repeat whose first": lambda _: "nothing was sent", "mail of two running copies": self.between_copies}
+                   "a file whose sender went": lambda _: "it was never shown as saved", "a repeat whose first": lambda _: "nothing was sent", "mail of two running copies": self.between_copies,
+                   "cancelled after the backup": self.cancel_never_left}
         for limit, cases in self.limits.items():
             trace = next((tracer for start, tracer in tracers.items() if limit.startswith(start)), lambda _: None)
             for case in cases:
@@ -36,6 +38,17 @@ class Traced(Findings):
         faults = [f for f in self.of["fault"] if who(f["who"]) and f["what"] not in ("restore", "put-back", "replace", "copy", "destroy", "add-cell", "retire-cell")]
         return any(f["what"] != "over" and f["t"] <= last and not any(g["who"] == f["who"] and g["what"] == "over" and f["t"] < g["t"] < first - 2 for g in faults) for f in faults)
 
+    def ack_was_held_up(self, life, came, until):
+        """Why a sound device may not have got its ack to two relays by some time, if it has cause."""
+        cells = [r["cells"] for r in self.of["roster"] if r["at"] <= came][-1]
+        if self.upset(home(self.name(life), list(cells)).__eq__, came, came + ACK_TIME):
+            return "its whole cell was down as it took it"
+        due = came + ACK_TIME
+        for e in [e for e in self.of["command"] if e["life"] == life and e["verb"] == "doctor" and e["t"] > came - ACK_TIME]:  # the rig sees a message after the ack has left
+            due = max(due, e["t"] + RESEND_TIME) if e["t0"] < due else due
+        ended = min([until] + [f["t"] for f in self.of["fault"] if f["who"] == life and f["what"] in ("revoke", "wipe") and f["t"] > came])
+        return "`doctor` ended its links as it took it, and it was lost before it gave the ack again" if due > max(ended, came + ACK_TIME) else None
+
     def came(self, life, pos):
         return min([e["t"] for e in self.of["came"] if (e["life"], e["pos"]) == (life, pos)] + [self.held[life][pos][0]])
 
@@ -58,6 +71,11 @@ class Traced(Findings):
         if sender in self.buried and self.changed(key[1], "replacement", after=states["saved"][0]):
             return "it was saved for a lost phone, and a backup of its sender sealed it again"
 
+    def cancel_never_left(self, case):
+        when, by = case[1]["cancelled"]
+        if self.buried.get(by, NEVER) - when < ACK_TIME or self.upset(by.__eq__, when, when + ACK_TIME):
+            return f"the folder that cancelled it was cut off, or ended within {ACK_TIME} s"
+
     def again(self, case):
         key, first, pos = case[:3]
         came, ended = self.came(first, pos), self.buried[first]
@@ -68,9 +86,13 @@ class Traced(Findings):
         read = {e["n"] for e in self.of["file"] + self.of["decline"] if (e["life"], e["pos"]) == (first, pos) and e["code"] in (200, 204) and e["t"] < ended - ACK_TIME}
         if len(read) < len(self.requests[key[0]]["files"]):
             return "the first folder had not fetched all its files"
+        later, at = case[4:6]
+        if self.held[later][at][1].get("may_repeat") or self.line(later)[-1] == self.line(first)[-1]:
+            return self.ack_was_held_up(first, came, ended)
 
     def at_both(self, case):
-        return "both took it before either's ack was stored" if abs(case[3] - case[6]) < ACK_TIME or self.upset(lambda who: who in (case[1], case[4]), *sorted([case[3], case[6]])) else None
+        return "both took it before either's ack was stored" if abs(case[3] - case[6]) < ACK_TIME or self.upset(lambda who: who in (case[1], case[4]), *sorted([case[3], case[6]])) else \
+            self.ack_was_held_up(case[1], self.came(*case[1:3]), case[6])
 
     def between_copies(self, case):
         return "two copies of its sender wrote at once, and it is marked" if self.held[case[0]][case[1]][1].get("order_unknown") else None
@@ -90,7 +112,9 @@ class Traced(Findings):
         life = case[0]["life"] if isinstance(case[0], dict) else case[0]
         files = {e["file"].split("/")[0] for e in self.of["damaged"] if life not in self.lives or e["who"] in self.line(life)}
         side = "the sender's own copy" if isinstance(case[0], dict) and case[0]["box"] == "outbox" else "acknowledged mail"
-        return files and f"damage to {', '.join(sorted(files))} took {side}"
+        if files:
+            return f"damage to {', '.join(sorted(files))} took {side}"
+        return len(case) == 7 and case[1] in self.inherited[life] and self.file_lacking(case)  # only its sender had damage
 
     def older_roster(self, case):
         return "it was restored into an empty folder, and then caught up"

@@ -1,6 +1,6 @@
 """Shows that check/promises.py can fail: each function plants one fault in a copy of a record, and its rule must then have more cases.
 
-A plant that finds nothing to change in this record is skipped. Two records do for all: one with FAULTS=all, and one with FAULTS=ordinary,copy."""
+A plant that finds nothing to change in this record is skipped. Two records do for all: one with FAULTS=all,timers, and one with FAULTS=ordinary,copy."""
 import json
 from check.camps import Camped as Findings
 
@@ -232,9 +232,84 @@ def _(record, f):
     record.insert(-1, first(record, "status") | {"version": 0, "first": False})
 
 
+def erased_on_its_way(record, f):
+    """Deletions of saved messages to steady phones."""
+    return [e for e in record if e["k"] == "delete" and e["box"] == "outbox" and e["code"] == 200 and (key := f.slot.get((e["life"], e["pos"]))) and f.got.get(key) and steady(f, f.got[key][0][0])
+            and f.shown[key].get("saved", (f.end,))[0] < e["t0"] < f.shown[key].get("delivered", (f.end,))[0] and "expires_in" not in f.requests[key[0]]["query"] and not f.damaged(f.name(e["life"]))]
+
+
+@plant("ERA-1 a deleted text can still be read")
+def _(record, f):
+    erased_on_its_way(record, f)[0]["text"] = 20
+
+
+@plant("ERA-3 a saved text could not be deleted")
+def _(record, f):
+    erased_on_its_way(record, f)[0]["code"] = 409
+
+
+@plant("MAIL-")  # an erased message must arrive like any other
+def _(record, f):
+    key = f.slot[(e := erased_on_its_way(record, f)[0])["life"], e["pos"]]
+    unreceive(record, f.got[key][0][0], lambda m: m.get("tag") == key[0])
+
+
+@plant("MSG-6 abandoned without damage")
+def _(record, f):
+    e = erased_on_its_way(record, f)[0]
+    record.insert(-1, {"k": "listed", "t0": f.end, "t": f.end, "life": e["life"], "rows": [{"pos": e["pos"], "to": f.slot[e["life"], e["pos"]][1], "state": "abandoned"}]})
+
+
+@plant("ERA-1 a deleted message is back")
+def _(record, f):
+    next(m for e in record if e["k"] == "outbox" for m in e["rows"] if m.get("erased") and any(d["code"] == 200 and (d["life"], d["box"], d["pos"]) == (e["life"], "outbox", m["pos"]) for d in f.of["delete"]))["erased"] = False
+
+
+@plant("ERA-5 a text was erased without cause")
+def _(record, f):
+    next(m for e in record if e["k"] == "outbox" for m in e["rows"] if m.get("state") == "saved" and (e["life"], m["pos"]) in f.slot and not f.was_erased(e["life"], m["pos"]))["erased"] = True
+
+
+@plant("ERA-3 an erased message is abandoned, and no gap is named")
+def _(record, f):
+    first(record, "final", lambda _: f.counts["abandoned texts checked"])
+    record[:] = [e | {"gaps": []} if "gaps" in e else e for e in record if e.get("kind") != "gap"]
+
+
+@plant("ERA-2 a message escaped its conversation's timer")
+def _(record, f):
+    first(record, "timer_shown")
+    for m in [m for life in f.lives for m in copies(record, life, lambda m: (m.get("tag"), m.get("id")) in f.under_timer)]:
+        m.pop("expires", None)
+
+
+@plant("ERA-2 at rest one end lacks the timer")
+def _(record, f):
+    first(record, "final", lambda _: f.counts["timers checked"])
+    for c in [c for e in record if e["k"] == "final" for c in e["conversations"]]:
+        c["shared_timer"] = None
+
+
+@plant("MGR-1 a team call did less than it was asked")
+def _(record, f):
+    first(record, "team", lambda e: e["code"] == 200 and e["after"]["members"] and f.runs_this_release(e["life"], e["t0"]))["add"].append("stranger")
+
+
+@plant("MGR-1 a call that failed with team_changed changed the team")
+def _(record, f):
+    e = first(record, "team", lambda e: e["code"] == 200 and e["after"]["members"] and f.runs_this_release(e["life"], e["t0"]) and any(o["team"] == e["team"] and o["life"] != e["life"] and o["t"] < e["t"] for o in f.of["team"]))
+    e.update(code=409, error="team_changed", add=["stranger"]), e["after"]["members"].append("stranger")
+
+
+@plant("OPS-7 a relay that never handed over is called safe to destroy")
+def _(record, f):
+    record.insert(-1, {"k": "verdicts", "t": f.end, "safe_to_destroy": [first(record, "dead")["who"]]})
+
+
 def main(record):
     """Returns whether any planted fault went unseen."""
-    sound, text, results = Findings(record), json.dumps(record), {"caught": 0, "skipped": 0, "MISSED": 0}
+    text, results = json.dumps(record), {"caught": 0, "skipped": 0, "MISSED": 0}
+    sound = Findings(record)  # which changes the record
     count = lambda findings, rule: sum(len(cases) for name, cases in findings.broken.items() if name.startswith(rule))
     for rule, change in PLANTS:
         try:

@@ -46,7 +46,7 @@ class Recovering(Run):
 
 
 class Upgrading(Recovering):
-    """Starts on the programs in UPGRADE_FROM, and upgrades under load in the changelog's order: relays one at a time, the desk, and then devices, managers first."""
+    """Starts on the programs in UPGRADE_FROM, and upgrades under load in the changelog's order: one relay of each cell at a time, the desk, and then devices, managers first."""
 
     def __init__(self, *args):
         new, old = BIN.resolve(), os.environ["UPGRADE_FROM"]
@@ -61,18 +61,20 @@ exec {old}/{program} "$@"
             (BIN / program).chmod(0o755)
         super().__init__(*args)
 
+    def upgrade_cell(self, cell, mark):
+        """It keeps the cell for all three, or waiting for other faults to end would leave no load for the devices' turn."""
+        with self.cell_lock[cell]:
+            for relay in list(self.net.cells.get(cell, [])):  # it may have been retired
+                self.fault("stop", relay), self.end(relay, signal.SIGTERM), mark(relay), self.net.relay(relay)
+                if self.ready(relay) is None:
+                    self.note("unready", who=relay, said=page(relay, "health")[1])
+                self.fault("over", relay), self.nap(0, self.seconds / 25)
+
     def upgrade(self):
         step, mark = self.seconds / 5, lambda name: ((WORK / f"{name}.upgraded").touch(), self.note("upgraded", who=name))
         self.nap(step * 0.7, step * 0.7)
-        for seat in range(3):
-            for cell in list(self.net.cells):
-                with self.cell_lock[cell]:
-                    relay = self.net.cells[cell][seat]
-                    self.fault("stop", relay), self.end(relay, signal.SIGTERM), mark(relay), self.net.relay(relay)
-                    if self.ready(relay) is None:
-                        self.note("unready", who=relay, said=page(relay, "health")[1])
-                    self.fault("over", relay)
-                self.nap(0, step / 5)
+        cells = [threading.Thread(target=self.guarded, args=(self.upgrade_cell, cell, mark)) for cell in list(self.net.cells)]
+        [thread.start() for thread in cells], [thread.join() for thread in cells]
         [mark(program) for program in ("driftwood-relay", "driftwood-ops", "driftwood-root")]
         managers = {name for team in self.teams for name in self.team_of(self.life[team.split("@")[1]], team)["managers"]}
         for name in sorted(self.rnd.sample(self.names, len(self.names)), key=lambda name: name not in managers):

@@ -25,6 +25,8 @@ class Repeating(Recovering):
     def born(self, name, folder, kind, **more):
         life = super().born(name, folder, kind, **more)
         self.spawn(self.list_gaps, life, wait=False)
+        if "timers" in self.faults and name in self.names:
+            self.spawn(self.keep_timers, life)
         if name in self.names[:4]:
             since = more["backup"][0] - 3 if kind == "restored" else self.t()
             self.spawn(self.dispatch, life, [o for o in self.orders[self.phone[folder]] if o["made"] > since])
@@ -50,6 +52,17 @@ class Repeating(Recovering):
         for name in self.names[1::2] if "wakes" in self.faults else []:
             self.spawn(self.wake_briefly, name)
         return super().go()
+
+    def keep_timers(self, life):
+        """Sets timers that outlast the run, and notes when the device first shows each, whoever set it."""
+        known = set()
+        while life.alive and self.loading:
+            self.nap(1, 3)
+            if self.rnd.random() < 0.03 and (to := self.pick()) != life.name:
+                self.note("timer", life=life.folder, to=to)
+                ask(life.folder, "PUT", f"conversations/{to}/timer", limit=10, expires_in="48h")
+            for c in [c for c in ask(life.folder, "GET", "conversations", limit=10)[1] if c.get("shared_timer") and c["id"] not in known]:
+                known.add(c["id"]), self.note("timer_shown", life=life.folder, to=c["id"])
 
     def list_gaps(self, life):
         """A folder that is lost has no last listing of them."""

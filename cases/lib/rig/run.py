@@ -203,13 +203,14 @@ class Run:
     def note(self, what, /, **fields):
         self.record.append(json.loads(json.dumps({"k": what, "t": self.t(), **fields})) if what == "roster" else {"k": what, "t": self.t(), **fields})
 
+    def guarded(self, work, *args):
+        try:
+            work(*args)
+        except BaseException:
+            self.note("rig", error=traceback.format_exc())
+
     def spawn(self, work, *args, wait=True):
-        def guarded():
-            try:
-                work(*args)
-            except BaseException:
-                self.note("rig", error=traceback.format_exc())
-        thread = threading.Thread(target=guarded, daemon=True)
+        thread = threading.Thread(target=self.guarded, args=(work, *args), daemon=True)
         thread.start()
         if wait:
             self.threads.append(thread)
@@ -338,7 +339,7 @@ class Run:
         _, lines = ask(life.folder, "GET", "outbox", **(query or {"state": "queued,saved"}))
         lines = [m for m in lines if "pos" in m]
         if lines:
-            self.note("listed", life=life.folder, t0=t0, rows=[{k: m.get(k) for k in ("pos", "id", "to", "state", "reason")} for m in lines])
+            self.note("listed", life=life.folder, t0=t0, rows=[{k: m.get(k) for k in ("pos", "id", "to", "state", "reason", "erased")} for m in lines])
         return lines
 
     def follow(self, life):
@@ -419,7 +420,7 @@ class Run:
             elif dice < 0.25 and life.done:
                 pos = life.done.pop(r.randrange(max(0, len(life.done) - 20), len(life.done)))
                 code, lines = ask(life.folder, "DELETE", f"outbox/{pos}")
-                self.note("delete", life=life.folder, t0=t0, box="outbox", pos=pos, code=code, lines=lines)
+                self.note("delete", life=life.folder, t0=t0, box="outbox", pos=pos, code=code, lines=lines, text=self.text_left(life, pos))
             elif dice < 0.35:
                 text = f"d{next(self.tags)}|" * r.choice([1, 1, 9000])
                 code, _ = ask(life.folder, "PUT", f"conversations/{(to := r.choice(self.names[:2]))}/draft", text.encode(), limit=10)
@@ -427,6 +428,10 @@ class Run:
             elif dice < 0.7:
                 if waiting := [m for m in self.list_outbox(life) if m["state"] == "queued" and m["pos"] in life.mine]:
                     self.cancel(life, r.choice(waiting)["pos"])
+
+    def text_left(self, life, pos):
+        """How many bytes of a sent message's text and first file the device still gives."""
+        return sum(len(data) for code, data in (raw(life.folder, "GET", f"outbox/{pos}/{part}") for part in ("body", "attachments/0")) if code == 200)
 
     def cancel(self, life, pos):
         t0 = self.t()
@@ -645,7 +650,7 @@ class Run:
 
     def table(self, life, call):
         code, people = ask(life.folder, "GET", f"rollcalls/{call}/people", limit=10)
-        return {p["name"]: {"state": p["state"], "answer": p.get("text", "")[:-1], "doubt": p.get("doubt"), "answers": [a.get("text", "")[:-1] for a in p.get("answers", [])]}
+        return {p["name"]: {"state": p["state"], "answer": p.get("text", "")[:-1], "doubt": p.get("doubt"), **({"checked": p.get("checked")} if not self.loading else {}), "answers": [a.get("text", "")[:-1] for a in p.get("answers", [])]}
                 for p in people if "name" in p} if code == 200 else None
 
     def call_step(self, life, call, step, body=None, **query):
@@ -844,7 +849,7 @@ class Run:
     def revive(self, life, folder, how, source, backup):
         held = self.boxes(folder)
         return self.born(life.name, folder, "restored", how=how, parent=life.folder, source=source, backup=backup, inbox=held["inbox"][2],
-                         outbox=[{k: m.get(k) for k in ("pos", "id", "to", "state")} for m in held["outbox"][2]])
+                         outbox=[{k: m.get(k) for k in ("pos", "id", "to", "state", "erased")} for m in held["outbox"][2]])
 
     def restore(self, life, folder, kind):
         t0 = self.t()
@@ -914,6 +919,7 @@ class Run:
     def survey(self):
         """Also destroys each removed relay as soon as it is called safe to destroy."""
         seen = self.net.survey("--patience", "2s")
+        self.note("verdicts", safe_to_destroy=[row["name"] for row in seen if row.get("safe_to_destroy")])
         for row in seen:
             if row["name"] in self.leaving and row.get("safe_to_destroy"):
                 self.leaving.remove(row["name"]), self.fault("destroy", row["name"]), self.end(row["name"])
@@ -985,7 +991,7 @@ class Run:
                         net.burn({o: f"{cell}-r{next(self.numbers)}" for o in old}), self.publish()
                     elif kind == "burn":
                         if r.random() < 0.6:
-                            self.end(relay), erase(relay)
+                            self.end(relay), erase(relay), self.note("dead", who=relay)
                         else:
                             self.leaving.append(relay)
                         net.burn({relay: f"{cell}-r{next(self.numbers)}"}), self.publish()
@@ -1027,7 +1033,9 @@ class Run:
 
     def read_again(self, life, box, messages):
         """Reads the files that a box shows as complete, and the long texts that were sent."""
-        for m in [m for m in messages if "pos" in m and "expires" not in m and m.get("state") != "cancelled"]:
+        for m in [m for m in messages if m.get("erased")]:
+            self.note("erased", life=life.folder, pos=m["pos"], text=self.text_left(life, m["pos"]))
+        for m in [m for m in messages if "pos" in m and "expires" not in m and m.get("state") != "cancelled" and not m.get("erased")]:
             for part in [f"attachments/{n}" for n, f in enumerate(m.get("attachments", [])) if f["state"] == "complete"] + ["body"] * (box == "outbox" and m["size"] > 4096 and not m.get("automatic")):
                 code, data = raw(life.folder, "GET", f"{box}/{m['pos']}/{part}")
                 self.note("again", life=life.folder, box=box, pos=m["pos"], part=part, code=code, sha=sha(data), said=data[:200].decode() if code >= 400 else "")
@@ -1089,7 +1097,7 @@ class Run:
             code, lines = ask(life.folder, "GET", "outbox")
             self.note("outbox", life=life.folder, t0=t0, last=True, code=code, rows=lines), self.read_again(life, "outbox", lines)
             self.note("final", life=life.folder, status=state(life.folder), gaps=ask(life.folder, "GET", "gaps")[1], teams=ask(life.folder, "GET", "teams")[1],
-                      conversations=[{k: c.get(k) for k in ("id", "order", "unread", "read", "protected")} | {"draft": sha(c.get("draft", {}).get("body", "").encode())} for c in ask(life.folder, "GET", "conversations")[1]], unsent=self.kept(life),
+                      conversations=[{k: c.get(k) for k in ("id", "order", "unread", "read", "protected", "shared_timer")} | {"draft": sha(c.get("draft", {}).get("body", "").encode())} for c in ask(life.folder, "GET", "conversations")[1]], unsent=self.kept(life),
                       calls=[c | {"people": c["mine"] and self.table(life, c["id"])} for c in ask(life.folder, "GET", "rollcalls")[1] if "caller" in c])
         self.watching = False
         for life in living:  # is all erased when all is deleted?

@@ -1,0 +1,158 @@
+"""check/repeats.py, with the promises about mail that is erased on its way, conversations' timers, refused team changes and dead relays."""
+from check.repeats import *
+
+
+class Erasing(Strict):
+    def __init__(self, record):
+        self.set_timers_aside(record)
+        super().__init__(record)
+        self.rows = {(e["life"], m["pos"]): m for e in self.of["outbox"] for m in e["rows"] if "pos" in m}
+        for rule, cause, holds in (
+                ("ERA-1 a deleted message is back", "it is listed as erased, and is not delivered", self.is_still_listed),
+                ("ERA-3 an undelivered message was deleted", "it was saved, or its sender is gone, and is judged as any such message", lambda case: "saved" in self.shown[case[1]] or case[0]["life"] in self.buried),
+                ("MSG-6 abandoned without damage", "it was erased, and its recipient has lost the keys", self.had_no_text_to_send),
+                ("ERA-2 a sender erased early", "another copy of its post had been delivered for long enough", self.post_had_expired),
+                ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text),
+                ("TEAM-10 an unread count is wrong", "it counts unread mail that is named as lost to damage", self.counts_lost_mail)):
+            self.trace(rule, cause, holds)
+        self.erased_texts(), self.abandoned_texts(), self.timers(), self.team_calls(), self.dead_relays()
+
+    def trace(self, rule, cause, holds):
+        if traced := [case for case in self.broken.get(rule, []) if holds(case)]:
+            self.causes[rule, cause] = traced
+            self.drop(rule, holds)
+
+    # Mail that is erased on its way
+
+    def copies_of(self, key):
+        return [other for other in self.place if other[0] == key[0]]
+
+    def was_erased(self, life, pos):
+        """Its sender was told to delete it, or it is a copy of a timed post that someone has."""
+        key = self.slot.get((life, pos))
+        q = self.requests[key[0]] if key else {}
+        return any(e["box"] == "outbox" and e["pos"] == pos and e["life"] in self.line(life) and e["code"] != 404 for e in self.of["delete"]) or \
+            "expires_in" in q.get("query", {}) and q["how"] != "send" and any(self.got.get(other) or "delivered" in self.shown[other] for other in self.copies_of(key))
+
+    def is_still_listed(self, case):
+        life, box, pos = case
+        return box == "outbox" and self.rows[life, pos].get("erased") and self.rows[life, pos]["state"] != "delivered"
+
+    def had_no_text_to_send(self, case):
+        life, pos, key = case
+        return key and self.was_erased(life, pos) and (self.changed(key[1], "replacement", "restored") or self.damaged(key[1]))
+
+    def post_had_expired(self, case):
+        e, key, life = case
+
+        def first_delivery(other):
+            """The earliest at which the sender can have learnt of it. A stop can hide the event, and the arrival then tells."""
+            views = self.seen.get((e["life"], self.place[other]), [])
+            waited = max([self.first_try[key[0]]] + [t0 for t0, _, it, how in views if it["state"] in ("queued", "saved") and how == "listed"])
+            was_told = any(t <= e["t"] and it["state"] == "delivered" for _, t, it, _ in views)
+            return waited if was_told else max(waited, min([self.came(*a[:2]) for a in self.got.get(other, [])], default=NEVER))
+        return life and any(first_delivery(other) + int(life[:-1]) - 1 <= e["t"] for other in self.copies_of(key) if other != key)
+
+    def requeued(self, case):
+        is_abandoned = case[2] and "abandoned" in self.shown[case[2]] and self.was_erased(*case[:2])
+        return super().requeued(case) or ("it was erased, and is shown as abandoned" if is_abandoned else None)
+
+    def is_file_of_given_up_text(self, case):
+        why, states = case[4], case[6]
+        return why == "lost" and "abandoned" in states and "saved" not in states
+
+    def counts_lost_mail(self, case):
+        life, c, listed = case
+        named = self.final[life]["status"].get("damage", {}).get("inbox") or []
+        lost = [m for folder in self.line(life) for pos, (_, m) in self.held[folder].items() if pos in named]
+        return 0 < c["unread"] - listed <= len({m["id"] for m in lost if m.get("conversation") == c["id"] and m.get("order", 0) > c["read"]})
+
+    def erased_texts(self):
+        for e in [e for e in self.of["delete"] if e["box"] == "outbox" and (e["life"], e["pos"]) in self.slot]:
+            key = self.slot[e["life"], e["pos"]]
+            before = [it["state"] for _, t, it, _ in self.seen[e["life"], e["pos"]] if t < e["t0"]][-1:]
+            self.counts["deleted on its way"] += e["code"] in (200, 204) and before in (["queued"], ["saved"])
+            if e["code"] in (200, 204) and e.get("text"):
+                self.broken["ERA-1 a deleted text can still be read"].append((e, key))
+            if e["code"] == 409 and before == ["saved"] and self.runs_this_release(e["life"], e["t0"]) and len(self.by_name[key[1]]) == 1 and not self.damaged(key[1]) and not self.damaged(self.name(e["life"])):
+                self.broken["ERA-3 a saved text could not be deleted"].append((e, key))
+        for e in [e for e in self.of["erased"] if e["text"]]:
+            self.broken["ERA-1 a deleted text can still be read"].append(e)
+        for (life, pos), m in self.rows.items():
+            if m.get("erased") and (life, pos) in self.slot and m["state"] in ("queued", "saved") and not self.was_erased(life, pos):
+                self.broken["ERA-5 a text was erased without cause"].append((life, m))
+
+    def runs_this_release(self, life, t):
+        return not self.of["upgraded"] or any(e["who"] in (self.name(life), "driftwood") and e["t"] < t for e in self.of["upgraded"])
+
+    def abandoned_texts(self):
+        """An erased message that is given up leaves a gap at the phone that lacks it."""
+        for key, states in list(self.shown.items()):
+            if "abandoned" in states and not self.got.get(key) and key in self.place and (sender := states["abandoned"][1]) in self.final and self.was_erased(sender, self.place[key]) \
+                    and not any((e["life"], e["pos"], e["code"]) == (life, self.place[key], 200) for e in self.of["cancel"] for life in self.line(sender)):
+                self.counts["abandoned texts checked"] += 1
+                phones = [e["life"] for e in self.by_name[key[1]]]
+                gaps = [g for e in self.of["gaps"] + self.of["final"] if e["life"] in phones for g in e["gaps"]] + [e["it"] for e in self.of["event"] if e["kind"] == "gap" and e["life"] in phones]
+                if not any(g["from"] == self.name(sender) for g in gaps):
+                    self.broken["ERA-3 an erased message is abandoned, and no gap is named"].append((key, states))
+
+    # Conversations' timers
+
+    def set_timers_aside(self, record):
+        """The rig's timers outlast the run. So the other checks treat their messages as any that has no timer."""
+        self.under_timer = set()
+        if not any(e["k"] == "timer" for e in record):
+            return
+        untimed = {e["tag"] for e in record if e["k"] == "request" and "expires_in" not in e["query"] or e["k"] == "order"}
+        for e in record:
+            for m in [e["it"]] if e["k"] == "read" else e["rows"] if e["k"] == "inbox" else e.get("inbox", []) if e["k"] == "born" else []:
+                if m.get("tag") in untimed and m.pop("expires", None):
+                    self.under_timer.add((m["tag"], m["id"]))
+            for m in [m for m in e["rows"] if m.get("expires_in") == "172800s"] if e["k"] == "outbox" else []:
+                del m["expires_in"]
+
+    def timers(self):
+        shown = {(e["life"], e["to"]): e["t"] for e in self.of["timer_shown"]}
+        pairs = {frozenset((self.name(e["life"]), e["to"])): e["t"] for e in reversed(self.of["timer"])}
+        for (life, to), t in shown.items():
+            if pairs.get(frozenset((self.name(life), to)), NEVER) > t:
+                self.broken["ERA-2 a conversation has a timer that nobody set"].append((life, to, t))
+        for key, arrivals in self.got.items() if pairs else []:
+            q = self.requests[key[0]]
+            for life, pos, t, m in arrivals if "expires_in" not in q["query"] else []:
+                is_timed, is_due = (key[0], m["id"]) in self.under_timer, q["how"] != "post" and shown.get((q["life"], key[1]), NEVER) < q["t"]
+                self.counts["messages under a timer"] += is_due
+                if is_due and not is_timed:
+                    self.broken["ERA-2 a message escaped its conversation's timer"].append((key, q["life"], q["how"], life, pos))
+                elif is_timed and (q["how"] == "post" or pairs.get(frozenset((m["from"], key[1])), NEVER) > t):
+                    self.broken["ERA-2 a message has a timer that nobody set"].append((key, q["life"], q["how"], life, pos))
+        for e in self.of["timer"]:
+            ends = self.name(e["life"]), e["to"]
+            if (e["life"], e["to"]) in shown and all(len(self.by_name[name]) == 1 and not self.damaged(name) for name in ends):
+                self.counts["timers checked"] += 1
+                if not all(any(c["id"] == other and c.get("shared_timer") for c in self.final[life]["conversations"]) for life, other in (ends, ends[::-1])):
+                    self.broken["ERA-2 at rest one end lacks the timer"].append(e)
+
+    # Teams and relays
+
+    def team_calls(self):
+        """A call does all that it was asked or, if it says `team_changed`, none. Only another folder's change of the same person can account for anything else."""
+        for e in [e for e in self.of["team"] if e.get("after", {}).get("members") and self.runs_this_release(e["life"], e["t0"])]:
+            others = [o for o in self.of["team"] if o["team"] == e["team"] and o["life"] != e["life"] and o["t0"] < e["t"]]
+            touched = lambda *kinds: {name for o in others for kind in kinds for name in o[kind]}
+            members, managers, dismissed = set(e["after"]["members"]), set(e["after"]["managers"]), touched("remove", "demote")
+            self.counts["team calls refused as changed"] += e["error"] == "team_changed"
+            if e["code"] == 200 and self.name(e["life"]) not in dismissed and \
+                    (set(e["add"]) - members - touched("remove") or set(e["remove"]) & members - touched("add") or set(e["appoint"]) - managers - dismissed or set(e["demote"]) & managers - touched("appoint")):
+                self.broken["MGR-1 a team call did less than it was asked"].append(e)
+            elif e["error"] == "team_changed" and not others:
+                self.broken["MGR-1 team_changed, though nobody else had changed it"].append(e)
+            elif e["error"] == "team_changed" and (set(e["add"]) & members - touched("add") or set(e["appoint"]) & managers - touched("appoint") or set(e["remove"]) - members - touched("remove") and not dismissed):
+                self.broken["MGR-1 a call that failed with team_changed changed the team"].append(e)
+
+    def dead_relays(self):
+        upgraded = min([e["t"] for e in self.of["upgraded"] if e["who"] == "driftwood-ops"], default=0)
+        for dead in self.of["dead"]:
+            self.counts["dead relays checked"] += 1
+            if called := [e["t"] for e in self.of["verdicts"] if dead["who"] in e["safe_to_destroy"] and e["t"] > upgraded + 10 * bool(upgraded)]:
+                self.broken["OPS-7 a relay that never handed over is called safe to destroy"].append((dead, called[0]))
