@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -215,5 +216,43 @@ func TestAnErasedTextStillArrivesWhenOnlyTheMailBeforeItIsSealedAgain(t *testing
 				t.Errorf("the inbox is %+v, with the gaps %+v", got, w.a.Gaps())
 			}
 		})
+	}
+}
+
+func TestABackupThatGivesUpAnErasedTextAgainLeavesNoSecondGap(t *testing.T) {
+	w := startCrew(t)
+	w.a.Kill()
+	erased := w.write(w.outsider, w.a, mill, report.Terms{})
+	w.awaitState(w.outsider, w.write(w.outsider, w.a, "After", report.Terms{}).Pos, report.Saved)
+	w.Must(w.deleteSent(w.outsider, erased.Pos))
+	backup := sim.BackUpAndRestart(w.outsider)
+	next := w.replace(w.a)
+	after := w.awaitPost("After", next)
+	w.Run(5 * minute)
+	w.outsider.Restore(backup)
+	w.write(w.outsider, next, "Restored", report.Terms{})
+	w.awaitPost("Restored", next)
+	w.awaitState(w.outsider, erased.Pos, report.Abandoned)
+	w.Run(5 * minute)
+	if gaps := next.Gaps(); len(gaps) != 1 || gaps[0].After >= after.Pos {
+		t.Errorf("the gaps are %+v, and the next text is %d", gaps, after.Pos)
+	}
+}
+
+// Release 4.0.0 keeps the notice as a message that it cannot read.
+func TestANoticeThatWasKeptUnreadLeavesItsGapInItsOwnPlace(t *testing.T) {
+	w := startCrew(t)
+	notice := label.Field{Kind: label.Erased, Value: make([]byte, len(wire.ID{}))}
+	w.write(w.outsider, w.a, "Before", report.Terms{})
+	w.On(w.outsider, func() { w.outsider.Endpoint.Inject(nameOf(w.a), nil, label.Field{Kind: futureKind}) })
+	w.write(w.outsider, w.a, "After", report.Terms{})
+	before, after := w.awaitPost("Before", w.a), w.awaitPost("After", w.a)
+	w.Run(minute)
+	w.a.Kill()
+	editRow(w.a, rows.InboxTable, after.Pos-1, func(m *rows.Message) { m.Fields = label.Fields{notice} })
+	w.a.Start()
+	w.Run(minute)
+	if gaps := w.a.Gaps(); len(gaps) != 1 || gaps[0].After != before.Pos || len(w.a.Endpoint.Inbox(0, 9)) != 2 {
+		t.Errorf("the gaps are %+v, between %d and %d", gaps, before.Pos, after.Pos)
 	}
 }

@@ -85,8 +85,12 @@ func (in *Inbox) suspectGap(q *queue, h *held) {
 }
 
 func (in *Inbox) addGap(from string, unsure bool) {
+	in.addGapAfter(in.counts.LastMessage(), from, unsure)
+}
+
+func (in *Inbox) addGapAfter(pos uint64, from string, unsure bool) {
 	in.hooks.Gap(from)
-	gap := report.Gap{From: from, After: in.counts.LastMessage(), At: in.env.Host.Clock().Wall.Truncate(time.Second), Unsure: unsure}
+	gap := report.Gap{From: from, After: pos, At: in.env.Host.Clock().Wall.Truncate(time.Second), Unsure: unsure}
 	var last report.Gap
 	record.Get(in.env.Store, rows.PositionKey(rows.GapTable, in.counts.Gaps()), gapRecord{&last})
 	if last.From == from && last.After == gap.After && (unsure || !last.Unsure) {

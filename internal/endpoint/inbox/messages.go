@@ -22,7 +22,6 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	}
 	news, isNews := m.Fields.Team(label.TeamNews)
 	sealed, isDeal := m.Fields.Get(label.Deal)
-	erased, isErased := m.Fields.ErasedID()
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
 		in.addUnreadable(m)
@@ -33,14 +32,19 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 		in.hooks.Reported(m.Peer, r)
 	case isNews:
 		in.hooks.TeamNews(m.Peer, sender != nil && in.cards.View(m.Peer).Excludes(sender.KeyID()), news, m.Body, m.Fields.Question())
-	case isErased:
-		if !in.ledger.knows(m.Peer, erased) {
-			in.addGap(m.Peer, true)
-		}
+	case m.Fields.Has(label.Erased):
+		in.noteErased(m, in.counts.LastMessage())
 	case isDeal:
 		in.hooks.Deal(m.Peer, sealed)
 	case !m.Fields.Automatic():
 		in.add(m)
+	}
+}
+
+// noteErased reports a gap after a position for the message that a notice names, unless that has come.
+func (in *Inbox) noteErased(notice *rows.Message, after uint64) {
+	if erased, _ := notice.Fields.ErasedID(); !in.ledger.knows(notice.Peer, erased) {
+		in.addGapAfter(after, notice.Peer, true)
 	}
 }
 

@@ -62,11 +62,16 @@ func (in *Inbox) ReadKept() {
 			continue
 		}
 		read, ok := reread(m)
-		if ok {
+		switch {
+		case !ok:
+			continue
+		case read.Fields.Has(label.Erased):
+			in.noteErased(&read, pos-1)
+		default:
 			in.admit(&read, nil) // first, so that its attachments stay held
-			in.erase(pos, &m)
-			in.hooks.Report(m.Peer, label.Report{Message: m.ID, Fate: label.Readable})
 		}
+		in.erase(pos, &m)
+		in.hooks.Report(m.Peer, label.Report{Message: m.ID, Fate: label.Readable})
 	}
 	in.answers.commit()
 }

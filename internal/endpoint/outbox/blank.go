@@ -1,6 +1,9 @@
 package outbox
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -106,7 +109,7 @@ func (o *Outbox) giveUpBlank(m *message) {
 	m.claims, m.stream.enclosed = nil, without(m.stream.enclosed, m)
 	delete(o.byID, m.ref.ID)
 	o.rewrite(m, func(row *rows.Message) { row.Fields = row.Fields.WithoutBlobs() })
-	m.givenUp, m.erasedID, m.salt, m.left, m.saved = true, m.ref.ID, o.newSalt(), true, false
+	m.givenUp, m.erasedID, m.salt, m.left, m.saved = true, m.ref.ID, o.noticeSalt(m.ref.ID), true, false
 	m.key, m.spoilt, m.lastChance, m.nearbyAcks, m.after, m.beforeAck = letter.MessageKey{}, false, false, nil, wire.ID{}, nil
 	m.name(o.key(), nil)
 	o.byID[m.ref.ID] = m
@@ -116,6 +119,13 @@ func (o *Outbox) giveUpBlank(m *message) {
 	}
 	m.shown, m.era, o.notices = report.Abandoned, m.era+1, o.notices+1
 	o.env.Store.Sync(func() { o.announce(m, report.Progressed) })
+}
+
+// noticeSalt gives a notice the same id in every copy of the store, so that a backup reports no second gap. Relays cannot work it out.
+func (o *Outbox) noticeSalt(erased wire.ID) letter.Salt {
+	mac := hmac.New(sha256.New, o.env.Identity.Key.Seed())
+	mac.Write(append([]byte("driftwood/5 erased\x00"), erased[:]...))
+	return letter.Salt(mac.Sum(nil))
 }
 
 // leaveStub follows the end of an erased message that is given up. Its row is all that stays, to show that.
