@@ -185,3 +185,22 @@ func TestTheCardsOfALongListWaitForRoom(t *testing.T) {
 	disk.Leave(1 << 30)
 	dt.Must(hq.WaitStatus(ctx, func(s device.Status) bool { return s.Unsaved == 0 }))
 }
+
+// The letters stay, and a full disk has no room to write them again.
+func TestManyTextsThatAreOnTheirWayCanBeErasedOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSmallDisk(t, 1), dt.Context(t)
+	s.disk.Leave(1 << 30)
+	const count = 300
+	for range count {
+		dt.Check(s.bilal.QueueToList([]string{"away"}, noise(3900), device.Terms{}, func(_ string, _ device.Outgoing, err error) { dt.Check(err) }))
+	}
+	dt.Must(s.bilal.WaitStatus(ctx, func(s device.Status) bool { return s.Unsaved == 0 }))
+	s.restart()
+	s.disk.Leave(0)
+	dt.Check(s.bilal.DeleteSentThrough(ctx, math.MaxUint64))
+	s.restart()
+	if left := all(s.bilal.Sent(device.Filter{}, 0)); len(left) != count || !left[count-1].Erased {
+		t.Errorf("%d messages are on their way, and not all are erased", len(left))
+	}
+}

@@ -58,7 +58,9 @@ func (o *Outbox) blankIfDue(m *message) {
 	o.boxes.Put(m.row.Peer, nil) // its secret, in memory, would open the letter
 	var stored sealedRow
 	record.Get(o.env.Store, rows.PositionKey(rows.SealedTable, m.pos), &stored)
-	m.putLetter(o.env.Store, stored.letter)
+	if stored.salt != (letter.Salt{}) && o.env.Store.Take(int64(len(stored.letter))) { // 4.0.0 wrote it; the text must go even on a full disk
+		m.putLetter(o.env.Store, stored.letter)
+	}
 	m.save(o.env.Store)
 	o.env.Store.Sync(func() {})
 }

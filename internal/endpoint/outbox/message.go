@@ -142,8 +142,8 @@ func (m *message) save(store host.Store) {
 }
 
 // A sealedRow holds a message's letter. It is there from the start, with blank bytes, so that mail can leave a device
-// whose disk has since filled. It has the salt too, so that a message outlives the loss of its waiting row. The store
-// keeps it only once, since the message can be sealed again.
+// whose disk has since filled. It has the salt only if the listed row lacks that, since erasing the salt would mean writing the
+// letter again, for which a full disk has no room. The store keeps it only once, since the message can be sealed again.
 type sealedRow struct {
 	salt   letter.Salt
 	letter []byte
@@ -160,7 +160,11 @@ func (m *message) reserveLetter(store host.Store, labelSize int) {
 }
 
 func (m *message) putLetter(store host.Store, data []byte) {
-	record.Put(store, rows.PositionKey(rows.SealedTable, m.pos), &sealedRow{m.salt, data})
+	row := sealedRow{letter: data}
+	if m.row.SaltToSend != m.salt {
+		row.salt = m.salt
+	}
+	record.Put(store, rows.PositionKey(rows.SealedTable, m.pos), &row)
 }
 
 // name gives a message the id of its text, and returns the size of its label.

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -45,6 +46,7 @@ func (o *Outbox) Salvage() {
 func (o *Outbox) salvage(m *message) {
 	store, listed := o.env.Store, false
 	m.row, listed = o.rowAt(m.pos)
+	m.salt = cmp.Or(m.salt, m.row.SaltToSend)
 	if m.hasOnlyItsLetter() { // an older page may have had more
 		m.salt, m.key = letter.Salt{}, letter.MessageKey{Tick: m.key.Tick}
 	} else if listed && m.salt == (letter.Salt{}) { // under another id it might arrive twice
