@@ -328,3 +328,8 @@ The tracing of limits accepts six more causes. The checker of `load-and-check-3`
 - An unread count includes unread mail that the device names as lost to damage, as it does until that is deleted or marked read.
 
 The rig of an upgrade failed when a cell was retired meanwhile, and was so slow that the load ended before any device was upgraded. It now upgrades the cells side by side.
+
+## Deleting on a small disk
+
+`TestFromAnyStateOfASmallDiskDeletingWorksAndMailThenMoves` failed under load, since deleting through a position now names the mail that has yet to leave, where 4.0.0 passed over it.
+It takes that one refusal, and now also requires that every delivered message is gone. Its steps and seeds are unchanged. Nobody else has checked this.
