@@ -51,11 +51,11 @@ func TestJoiningByALink(t *testing.T) {
 	phone.Shows(".problem", "differ")
 
 	// No keys are made, and so nothing is spent or confirmed, until a power cut could no longer lose the volume.
-	phone.Run(`window.clock = Number(localStorage.getItem("volume-made")), Date.now = () => clock, 0`)
+	phone.Run(`import("/keeping.js").then(({noteVolume}) => { window.clock = 0; performance.now = () => clock; noteVolume(true) })`)
 	phone.ChoosePassphrase(webtest.Passphrase)
 	phone.Shows(".working", "storage: 60 s")
 	phone.Look("settling")
-	phone.Run(`clock += 59_000`)
+	phone.Run(`((set) => Date.now = () => set)(Date.now() + 3600_000), clock += 59_000`) // setting the date gains nothing
 	phone.Shows(".working", "storage: 1 s")
 	phone.Until(`(await api("life/stage"))[0].stage === "empty"`)
 	phone.Run(`clock += 1000`)

@@ -10,6 +10,10 @@ import { sleep } from "./pace.js";
 const settleMs = 60_000;
 const madeKey = "volume-made";
 
+const loadedAt = Math.round(Date.now() - performance.now());
+/** This is the time, except that setting the clock does not move it while the page is open. */
+const now = () => loadedAt + Math.round(performance.now());
+
 let isTrial = false;
 
 /** A trial's network is deleted when it ends, so its device need be neither installed nor durable. */
@@ -19,13 +23,13 @@ export function keepAsTrial() {
 
 /** @param {boolean} isNew */
 export function noteVolume(isNew) {
-  if (isNew || !localStorage.getItem(madeKey)) localStorage.setItem(madeKey, String(Date.now()));
+  if (isNew || !localStorage.getItem(madeKey)) localStorage.setItem(madeKey, String(now()));
 }
 
 /** @param {(seconds: number) => void} waiting is told how long is left */
 export async function untilVolumeIsDurable(waiting) {
   while (!isTrial) {
-    const age = Date.now() - Number(localStorage.getItem(madeKey) ?? Infinity);
+    const age = now() - Number(localStorage.getItem(madeKey) ?? Infinity);
     if (age >= settleMs) return;
     if (age < 0) noteVolume(true); // the clock was set back
     waiting(Math.ceil((settleMs - Math.max(age, 0)) / 1000));
