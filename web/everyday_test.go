@@ -138,8 +138,7 @@ func TestThePassphraseCanBeChanged(t *testing.T) {
 		p.phone.Type(id, typed)
 	}
 	p.phone.Until(`find("#next").minLength === 10`)
-	p.phone.Tap("dialog form .solid", "")
-	p.phone.Shows("#toast", "The passphrase is set")
+	p.phone.Toasts("The passphrase is set", func() { p.phone.Tap("dialog form .solid", "") })
 	p.phone.Kill()
 	p.phone = p.phone.Tab()
 	p.phone.Go(p.net.Site)
@@ -222,8 +221,7 @@ func TestItStartsAndTakesMailWithItsSiteDown(t *testing.T) {
 	p.phone.Shows("#conversations", "The site is down")
 	p.talk("Does it matter")
 	p.openSettings()
-	p.phone.Tap("dialog button", "Check for an update")
-	p.phone.Shows("#toast", "Messages are not affected")
+	p.phone.Toasts("Messages are not affected", func() { p.phone.Tap("dialog button", "Check for an update") })
 }
 
 func TestAnUpdateInMidSendLosesAndRepeatsNothing(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/cdproto/browser"
@@ -63,8 +64,7 @@ func TestJoiningByALink(t *testing.T) {
 	phone.Until(`!localStorage.getItem("invitation")`)
 	phone.Look("joined")
 
-	phone.Go(link)
-	phone.Shows("#toast", "has joined already")
+	phone.Toasts("has joined already", func() { phone.Go(link) })
 
 	other := webtest.Chromium(t).Tab()
 	other.Go(link)
@@ -85,6 +85,12 @@ func TestAnInvitationThatIsPastedOrWrong(t *testing.T) {
 	phone.Type("#invitation", dt.Must(net.Invite(dt.Context(t), "dara")))
 	phone.Tap("#welcome .solid", "")
 	phone.Shows("#welcome", "not for the app")
+	phone.Type("#invitation", strings.Replace(link, net.Site, "https://new-app.example.org", 1))
+	phone.Tap("#welcome .solid", "")
+	phone.Until(`find("#installing") || find("#welcome", "another address")`)
+	if webtest.Get[bool](phone, `!!find("#installing")`) {
+		t.Fatal("the app takes a link to another site")
+	}
 	phone.Type("#invitation", "Here it is:\n"+link+"\nSee you there.")
 	phone.Tap("#welcome .solid", "")
 	phone.Tap("#installing button", "Try it")

@@ -6,7 +6,7 @@ import { showEnd } from "./endings.js";
 import { askToErase } from "./erasing.js";
 import { fill } from "./format.js";
 import { untilKept } from "./installing.js";
-import { dropInvitation, heldInvitation, holdInvitation } from "./invitations.js";
+import { dropInvitation, heldInvitation, holdInvitation, leadsElsewhere } from "./invitations.js";
 import { hadDevice, untilVolumeIsDurable } from "./keeping.js";
 import * as life from "./life.js";
 import { Mistake, explainStep, phrases } from "./phrases.js";
@@ -35,7 +35,10 @@ export async function untilOpen() {
 function welcome(problem = "") {
   dropInvitation();
   const pasted = element("textarea", { id: "invitation", rows: 4, required: true, dir: "ltr", spellcheck: false, autocapitalize: "off" });
-  const read = async () => join(await life.readInvitation(pasted.value));
+  const read = async () => {
+    if (leadsElsewhere(pasted.value)) throw new Mistake(phrases.otherSite);
+    await join(await life.readInvitation(pasted.value));
+  };
   show("welcome", { title: phrases.welcome }, say(phrases.welcomeNote), element("p", { className: "problem", role: "alert" }, problem),
     form(phrases.next, read, field(phrases.pasteInvitation, pasted)), button(phrases.restore, restore));
 }

@@ -98,6 +98,14 @@ func (t *Tab) Shows(selector, text string) {
 	t.Until("find(%s, %s)", selector, text)
 }
 
+// Toasts waits for the toast that an act brings. The page notes it, since it goes after some seconds, which a busy machine may miss.
+func (t *Tab) Toasts(text string, act func()) {
+	t.t.Helper()
+	t.Run(`window.hasToasted = false, new MutationObserver(() => window.hasToasted ||= !!find("#toast", %s)).observe(document, {childList: true, subtree: true})`, text)
+	act()
+	t.Until(`window.hasToasted`)
+}
+
 // Tap finds and clicks in one step, since the page may draw an element again between two. It takes only one that nothing covers.
 func (t *Tab) Tap(selector, text string) {
 	t.t.Helper()

@@ -8,6 +8,7 @@ export default {
   next: "متابعة",
   haveInvitation: "لديّ دعوة جديدة",
   otherInvitation: "استخدام دعوة أخرى",
+  otherSite: "هذه الدعوة للتطبيق الموجود على عنوان آخر. افتح رابطها في المتصفح، واحذف هذا التطبيق.",
   hasDevice: "هذا التطبيق منضمّ من قبل، فلم تُستخدم الدعوة.",
 
   installTitle: "ثبّت Driftwood",

@@ -9,6 +9,7 @@ export default {
   next: "Continue",
   haveInvitation: "I have a new invitation",
   otherInvitation: "Use another invitation",
+  otherSite: "This invitation is for the app at another address. Open its link in the browser, and remove this app.",
   hasDevice: "This app has joined already, so the invitation was not used.",
 
   installTitle: "Install Driftwood",
