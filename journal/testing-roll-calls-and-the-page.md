@@ -68,9 +68,10 @@ The change to 2 kbit/s met a batch of 16 after the fix, and by luck one of a sin
 | `TestADoubleTouchSendsOrErasesOneUnsentMessage`, and the steps added in `refusals_test.go` and `list_test.go` | Stricter: each answers the new question, and a second touch must not. |
 | `TestEnterLeavesTheResultsOfASearch` | As strict. It reads the open conversation from its heading, since the address names nobody. |
 | Two tests of the console | Only the wording changed. |
-| `TestPhotosAndFiles` | The same as in 4.0.0. The page was mended to pass it. |
+| `TestPhotosAndFiles` | It was not changed: the page was mended to pass it. |
 | `TestAPostsCountStaysTrueAsItsCopiesGo` | It follows the new rule for deleting, and adds that the copy on its way is not cancelled. |
 | `TestACallForHelpOutlastsItsRollCall...` | It lost a reload, and asks the device instead, which is stricter. |
 
-This work changed three. `TestEachPartOfARollCall...` reads "NOT ASKED" from `list`, since `remind` now asks her. `TestACallForHelpStaysInSightAtBothEnds` now expects Delete to stop once at the new call for help.
-`TestUrgentMailAlwaysAlerts` has the wait described above.
+This work changed five. `TestEachPartOfARollCall...` reads "NOT ASKED" from `list`, since `remind` now asks her. `TestACallForHelpStaysInSightAtBothEnds` now expects Delete to stop once at the new call for help.
+`TestUrgentMailAlwaysAlerts` has the wait described above. `TestTheViewerClosesWhenItsPhotoIsErased` failed once on a busy machine, because it clicked a picture that had a width and was not yet shown.
+It and `TestPhotosAndFiles` now wait for that.

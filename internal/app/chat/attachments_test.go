@@ -104,7 +104,7 @@ func TestPhotosAndFiles(t *testing.T) {
 		p.until(`find("li:not(.mine) canvas").getContext("2d").getImageData(0, 0, 1, 1).data[2] > 200`) // the sky
 		p.look("photo-not-fetched")
 		p.click(".transfer button", "Download")
-		p.until(`find("li:not(.mine) img").naturalWidth === 1600`)
+		p.until(`find("li:not(.mine) img").naturalWidth === 1600 && find("li:not(.mine) .picture").onclick`)
 		p.click("li:not(.mine) .picture", "")
 		p.shows(".viewer a[download]", "Save")
 		p.look("viewer")

@@ -12,7 +12,7 @@ import (
 func TestTheViewerClosesWhenItsPhotoIsErased(t *testing.T) {
 	_, amina, bilal, p := pair(t)
 	sendFile(t, bilal, "amina", device.About{Name: "road.png", Type: "image/png"}, landscape(300, 200))
-	p.until(`find(".picture img").naturalWidth`)
+	p.until(`find("button.picture").onclick`) // a picture knows its width before it is shown
 	p.click("button.picture", "")
 	p.shows("dialog.viewer", "Save")
 	dt.Check(amina.Delete(dt.Context(t), 1))
