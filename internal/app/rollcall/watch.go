@@ -200,7 +200,7 @@ func (s *Set) endBatch(c *call) {
 	w.from = batch.next
 	s.pacing.adapt(batch, s.Links.Budget().RoundTrip())
 	// Each rest follows those of the other calls, so that many take no more of the link than one.
-	s.pacing.restsEnd = max(s.pacing.restsEnd, s.Env.Now()) + min(watchShare*busy, time.Minute)
+	s.pacing.restsEnd = max(s.pacing.restsEnd, s.Env.Now()) + min(watchShare*busy, s.longestRest(batch))
 	rest := s.pacing.restsEnd - s.Env.Now()
 	switch {
 	case batch.next != "":
@@ -213,6 +213,14 @@ func (s *Set) endBatch(c *call) {
 	if s.hasRoomForRow() {
 		record.Put(s.Env.Store, callKey(c.id), c)
 	}
+}
+
+// longestRest is short after a batch that nobody answered. Unless the link is known to be thin, that was more likely spent waiting for relays that are down.
+func (s *Set) longestRest(batch *lookUps) time.Duration {
+	if batch.answered == 0 && !s.Links.Budget().Thin() {
+		return shortestPause
+	}
+	return time.Minute
 }
 
 // timeOfBytes is how long a batch kept the link busy. A wait for the round trip costs mail nothing. The link's rate may be

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -180,4 +181,25 @@ func TestARowIsCheckedOnlyWhenRelaysAnswer(t *testing.T) {
 	}
 	away.Heal()
 	s.Await("another check", 3*time.Minute, func() bool { return s.row().Checked.After(last.Add(5 * time.Minute)) })
+}
+
+// Look-ups that nobody answers have not kept a fast link busy.
+func TestAShortOutageOfTheRelaysDoesNotPutTheChecksOff(t *testing.T) {
+	s, _ := crowdOnACable(t)
+	s.Run(time.Minute)
+	mute := true
+	for _, r := range s.Relays {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if _, isAnswer := f.(*wire.Cards); !isAnswer || !mute {
+				l.Send(f)
+			}
+		}
+	}
+	asked := false
+	s.countLookUps(func(string) { asked = true })
+	s.Await("a look-up", time.Minute, func() bool { return asked })
+	s.Run(8 * time.Second)
+	mute = false
+	s.PublishCards(s.her.Revoke())
+	s.Await("her row to change", 45*time.Second, func() bool { return s.row().State == rollcall.Revoked })
 }
