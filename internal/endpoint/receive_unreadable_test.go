@@ -61,6 +61,24 @@ func TestAMessageThatCannotBeReadIsKeptReportedAndReadOnceAfterAnUpgrade(t *test
 	}
 }
 
+// Release 4.0.0 lists the notice of an erased message as unreadable. This one shows a gap in its place.
+func TestAKeptMessageThatProvesAutomaticLeavesNothingUnread(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	from.Unwatched, to.Unwatched = true, true
+	n.On(from, func() { from.Endpoint.Inject(to.Identity.Name, nil, label.Field{Kind: futureKind}) })
+	n.Await("the message", sim.Soon, func() bool { return len(to.Endpoint.Inbox(0, 9)) == 1 })
+	n.Run(2 * second)
+	to.Kill()
+	editRow(to, rows.InboxTable, 1, func(m *rows.Message) {
+		m.Fields = label.Fields{{Kind: label.Erased, Value: make([]byte, len(wire.ID{}))}}
+	})
+	to.Start()
+	n.Run(sim.Soon)
+	if c := to.Endpoint.Index().Conversation(from.Identity.Name); c.Unread != 0 || len(to.Endpoint.Inbox(0, 9)) != 0 || len(to.Gaps()) != 1 {
+		t.Errorf("it has %d unread, and the gaps %v", c.Unread, to.Gaps())
+	}
+}
+
 func TestLabelsThatDoNotParseAreKeptUpToABoundAndAllReported(t *testing.T) {
 	const kept, dropped = 256, 4
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})

@@ -109,6 +109,9 @@ func (x *Index) Remove(table byte, pos uint64, m *rows.Message) {
 		e.order = x.oldOrder(table, pos)
 		x.store.Delete(oldOrderKey(table, pos))
 	}
+	if e.conversation == "" && !e.sent() && x.store.Get(timelineKey(e.peer, e.order)) != nil {
+		e.conversation = e.peer // a release that could not read it did not know that it is automatic
+	}
 	if last := !e.sent() || x.removeSent(&e); !e.hidden {
 		x.unlist(&e, last)
 	}
