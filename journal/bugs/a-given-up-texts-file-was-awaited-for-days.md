@@ -9,4 +9,6 @@ That would have lasted for three days, and a timed message does not begin to exp
 
 **Fix.** The notice also ends the patience for each file that only this message claims. Such a file shows as `lost` once the owners lack it, and is still fetched if they have it. No new state is stored: the wait's start is moved back.
 
-**Test.** `TestAFileOfATextThatWasGivenUpIsSoonShownAsLost`, with the notice before and after the text.
+That was not enough, as seed 950108 showed: owners that have the file's claim go on saying that the rest may come. Once the longest patience is over, their lacking it now suffices to show it as lost.
+
+**Test.** `TestAFileOfATextThatWasGivenUpIsSoonShownAsLost`, with the notice before and after the text, and `TestAFileOfATextThatWasGivenUpIsLostThoughTheOwnersAwaitIt`.

@@ -422,6 +422,8 @@ func (f *Fetcher) lacking(b wire.Blob) {
 	if f.downloads.Unexpected(b) {
 		f.setLapsed(w, true)
 		f.setWait(w, lost)
+	} else if f.age(w) >= timers.LostInCampAfter { // a claim outlasts any patience, and its sender's word that no more will come
+		f.setLapsed(w, true)
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 )
@@ -33,5 +34,31 @@ func TestAFileOfATextThatWasGivenUpIsSoonShownAsLost(t *testing.T) {
 				t.Errorf("its sender shows it as %v, and its recipient has %d messages, or still awaits the file", m.Outgoing().State, len(got))
 			}
 		})
+	}
+}
+
+// The owners have the whole text and a claim on its file, so they go on saying that the rest may come. Their receipts are still on their way.
+func TestAFileOfATextThatWasGivenUpIsLostThoughTheOwnersAwaitIt(t *testing.T) {
+	arrived := 0
+	for wait := second / 2; wait < 5*second; wait += 250 * time.Millisecond {
+		n, from, to := Script(t, Config{Cells: 2})
+		AwaitDelivered(n, from.Send(to, 100))
+		from.Unwatched, to.Unwatched, from.Rate, from.Delay = true, true, 200_000, second/2
+		to.Kill()
+		m := from.send(to, 50_000, []*File{{Size: 3 << 20, name: "film"}})
+		n.Run(wait)
+		m.givenUp = true // unless it is saved by now
+		n.On(from, func() { from.Endpoint.GiveUp(m.Outgoing().Pos, func(report.Outgoing, error) {}) })
+		n.Run(minute)
+		to.Start()
+		n.Run(5 * minute)
+		if got := to.Endpoint.Inbox(1, 1); len(got) == 1 && m.Outgoing().State == report.Abandoned {
+			if arrived++; got[0].Attachments[0].State != report.Lost {
+				t.Errorf("given up after %v, its file is %+v", wait, got[0].Attachments[0])
+			}
+		}
+	}
+	if arrived == 0 {
+		t.Error("no text that was given up has arrived")
 	}
 }
