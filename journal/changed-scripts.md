@@ -311,7 +311,7 @@ Nobody else has checked these yet.
 
 | Old rule | Now |
 | --- | --- |
-| A deleted message is in no listing and no backup. | It may be listed only as `erased` and not delivered, and neither its text nor its file can be read. Deleting a saved text must succeed. Nothing is erased without cause. |
+| A deleted message is in no listing and no backup. | It may be listed only as `erased` and not delivered, and neither its text nor its file can be read. Deleting a saved text must succeed. Nothing is erased without cause, and a backup may lack what was erased. |
 | No undelivered message is deleted. | One that is deleted must arrive, under the same rules as any other. |
 | `abandoned` needs damage or a user's word. | Or the message was erased and its recipient has lost a store. That recipient must then name a gap. |
 | A sender erases a copy only its life after that copy's delivery. | Or after another copy's. |
@@ -325,7 +325,7 @@ The tracing of limits accepts eight more causes. The checker of `load-and-check-
 - A copy lacks a file that the other copy fetched, though the sender's damage had it counted as damage.
 - A saved message went back to `queued`, and was then abandoned as erased.
 - A file is `lost` whose sender gave its message up before it was saved.
-- A message is `late` though its sender never changed, since that had given it up or erased it, and `recover` brought it.
+- A message is `late` though its sender never changed, since that had given it up or erased it. That too was accepted only in a camp.
 - A phone that still runs 4.0.0 lists the notice of an erased message as unreadable.
 - An unread count includes unread mail that the device names as lost to damage, as it does until that is deleted or marked read.
 

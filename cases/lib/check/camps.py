@@ -19,7 +19,6 @@ class Camped(Erasing):
                 ("no cause found: cancelled after the backup, and sent by the restored folder", "the restored folder was cut off", self.cancel_unheard),
                 ("no cause found: cancelled after the backup, and sent by the restored folder", "a running copy had it too", self.at_a_copy),
                 ("order_unknown, though that end never changed", "its recipient was restored or new", lambda case: len(self.by_name[case[0][1]]) > 1),
-                ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: "abandoned" in case[-1]),
                 ("REV-3 a revoked phone got new mail", "it came from nearby", lambda case: self.nearby((case[1], self.name(case[0])), case[0])),
                 ("REV-5 mail that a revoked phone wrote arrived", "it came from nearby", lambda case: self.nearby(case[0]))):
             self.trace(rule, cause, holds)
@@ -136,7 +135,7 @@ class Camped(Erasing):
             has = {(box, m["pos"]): m for box in ("inbox", "outbox") for m in e[box]}
             for at, m in had.items():
                 self.counts["messages in backups checked"] += 1
-                if at not in has and at not in deleted and (at[0] == "inbox" or (key := self.slot.get((source, at[1]))) and key[0] in self.requests and "expires_in" not in self.requests[key[0]]["query"]):
+                if at not in has and at not in deleted and not m.get("erased") and (at[0] == "inbox" or (key := self.slot.get((source, at[1]))) and key[0] in self.requests and "expires_in" not in self.requests[key[0]]["query"]):
                     self.broken["BAK-1 a backup lacks a message"].append((e["life"], at, m))
                 elif at in has and at in deleted and deleted[at]["code"] == 200 and deleted[at]["t"] < t0 and not (has[at].get("erased") and has[at]["state"] != "delivered"):
                     self.broken["ERA-1 a backup has a deleted message"].append((e["life"], at, m))

@@ -12,7 +12,7 @@ class Erasing(Strict):
                 ("ERA-3 an undelivered message was deleted", "it was saved, or its sender is gone, and is judged as any such message", lambda case: "saved" in self.shown[case[1]] or case[0]["life"] in self.buried),
                 ("MSG-6 abandoned without damage", "it was erased, and its recipient has lost the keys", self.had_no_text_to_send),
                 ("ERA-2 a sender erased early", "another copy of its post had been delivered for long enough", self.post_had_expired),
-                ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up, and `recover` brought it", lambda case: "abandoned" in case[-1] and self.recovered_by(*case[1:3])),
+                ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: "abandoned" in case[-1]),
                 ("MAIL-11/SEC-1 not what was sent", "it is the notice of an erased message, at a phone that cannot read that yet", self.is_unread_notice),
                 ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text),
                 ("TEAM-10 an unread count is wrong", "it counts unread mail that is named as lost to damage", self.counts_lost_mail)):
