@@ -152,6 +152,27 @@ func TestAFullQuotaRefusesMailAndLosesNone(t *testing.T) {
 	p.talk("With room again")
 }
 
+// A disk that is full refuses writes for which the quota has room, and may refuse a flush.
+func TestAFlushThatFindsTheDiskFullConfirmsNothingAndSaysWhy(t *testing.T) {
+	p := startPairWith(t, `new BroadcastChannel("disk").onmessage = ({target}) => {
+		FileSystemSyncAccessHandle.prototype.flush = () => { throw new DOMException("", "QuotaExceededError") };
+		target.postMessage("full");
+	}`)
+	p.phone.Run(`void (Object.assign(new BroadcastChannel("disk"), {onmessage: () => window.isFull = true}).postMessage(""))`)
+	p.phone.Until(`window.isFull`)
+	sent := p.tell("No room", device.Saved)
+	p.phone.Shows("#full", "Delete some photos")
+	if state := dt.Must(p.bilal.Outgoing(sent.Pos)).State; state != device.Saved {
+		t.Fatalf("the message is %v", state)
+	}
+	p.phone.Tap("#full button", "Try again")
+	p.phone.Unlock()
+	p.talk("With room again")
+	if got := p.phone.Inbox(); !slices.Equal(got, []string{"No room", "With room again?"}) {
+		t.Errorf("the app has %q", got)
+	}
+}
+
 const volume = `(await (await navigator.storage.getDirectory()).values().next()).value`
 
 // isBlank reports whether the volume holds nothing but its table.

@@ -162,7 +162,8 @@ var errnoNames = map[syscall.Errno]string{
 
 // errnoName gives only names that package syscall knows, since it panics at any other.
 func errnoName(err error) string {
-	if errno, _ := errors.AsType[syscall.Errno](err); errnoNames[errno] != "" {
+	// Whatever made the volume fail, the store must not take it for something that passes.
+	if errno, _ := errors.AsType[syscall.Errno](err); errnoNames[errno] != "" && !errors.Is(err, volume.ErrFailed) {
 		return errnoNames[errno]
 	}
 	return "EIO"

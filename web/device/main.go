@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"syscall"
 	"syscall/js"
 
 	"tideline.example/driftwood/device"
@@ -42,7 +43,7 @@ func end(err error) {
 	switch {
 	case errors.Is(err, volume.ErrDamaged):
 		reason = "damaged"
-	case errnoName(err) == "ENOSPC":
+	case errors.Is(err, syscall.ENOSPC):
 		reason = "full"
 	}
 	browser.Call("end", reason, err.Error())

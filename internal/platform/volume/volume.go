@@ -106,7 +106,7 @@ func (v *Volume) flush() error {
 
 func (v *Volume) fail(cause error) error {
 	if v.failure == nil {
-		v.failure = fmt.Errorf("%w: %v", ErrFailed, cause)
+		v.failure = fmt.Errorf("%w: %w", ErrFailed, cause)
 	}
 	return v.failure
 }
