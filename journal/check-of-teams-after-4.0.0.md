@@ -10,6 +10,7 @@ The tester had written none of them. The machine was very busy.
 | [A laptop that woke sent a text that its standby had cancelled](bugs/a-woken-laptop-sent-what-its-standby-had-cancelled.md), in three ways | Fixed |
 | [A command was refused for a removal that `team list` would have shown](bugs/a-team-command-did-less-than-it-was-asked.md) | Fixed |
 | [A founder's new phone lost members whom it had listed](bugs/a-new-phone-loses-someone-whom-it-listed.md) | Fixed if a member answers who has the removal |
+| [Around a cut, an addition was lost and a removed member came back](bugs/one-seed-lost-an-addition-and-a-removal-at-a-cut.md) | Fixed |
 | [Managers on 4.0.0 miss a farewell after a cut](bugs/a-cut-dropped-a-farewell.md) | Only read. The fault is in their program, so it is an upgrade step and has no test. |
 
 ## What held
@@ -22,8 +23,8 @@ The tester had written none of them. The machine was very busy.
 - **A folder that was put back by hand** waited for the present list before it posted.
 - **A device that hears of its standby in the middle of a run.** A caller keeps nobody `safe` until her phone has answered again (`TestACallerThatWakesBesideItsStandbyKeepsNobodySafeUntilHerPhoneHasAnswered`).
   In simulations that were not kept, mail went on opening in both directions for two days, on a first phone and on a new one. A folder that was restored and later put back took no pouch's reply again.
-- **Random runs of teams** on fresh seeds, each of 20 runs: 6 seeds of all five tests from 93000001, before these fixes, and 42 of the cuts after them. None failed.
-- **`cases/load`,** seed 93001, with restores, new phones and copies, broke no rule about teams. It did report deleted and abandoned messages, which were not traced here.
+- **Random runs of teams** on fresh seeds, each of 20 runs: 21 seeds of all five tests, and 42 more of the cuts. One failed, 93000009, which gave the two finds around a cut.
+- **`cases/load`** with restores, new phones and copies broke no rule about teams: seed 93001, and 93002 with an upgrade from 4.0.0. Both reported deleted or expired messages, which were not traced here.
 
 Camps were only read, as were the page's and the bindings' calls. Those go through the same functions of `device`.
 

@@ -31,6 +31,7 @@ func (all *misses) add(more []team.Miss) {
 			return old.Verb == m.Verb && old.Name == m.Name && (m.Verb != team.Remove || (!old.Sure && !m.Sure) || slices.Equal(old.Removals, m.Removals))
 		}
 		if at := slices.IndexFunc(*all, isSame); at >= 0 {
+			m.Sure = m.Sure || (m.Verb == team.Remove && (*all)[at].Sure) // it came while its signer was in office
 			(*all)[at] = m
 		} else if len(*all) < mostMisses {
 			*all = append(*all, m)

@@ -437,3 +437,15 @@ func TestAListThatRelease4HasCutOpensAndGoesOn(t *testing.T) {
 		t.Errorf("after cut %d it has %d members", l.base.generation(), len(l.Members))
 	}
 }
+
+// The restatement removes her again. On a list with a gap, an addition has seen only what it names.
+func TestAnAdditionThatComesWithARestatementHoldsOnAListWithAGap(t *testing.T) {
+	c := newChronicle(t)
+	c.do("amina", removing("dara"))
+	before := c.list
+	c.do("bilal", adding("elif", ""))
+	c.list = before.With(c.plan("bilal", removing("chen"))...)
+	if c.do("amina", Hastened(adding("dara", ""))); !c.list.Has("dara") || c.list.restatements() == nil {
+		t.Errorf("the list has %v", c.list.Others(""))
+	}
+}

@@ -104,8 +104,8 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 			continue
 		}
 		c := &Change{Team: l.ID, Serial: manager.Serial, Made: now, Gapped: gapped, Cutoff: cutoff, Edits: part, Card: manager}
-		if gapped {
-			parents = append(parents, l.bearingOn(c)...)
+		if gapped { // it names this update's earlier changes too, since a restatement removes again all who are out
+			parents = slices.Concat(parents, changes[:max(len(changes)-1, 0)], l.bearingOn(c))
 		}
 		for _, parent := range parents {
 			c.Parents = append(c.Parents, parent.Hash())
