@@ -58,6 +58,9 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	}
 }
 
+// mayBeStale heeds a phone's clock, unlike the inbox's mark. A needless doubt costs one more question, and a stale "safe" may cost a life.
+func mayBeStale(m *rows.Message) bool { return m.Late || m.SeemsLate }
+
 // mostOfOne bounds the calls that one name can make this device hold in memory, and watch.
 const mostOfOne = 256
 
@@ -107,7 +110,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	c.noteReminder(n.tag)
 	c.takeCensus(n)
 	c.era = cmp.Or(n.era, c.era)
-	if news || !m.Late {
+	if news || !mayBeStale(m) {
 		s.takeDates(c, n)
 	}
 	if n.kind == questionNote && n.topic == "" && c.question == c.topic && (c.topic == "" || c.topic == shorten(text, mostTopic)) {
@@ -120,7 +123,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	p := s.peer(c, m.Peer)
 	s.followCard(c, p)
 	// A call for help that this store knows nothing of stands at the caller until she answers again.
-	if !m.Late {
+	if !mayBeStale(m) {
 		p.helps = slices.DeleteFunc(n.helps[:min(len(n.helps), mostNamed)], p.answers.has)
 	}
 	if len(p.answers) > 0 && !p.unsure {
@@ -165,7 +168,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 		s.owe(duty{c.id, p.name}, aloud) // she had no row when the others were told
 	}
 	s.followCard(c, p)
-	inTurn := by == p.key && !m.Late
+	inTurn := by == p.key && !mayBeStale(m)
 	if c.uncounted && p.witness && inTurn && n.replies {
 		defer s.placeByWitness(c) // once her own row is saved
 	}

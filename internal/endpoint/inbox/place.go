@@ -150,6 +150,7 @@ func (in *Inbox) mark(h *held, from *correspondent) {
 	l, m, at := h.letter, &h.message, in.placeOf(h, from)
 	m.Late = m.Late || at == late
 	m.OrderUnknown = !m.Late && at == unproved
+	m.SeemsLate = m.OrderUnknown && from.isBelow(from.highest, l, in.now()) && h.goesByDate(from.highest)
 	if names(l, from.last) && l.After.ID == from.last {
 		from.runSum = letter.ExtendRun(cmp.Or(from.runSum, from.last), l.ID)
 	} else {
