@@ -175,7 +175,12 @@ func (u *upgrade) changeRelaysOver() {
 	}
 	// A relay listens while it converts its store, which a busy machine can make longer than publish waits.
 	u.eventually("a converted relay answers", func() bool {
-		return !strings.Contains(u.try("driftwood-ops publish --dir desk "+u.roster()).remarks, "no answer within")
+		r := u.try("driftwood-ops publish --dir desk " + u.roster())
+		isSilent := strings.Contains(r.remarks, "no answer within")
+		if r.status != 0 && !isSilent {
+			u.Fatalf("publish exits with %d: %s", r.status, r.remarks)
+		}
+		return !isSilent
 	})
 	u.run("driftwood-ops publish --dir desk --wait %s", u.roster())
 	u.desk("republish")

@@ -49,7 +49,7 @@ func TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate(t *testing.T) {
 				}
 				isMarked := slices.Equal(late, texts[:2])
 				if rebooted { // only the phone's own clock says when the backup's texts were written
-					isMarked = late == nil && len(unplaced) >= 3 && slices.Equal(unplaced[:3], []*sim.Message{texts[0], texts[1], texts[3]})
+					isMarked = late == nil && slices.Equal(unplaced, []*sim.Message{texts[0], texts[1], texts[3], fresh})
 				}
 				if !slices.Equal(got, []*sim.Message{texts[2], texts[0], texts[1], texts[3], fresh}) || !isMarked {
 					t.Errorf("the inbox has %v, of which %v are marked late, and %v as of unknown order", got, late, unplaced)

@@ -40,10 +40,8 @@ func sendCancelledTextFromBackup(t *testing.T, lose func(*sim.Device), goBack fu
 	hideCancels(n)
 	goBack(from, backup)
 	n.Run(3 * minute)
-	for _, m := range to.Endpoint.Inbox(0, 9) {
-		if n.Marked(m.Body) == order && !m.Late && !m.OrderUnknown {
-			t.Error("the text follows its correction with no mark")
-		}
+	if got := to.Endpoint.Inbox(2, 9); len(got) != 1 || n.Marked(got[0].Body) != order || got[0].Late || !got[0].OrderUnknown {
+		t.Errorf("the correction is followed by %+v, want the text, as of unknown order", got)
 	}
 }
 

@@ -28,6 +28,7 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 	l := &deliver.Letter
 	d.noteKeyless(l)
 	for _, known := range d.Net.byID[l.ID] {
+		known.arrived = known.arrived || (known.To == d && known.Ref == letter.RefOf(l))
 		if link != nil && len(d.greetedBy) < 2 {
 			known.Message.cameUngreetedTo = d
 		}
@@ -153,9 +154,12 @@ func (d *Device) reportsGapAt(m *Message) bool {
 
 // fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
 // A device must take it while it has no proof of its restore, or if its ack is lost: to drop it could lose it.
-// If no relay timed its writing, nothing can show that it is late, and it must be marked as of unknown order.
+// If it has come in a letter that no relay timed, nothing can show that it is late, and it must be marked as of unknown order.
 func (d *Device) fillsUnprovenGap(m *Message, in report.Incoming) bool {
-	untimed := slices.ContainsFunc(m.Letters, func(l *Letter) bool { _, timing := letter.Writing(&l.Sent); return timing == letter.Untimed })
+	untimed := slices.ContainsFunc(m.Letters, func(l *Letter) bool {
+		_, timing := letter.Writing(&l.Sent)
+		return l.To == d && l.arrived && timing == letter.Untimed
+	})
 	return d.Restored && m.Begun() && (in.Late || (untimed && in.OrderUnknown)) && (!d.Status().Restored || d.ackIsLost(m)) && d.reportsGapAt(m)
 }
 

@@ -52,6 +52,7 @@ type Letter struct {
 	Message *Message
 	*parcel
 
+	arrived bool // this very sealing has come to its recipient
 	keyless bool // it has come to a store without the seed, for which it is as good as garbled
 	leftAt  time.Duration
 	synced  []*Relay // that have ever had this very sealing on their disks
