@@ -1,6 +1,7 @@
 import { install } from "./release.js";
 
 // The page that downloads the app at the first visit, and mends it at /?install.
+// A model wrote its Arabic, Spanish and French, and no speaker has checked them.
 
 /** @type {Record<string, Record<"working" | "failed" | "refused" | "unfit" | "again", string>>} */
 const languages = {
