@@ -117,3 +117,33 @@ func TestARestoredDevicesRepeatToItsOwnNameIsMarked(t *testing.T) {
 	send("more fuel")
 	expectMarks(true, false, false)
 }
+
+// One run reaches a single relay, and uses up the wait for a second. The next reaches all three, a moment apart.
+func TestAWaitThatAnEarlierRunUsedUpMarksNoBacklog(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	home := to.Home()
+	to.Kill()
+	first := from.Send(to, 100)
+	n.AwaitSaved(minute, first)
+	n.Run(minute)
+	for _, r := range home[1:] {
+		r.Pause()
+	}
+	to.Start()
+	n.AwaitReceived(minute, first)
+	to.Kill()
+	for _, r := range home[1:] {
+		r.Resume()
+	}
+	backlog := sim.SendSome(from, to, 5, 100)
+	n.AwaitSaved(minute, backlog...)
+	n.Run(minute)
+	to.Delay, home[0].Delay, home[1].Delay, home[2].Delay = 50*time.Millisecond, time.Millisecond, 20*time.Millisecond, 20*time.Millisecond
+	to.Start()
+	n.AwaitReceived(minute, backlog...)
+	for i, in := range to.Endpoint.Inbox(0, 9) {
+		if in.MayRepeat != (i == 0) {
+			t.Errorf("message %d is marked as a possible repeat: %v", i, in.MayRepeat)
+		}
+	}
+}

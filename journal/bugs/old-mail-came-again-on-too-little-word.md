@@ -17,3 +17,16 @@ At any start, a relay's letters wait up to 5 s for a second owner to answer the 
 answered its greeting, unless the relays' time shows that the letter is of this run. A phone that reaches one home relay after a reboot thus marks all its mail. A replacement marks old mail for which two sure owners cannot speak.
 
 **Tests.** `TestAReplayIsMarkedThoughOnlyALiarAnswersAtAStart`, and the four before it in `inbox/place_test.go`.
+
+## A wait that was used up marked a whole backlog
+
+**How it showed.** A load of roll calls on the real programs, with no folder lost, marked up to 27 messages `may_repeat` in some runs. So it did on 4.0.0.
+
+**Cause.** The script ends all its cuts and then makes them again, so a phone that should be offline has its relays for some milliseconds. That is enough for one greeting and a letter, which is marked 5 s later. That mark is true.
+But the 5 s were then used up. At the next start, all that the first relay brought was marked at once, though the second answered a moment later.
+
+**Fix.** A letter that would be marked still waits for two retry timeouts, and a second at most, while another owner is being dialled (`awaitsGreetings`). One that is linked and silent is not waited for again.
+
+**Left.** The true marks. With the fix, the script still found some in 6 of 12 runs, and in none of 12 when it changed its cuts in one step.
+
+**Test.** `TestAWaitThatAnEarlierRunUsedUpMarksNoBacklog`.

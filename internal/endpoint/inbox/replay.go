@@ -102,9 +102,21 @@ func (h *History) isOfThisRun(l *wire.Letter) bool {
 }
 
 // awaitsGreetings holds a relay's letter at the start of a run, until a second owner has had the chance to show that the store
-// went back. That wait adds up over runs, so a phone that only ever reaches one relay waits once.
+// went back. That wait adds up over runs, so a phone that only ever reaches one relay waits once. After that, a letter that would be
+// marked still waits a moment for an owner that is being dialled, since the three answer a little apart at every start.
 func (in *Inbox) awaitsGreetings(h *held) bool {
-	return len(in.history.greeted) < 2 && !h.wasCarried() && in.history.ungreeted.spent < timers.SecondGreeting && in.history.ungreeted.tick() < timers.SecondGreeting
+	history := in.history
+	switch {
+	case len(history.greeted) >= 2 || h.wasCarried():
+		return false
+	case history.ungreeted.spent < timers.SecondGreeting && history.ungreeted.tick() < timers.SecondGreeting:
+		return true
+	}
+	mayGreet := func(owner roster.Relay) bool {
+		return in.links.Trying(owner.Key) && in.owners.wayTo(owner.Key) == nil // an owner answers the greeting before its welcome
+	}
+	moment := min(2*in.links.Budget().RetryTimeout(), time.Second)
+	return in.env.Now() < h.since+moment && !history.isOfThisRun(h.letter) && slices.ContainsFunc(in.env.Home().Relays[:], mayGreet)
 }
 
 // mayBeReplayed reports whether a letter is late, and a lost store may have taken it.

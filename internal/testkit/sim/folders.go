@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -53,8 +54,8 @@ func (d *Device) Copy(b Backup) *Device {
 	d.copies++
 	twin := &Device{Node: n.Add(fmt.Sprint(d.Name, "-copy", d.copies), d.Key), Identity: d.Identity, Card: d.Card, Unwatched: true, Net: n}
 	twin.Role, twin.Disk, twin.Delay = twin, b.Disk.Clone(), n.Between(time.Millisecond, 40*time.Millisecond)
-	twin.gotGarbled = make(map[string]bool)
-	twin.lagging = true // its user is not watched, so neither is its clock
+	twin.gotGarbled, twin.emptiedOf = make(map[string]bool), maps.Clone(d.emptiedOf) // the copy lacks those keys too
+	twin.lagging = true                                                              // its user is not watched, so neither is its clock
 	d.Restored = true
 	n.Logf("%s is copied", d)
 	twin.Start()
