@@ -29,7 +29,7 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 	d.noteKeyless(l)
 	for _, known := range d.Net.byID[l.ID] {
 		known.arrived = known.arrived || (known.To == d && known.Ref == letter.RefOf(l))
-		if link != nil && len(d.greetedBy) < 2 {
+		if link != nil && len(d.greetedBy) < 2 && l.ToKey == d.Card.KeyID() { // a liar may bring it to anybody
 			known.Message.cameUngreetedTo = d
 		}
 		if _, came := known.Message.garbledAt[d]; !came && known.garbled() && known.Ref == letter.RefOf(l) {
