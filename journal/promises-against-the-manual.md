@@ -1,17 +1,17 @@
 # The promises against the manual
 
-An independent reading of 3.0.0's manual listed 19 promises that had become weaker since 2.0.0, and 34 places where its pages disagreed with the brief or with each other.
+An independent reading of 3.0.0's manual listed 19 promises that had become weaker since 2.0.0, and 34 places where its pages disagreed with the specification or with each other.
 This is what became of each. The ids are that list's.
 
 ## Promises that had become weaker
 
 | Id | Now | Why |
 | --- | --- | --- |
-| ROS-2, ROS-3 | Restored | Promise 3 has [the brief's words](bugs/promise-3-was-reworded.md). Its misses are known issues. |
+| ROS-2, ROS-3 | Restored | Promise 3 has [the specification's words](bugs/promise-3-was-reworded.md). Its misses are known issues. |
 | TIME-1 | Stays | A phone cannot measure how long it was off. With a wrong clock and only liars, nothing tells it the time. The 45 s are the age that the relays' word may have: a phone that asked before each frame would still be a round trip out. |
 | MAIL-2 | Restored while a key exists | Relays keep refused mail for 30 days, keys lie in two files, and `recover` opens mail for a replaced phone. With no key and no sender, nobody has the text. |
 | UPG-1, UPG-7 | Restored | From 3.0.0, relays and devices upgrade one at a time. |
-| MAIL-4 | Stays, and is now true | A former phone's acks must count, or its mail would be shown twice. Only relays know whether one came before the revocation. Two seized relays of one cell are outside the brief. They [needed no phone at all](bugs/a-seized-cell-acknowledged-with-its-own-key.md) in 3.0.0. |
+| MAIL-4 | Stays, and is now true | A former phone's acks must count, or its mail would be shown twice. Only relays know whether one came before the revocation. Two seized relays of one cell are outside the specification. They [needed no phone at all](bugs/a-seized-cell-acknowledged-with-its-own-key.md) in 3.0.0. |
 | MAIL-5, MAIL-6 | Stay | `abandoned` and a return to `queued` are the true states of mail that has no sound copy, or must be sent again. The old words were kept only by saying something false. |
 | MAIL-9 | Restored where relays know | A restored device asks them. If the cancel never left the lost phone, or they are out of reach, a backup cannot tell it from mail that is still wanted. |
 | BAK-6 | The mark is restored | Mail whose place cannot be proved is [marked](order.md). The 55 s were rightly dropped, since they reordered long texts on thin links. |
@@ -30,22 +30,22 @@ This is what became of each. The ids are that list's.
 | DEV-1 | Restored | It held in every program all along, and `install.md` says so. |
 | LIB-2 | Stays | [A position and an id could skip mail](bugs/a-position-and-its-id-recurred.md). |
 
-## Disagreements with the brief
+## Disagreements with the specification
 
-The README has the brief's four promises with no condition. Each case that breaks one is a known issue, or a stated limit with its reason.
+The README has the specification's four promises with no condition. Each case that breaks one is a known issue, or a stated limit with its reason.
 
 | Id | How it ended |
 | --- | --- |
 | N11 | The condition is gone. A sleeping phone has no path until it wakes. |
 | N12 | A phone that two relays freeze in a network of one cell, with no mirror, still asks the third. The limit is about a phone with no honest path. An idle bridge is not tried while a mirror and two thirds of the relays confirm the roster, since calling it every minute would show it to any censor. That case stays outside the minute, and `bridges.md` says so. |
-| N2, N6, N7 | See MAIL-2, BAK-4 and BAK-6. What is left needs a lost or restored phone, which is no fault of the brief's promise 2. |
+| N2, N6, N7 | See MAIL-2, BAK-4 and BAK-6. What is left needs a lost or restored phone, which is no fault of the specification's promise 2. |
 | N9 | A device may show `saved` later than it is true, and never sooner. It cannot know that the relays are still the recipient's without word that its roster is current. |
 | N1 | `restore` works in place, and keeps the newer roster. An empty folder has stored none. |
 | N15 | See TIME-1. |
 | N16 | Such a roster has the root's signature and a higher version, so promise 1 holds. Only the root's holder can make one. |
-| N17 | The brief also asks that each cell's queue is replicated, which no roster can rebuild. A relay signs no card and no roster, and no device acts on one relay's word. |
+| N17 | The specification also asks that each cell's queue is replicated, which no roster can rebuild. A relay signs no card and no roster, and no device acts on one relay's word. |
 | N19 | A device that has not joined has no roster, and one that has lost both its copies cannot keep promise 1. |
-| N20 | The brief's fault is any one relay. A burn is allowed at any time, and `status` says when the next costs nothing. |
+| N20 | The specification's fault is any one relay. A burn is allowed at any time, and `status` says when the next costs nothing. |
 | N21 | One successor key is allowed, and is then the majority. |
 | N23 | That is promise 4's device. Its mail waits at its new home, and none strands. |
 | N25 | A phone app is a feature that the project lacks, and the README says so on its first screen. |

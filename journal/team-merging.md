@@ -48,7 +48,7 @@ Leaving the card out would save about 140 kB, but the sender's present card does
 ## Cuts stay, and no team gets a successor
 
 Cuts had about a dozen bugs, three of them still open in 4.0.0. The proposal was to stop cutting: at the limit, a manager founds a successor with the same list, and ends the old team.
-It was played by hand on the programs of 4.0.0, which must keep working beside any later release. No code was written for it.
+Its steps were played one by one on the programs of 4.0.0, which must keep working beside any later release. No code was written for it.
 
 | Successor | What a member's phone of 4.0.0 did |
 | --- | --- |

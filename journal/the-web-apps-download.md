@@ -14,7 +14,7 @@ so the mixed builds were compared at 9, and their figures at 11 are scaled from 
 
 The file is larger without inlining, 43.5 MB against 41.9, and compresses better all the same.
 
-With bridges and the day's other changes, the program had grown to 6.08 MB. A constant, `egress.HasSockets`, then let the linker drop
+With bridges and other changes, the program had grown to 6.08 MB. A constant, `egress.HasSockets`, then let the linker drop
 camps, lending, the web server and proxies, which a browser cannot use. That took 0.26 MB off at quality 9, and left all the app's files at 5.94 MB.
 The release's test fails only above 6.5 MB, so it catches an accident and not slow growth.
 

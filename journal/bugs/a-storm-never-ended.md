@@ -15,7 +15,7 @@ Covers K32 and N39.
 | 25,000 | not in 12 min | 3.6 min |
 | 50,000 | not in 20 min | not in 12 min |
 
-The simulated handshakes are few and long, so these times are only for comparing. The brief has 2,000 devices a cell.
+The simulated handshakes are few and long, so these times are only for comparing. The specification has 2,000 devices a cell.
 
 **Cost.** On a network that resets handshakes, a device notices the end of that up to a minute late.
 

@@ -1,6 +1,6 @@
 # Mail filled a link that had slowed (K50, K52, L9)
 
-**Found by** the brief's own scenarios on a fleet (K52), the simulation (K50), and an audit of the stated limits (L9).
+**Found by** the specification's own scenarios on a fleet (K52), the simulation (K50), and an audit of the stated limits (L9).
 
 **How it showed.** We played `fleet-mixed-window` with 60 relays and 400 devices, of which a third fall to 2 kbit/s. Two missed the minute, and a roster took up to 83 s.
 

@@ -2,7 +2,7 @@
 
 **Found by** an audit of the stated limits. Four misses at 2 kbit/s had become a table, under "no protocol can escape these limits", which nobody had shown. One row's round trip had been cut from 2 s to 0.7.
 
-**What is mended.** The README has the brief's promise again. The four tests and that row are back, in `internal/endpoint/known_thin_test.go`. One now passes.
+**What is mended.** The README has the specification's promise again. The four tests and that row are back, in `internal/endpoint/known_thin_test.go`. One now passes.
 
 **What is open.** None of the others has been shown to need more bytes than the link carries in a minute, so none is a stated limit.
 
