@@ -291,14 +291,14 @@ Another 171 were [deleted, since a Go test has their fault](quick-ci.md#the-case
 
 ## False marks
 
-Nobody else has checked these yet.
+[A second reader](second-look-at-marks.md#the-checks) found four of these looser than the new rule needs, and tightened them. The others are as strict as that rule allows.
 
-- [No phone's clock earns `late`](order.md#no-clock-earns-late). So `TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate` requires `order_unknown` where the sender had rebooted, and `TestABackupsTextIsMarkedThoughTheRelaysNeverTimedIt` takes either mark. The model of places excuses fewer runs.
+- [No phone's clock earns `late`](order.md#no-clock-earns-late). So `TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate` requires `order_unknown` where the sender had rebooted, and so does `TestABackupsTextIsMarkedThoughTheRelaysNeverTimedIt`. The model of places excuses fewer runs.
 - For the same reason `cases/bug-known-old-order-comes-again-as-new` takes `order_unknown` on the old order, except in its control. Its steps are unchanged.
 - `TestASavedBodyThatALiarDeniesBesideASilentOwnerKeepsItsPlace` has [a link that really is thin](bugs/a-liar-trickles-an-unsaved-body.md). The expected failure of that name only spaced its chunks out.
 - `TestANewPhoneSoonHearsOfStrandedMailThatItsOwnersGetLate` is gone with [the polling that it tested](bugs/hasty-burns-and-a-move-delay-a-gap.md). It handed over no mail, and two tests with real burns keep its limit.
 - The test of [a thin start](bugs/a-thin-start-earns-a-mark.md) now requires the stated limit, and no mark on later mail.
-- The simulation's `fillsUnprovenGap` takes `order_unknown` in place of `late`, but only on a message that no relay timed.
+- The simulation's `fillsUnprovenGap` takes `order_unknown` in place of `late`, but only on a message that came in a letter which no relay timed.
 - The simulation [is told which messages a recovery took](bugs/the-check-missed-a-recovered-message.md).
 
 ## A new phone's gap for old mail
@@ -334,4 +334,4 @@ The rig of an upgrade failed when a cell was retired meanwhile, and was so slow 
 ## Deleting on a small disk
 
 `TestFromAnyStateOfASmallDiskDeletingWorksAndMailThenMoves` failed under load, since deleting through a position now names the mail that has yet to leave, where 4.0.0 passed over it.
-It takes that one refusal, and now also requires that every delivered message is gone. Its steps and seeds are unchanged. Nobody else has checked this.
+It takes that one refusal, and now also requires that every delivered message is gone. Its steps and seeds are unchanged. [A second reader](second-look-at-marks.md#the-checks) agrees.
