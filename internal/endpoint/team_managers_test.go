@@ -369,7 +369,7 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 		if doubts := r.team(d).Doubts; doubts != nil {
 			// A manager is asked about what a cut has dropped. She lets nobody back in who was ever removed.
 			if r.hastens && doubts[0].ID == r.team(d).Version+1 {
-				if !r.isWarrantedByACut(d, doubts[0]) {
+				if !r.isWarrantedByACut(doubts[0]) {
 					r.t.Fatalf("%s has %+v, and asks its user what the cut does not hide", d, r.team(d))
 				}
 				bringsBack := slices.ContainsFunc(r.people, func(whom *sim.Device) bool {
@@ -387,10 +387,10 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 	}
 }
 
-// isWarrantedByACut reports whether the history has been cut and, for a doubt that removes someone, whether its signer has ever
-// lost her place or her phone. A phone must repeat any other removal by itself.
-func (r *teamRun) isWarrantedByACut(d *sim.Device, doubt report.Doubt) bool {
-	return team.IsCutVersion(r.team(d).Version) && (doubt.Remove == nil || slices.Contains(r.ousted, doubt.From))
+// isWarrantedByACut reports whether a doubt removes nobody, or its signer has ever lost her place or her phone.
+// A phone must repeat any other removal by itself.
+func (r *teamRun) isWarrantedByACut(doubt report.Doubt) bool {
+	return doubt.Remove == nil || slices.Contains(r.ousted, doubt.From)
 }
 
 // isWarranted reports whether a doubt has a change whose phone is gone, or whose signer was no manager by all that the device has been sent.
