@@ -318,7 +318,7 @@ Another 171 were [deleted, since a Go test has their fault](quick-ci.md#the-case
 
 New checks: a relay that was destroyed before its burn is never safe to destroy; a team call does all that it was asked or, with `team_changed`, nothing; and with `FAULTS=timers`, a timer covers every later message both ways. Twelve new planted faults test these.
 
-The tracing of limits accepts eight more causes. The checker of `load-and-check-3` allowed the first four with no cause at all.
+The tracing of limits accepts ten more causes. The checker of `load-and-check-3` allowed the first four with no cause at all.
 
 - Mail came again, marked, since its cell was down as the first phone took it, or `doctor` ended that phone's links. A lost ack took 4 to 12 s to be given again in the simulation.
 - A cancel was not heard of, since its folder was cut off or ended within 1.5 s. That was accepted only in a camp.
@@ -327,6 +327,8 @@ The tracing of limits accepts eight more causes. The checker of `load-and-check-
 - A file is `lost` whose sender gave its message up before it was saved.
 - A message is `late` though its sender never changed, since that had given it up or erased it. That too was accepted only in a camp.
 - A phone that still runs 4.0.0 lists the notice of an erased message as unreadable.
+- A new phone has an `unsure` gap from a sender that has abandoned an erased message to it.
+- A file stays in a folder that was emptied, for each long text whose sender was lost while it uploaded, and whose gap is named.
 - An unread count includes unread mail that the device names as lost to damage, as it does until that is deleted or marked read.
 
 The rig of an upgrade failed when a cell was retired meanwhile, and was so slow that the load ended before any device was upgraded. It now upgrades the cells side by side.

@@ -18,4 +18,5 @@ Independent tests left these. Those that were only read may be no bugs.
 | An old "safe" that a restored backup sends still counts if that phone's clock was fast, unless a call for help has arrived. | Read. Release 4.0.0 is alike. |
 | A new phone reports its gap twice if the last saved text had been erased by its sender. `cancel --give-up` refuses an erased message that awaits word of a cancel. | The first was seen, and the second read. |
 | A GIF, JPEG 2000 or Photoshop file keeps its place when it is attached. | [Seen](second-look-at-erasing.md). Phones' cameras write none of them. |
+| A restored sender repeats a keyed long text just as its recipient's folder is copied, and that folder is later destroyed. The repeat still showed `saved` after 200 s. The text itself had arrived. | `UPGRADE_FROM` with `FAULTS=all cases/load`, seed 950205, once. It may be the day's wait for a copy's files. Not traced. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |

@@ -14,6 +14,7 @@ class Erasing(Strict):
                 ("ERA-2 a sender erased early", "another copy of its post had been delivered for long enough", self.post_had_expired),
                 ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: "abandoned" in case[-1]),
                 ("MAIL-11/SEC-1 not what was sent", "it is the notice of an erased message, at a phone that cannot read that yet", self.is_unread_notice),
+                ("ERA-1 files stay when every message is deleted", "each is the start of a long text whose sender was lost, which is awaited for days", self.are_unfinished_texts),
                 ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text),
                 ("TEAM-10 an unread count is wrong", "it counts unread mail that is named as lost to damage", self.counts_lost_mail)):
             self.trace(rule, cause, holds)
@@ -58,6 +59,13 @@ class Erasing(Strict):
     def requeued(self, case):
         is_abandoned = case[2] and "abandoned" in self.shown[case[2]] and self.was_erased(*case[:2])
         return super().requeued(case) or ("it was erased, and is shown as abandoned" if is_abandoned else None)
+
+    def are_unfinished_texts(self, e):
+        return len(e["bulk"]) <= sum(self.unfinished_texts(self.name(e["life"]), sender, e["t"]) for sender in {g["from"] for g in self.final[e["life"]]["gaps"]})
+
+    def unsure_gap(self, e):
+        lost = [states["abandoned"] for key, states in self.shown.items() if "abandoned" in states and key[1] == self.name(e["life"]) and key in self.place and self.was_erased(states["abandoned"][1], self.place[key])]
+        return super().unsure_gap(e) or ("its sender had erased a message for the lost phone" if any(self.name(life) == e["it"]["from"] and t < e["t"] + 2 for t, life in lost) else None)
 
     def is_unread_notice(self, case):
         life, m, _ = case
