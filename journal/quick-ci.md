@@ -38,10 +38,30 @@ Two faults of the load itself had given false alarms. The records of those runs 
 
 ## The cases
 
-Of 221 scripts for single bugs, 10 lost their subject, and 171 were deleted. For each of those, its first sentence was compared with the names of the tests
-that its write-up gives, and those tests were found to exist. The tests' bodies were not read, and the bugs were not put back. A script stayed if its bug is open, if its write-up names no test or says that only the
-script covers some part, or if no test's name has its trigger. That left 40. [A later check](test-of-the-record-and-old-programs.md) read the tests of 15, and put four scripts back.
-Twelve rigs went with them. `cases/` went from 14,900 lines to 7,700.
+Of 221 scripts for single bugs, 10 lost their subject, 59 are here, and 152 are deleted. At first 171 were, with twelve rigs, since the names of the tests in their write-ups matched their first sentences.
+[A later check](test-of-the-record-and-old-programs.md) read the tests of 15, and put four scripts back. `cases/` went from 14,900 lines to 8,600.
+
+Each of the other 167 was then compared with the bodies of its tests, so none rests on a name alone. That was a quick reading, of the claim at the script's head and of the test functions, but of few of their helpers.
+The script's own steps were read for only 17, and the write-up for 13. No bug was put back to see a test fail. These 15 scripts came back. Their imports resolve, and the changelog alters none of their steps, but **they were not run again**.
+
+| Script, after `bug-` | What its tests do not reach |
+| --- | --- |
+| `client-cancelled-roll-call-goes-to-the-rest` | that `cancel --post` withdraws the rest, since the tests do that themselves |
+| `client-queued-call-for-help-shows-as-delivered` | deleting the cancelled answer, which is what showed `delivered` |
+| `client-post-goes-to-a-managers-new-key-unasked` | a post after the manager's key has changed |
+| `client-camp-brings-a-deleted-roll-call-back` | the camp, since the test reports the gap itself |
+| `client-give-up-before-a-backlog-is-never-told` | the relays and the recipient |
+| `core-restored-senders-text-overtakes-a-saved-one` | a real restored sender, since the test makes its letters |
+| `mail-busy-recipient-loses-key-marks` | the restore and the repeats, since the test only counts marks |
+| `ops-recover-is-sure-while-two-disks-are-out` | the exit status of `recover` |
+| `ops-recover-shows-a-standbys-repeat-twice` | both copies in one recovery |
+| `ops-import-hides-a-new-phones-deal`, `ops-repeated-enrol-spoils-a-restored-desks-deal` | the phone, and the later `bridges retire` |
+| `ops-second-absence-replaces-the-whole-backup` | the backup's file |
+| `team-post-that-overtakes-its-senders-removal-is-unmarked` | a suspended phone in a team of two managers |
+| `input-failed-swap-fills-a-couriers-disk` | a full disk, since the test sets that flag itself |
+| `link-photo-crawls-on-a-long-round-trip` | a photo on a link, since the test has only the link's budget |
+
+Some that stay deleted also have only a test of the part that was at fault, such as the two about a courier's stuffed stick. So do some that need a running 3.0.0, which this release no longer talks to.
 
 ## The phone bindings
 
