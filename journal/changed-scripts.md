@@ -260,7 +260,7 @@ In `TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage` the owner
 ## Acks of a fast clock
 
 `TestAnAnswerOfAWrongDayDeletesAndIsKeptOnlyIfALetterNamesIt` required an ack that is dated three days ahead to be dropped, which is [the bug](bugs/a-fast-clocks-acks-last-an-hour.md).
-It now requires that one to be kept, and one of 40 days to be dropped. Nobody else has checked this.
+It now requires that one to be kept, and one of 40 days to be dropped. A second reader compared its cases with the fix, and agrees.
 
 ## A team command does all or nothing
 
@@ -318,7 +318,7 @@ Another 171 were [deleted, since a Go test has their fault](quick-ci.md#the-case
 
 New checks: a relay that was destroyed before its burn is never safe to destroy; a team call does all that it was asked or, with `team_changed`, nothing; and with `FAULTS=timers`, a timer covers every later message both ways. Twelve new planted faults test these.
 
-The tracing of limits accepts ten more causes. The checker of `load-and-check-3` allowed the first four with no cause at all.
+The tracing of limits was given ten more causes, which [a review](#a-review-of-those-rules) then narrowed. The checker of `load-and-check-3` allowed the first four with no cause at all.
 
 - Mail came again, marked, since its cell was down as the first phone took it, or `doctor` ended that phone's links. A lost ack took 4 to 12 s to be given again in the simulation.
 - A cancel was not heard of, since its folder was cut off or ended within 1.5 s. That was accepted only in a camp.
@@ -332,6 +332,32 @@ The tracing of limits accepts ten more causes. The checker of `load-and-check-3`
 - An unread count includes unread mail that the device names as lost to damage, as it does until that is deleted or marked read.
 
 The rig of an upgrade failed when a cell was retired meanwhile, and was so slow that the load ended before any device was upgraded. It now upgrades the cells side by side.
+
+### A review of those rules
+
+A second reader held each clause against the manual, and judged the 29 kept records before and after. No new load ran.
+Only the unread count changed a verdict. Seeds 950111, 950121 to 950123, 950125 and 950126 still pass, and **950124 now fails**.
+
+| Clause | Verdict |
+| --- | --- |
+| A deleted message is listed as `erased` | Promised, and kept. |
+| A backup may lack what was erased | Too wide, since an erased letter must still be offered. It must now have been delivered. A position that was itself deleted is still exempt, as before. |
+| An undelivered message is deleted | Promised, and kept. The check of losses still judges it. |
+| Erased, then `abandoned` | Too wide: any replacement in the run excused it, and any gap from that sender named it. A new phone must now come no earlier than a minute before the send, and a restore or damage no later than a minute after the abandoning. A gap that was listed before the send no longer counts. One gap can still stand for several texts. |
+| A copy expires after another's delivery | Promised only for posts, and now accepted only for them. Where no event was seen, an arrival stands for the delivery, which can be early. |
+| Mail came again, as its cell was down | Promised, but any brief outage excused it. The outage must now last until about 12 s before the folder's end. |
+| Mail came again, after `doctor` | Within the threat model's lost ack, and kept. The 12 s are measured, and not promised. A new phone must mark the repeat, and a restored one need not. |
+| A cancel was not heard of | Promised, but too wide in the same way, and narrowed in the same way. |
+| A copy lacks a file that the other fetched | Promised and narrow, and kept. |
+| `saved`, `queued`, then abandoned as erased | Promised, and kept. The rule for `abandoned` judges it too. |
+| A given-up message's file is `lost` | Promised. It now needs the user's own call to give up. |
+| `late` on an abandoned text | Too wide, here and in `check/repeats.py`, since a recipient waits for a saved text. A user must have given it up before it was saved, or `recover` must have brought it. In the records, every such text is one of the two, or has an older cause. |
+| 4.0.0 lists the notice as unreadable | The protocol's rule for unknown kinds, and kept. |
+| An `unsure` gap for an erased message | Promised, and kept. |
+| The start of a lost sender's long text stays | Promised for four days, and kept. The record does not name the files, so only their number is checked, and one could stand for an unerased file. |
+| An unread count includes lost mail | **Promised nowhere, so it is removed.** The count is [wrong](open-without-a-test.md), and seeds 950104, 950107, 950108, 950112, 950124, 950203 and 950301 fail on it. |
+
+Seeds 950101 to 950103 and 950401 show a deleted message in a backup under either checker. Their rig did not yet record `erased` there, so they cannot settle that.
 
 ## Deleting on a small disk
 

@@ -4,6 +4,7 @@
 
 All runs are `FAULTS=all cases/load`, on a machine that was far too busy: its load was 30 to 600 on 32 cores. No run was repeated. None lost, repeated or reordered a saved text outside the stated limits.
 The checker [was mended](changed-scripts.md#the-loads-checker-follows-erasing) as the runs went, so only the last rows are a fair trial of it.
+[A review](changed-scripts.md#a-review-of-those-rules) then took one excuse out again. So 950104, 950107, 950112, 950124 and 950301, which pass below, now fail on an unread count.
 
 | Seed | As it ran | Cause |
 | --- | --- | --- |

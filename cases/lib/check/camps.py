@@ -135,7 +135,8 @@ class Camped(Erasing):
             has = {(box, m["pos"]): m for box in ("inbox", "outbox") for m in e[box]}
             for at, m in had.items():
                 self.counts["messages in backups checked"] += 1
-                if at not in has and at not in deleted and not m.get("erased") and (at[0] == "inbox" or (key := self.slot.get((source, at[1]))) and key[0] in self.requests and "expires_in" not in self.requests[key[0]]["query"]):
+                has_ended = m.get("erased") and "delivered" in self.shown.get(self.slot.get((source, at[1])), {})
+                if at not in has and at not in deleted and not has_ended and (at[0] == "inbox" or (key := self.slot.get((source, at[1]))) and key[0] in self.requests and "expires_in" not in self.requests[key[0]]["query"]):
                     self.broken["BAK-1 a backup lacks a message"].append((e["life"], at, m))
                 elif at in has and at in deleted and deleted[at]["code"] == 200 and deleted[at]["t"] < t0 and not (has[at].get("erased") and has[at]["state"] != "delivered"):
                     self.broken["ERA-1 a backup has a deleted message"].append((e["life"], at, m))

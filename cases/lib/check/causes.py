@@ -41,12 +41,12 @@ class Traced(Findings):
     def ack_was_held_up(self, life, came, until):
         """Why a sound device may not have got its ack to two relays by some time, if it has cause."""
         cells = [r["cells"] for r in self.of["roster"] if r["at"] <= came][-1]
-        if self.upset(home(self.name(life), list(cells)).__eq__, came, came + ACK_TIME):
+        ended = min([until] + [f["t"] for f in self.of["fault"] if f["who"] == life and f["what"] in ("revoke", "wipe") and f["t"] > came])
+        if self.upset(home(self.name(life), list(cells)).__eq__, max(came, ended - RESEND_TIME), came + ACK_TIME):
             return "its whole cell was down as it took it"
         due = came + ACK_TIME
         for e in [e for e in self.of["command"] if e["life"] == life and e["verb"] == "doctor" and e["t"] > came - ACK_TIME]:  # the rig sees a message after the ack has left
             due = max(due, e["t"] + RESEND_TIME) if e["t0"] < due else due
-        ended = min([until] + [f["t"] for f in self.of["fault"] if f["who"] == life and f["what"] in ("revoke", "wipe") and f["t"] > came])
         return "`doctor` ended its links as it took it, and it was lost before it gave the ack again" if due > max(ended, came + ACK_TIME) else None
 
     def came(self, life, pos):
@@ -73,7 +73,7 @@ class Traced(Findings):
 
     def cancel_never_left(self, case):
         when, by = case[1]["cancelled"]
-        if self.buried.get(by, NEVER) - when < ACK_TIME or self.upset(by.__eq__, when, when + ACK_TIME):
+        if self.buried.get(by, NEVER) - when < ACK_TIME or self.upset(by.__eq__, max(when, self.buried.get(by, when) - RESEND_TIME), when + ACK_TIME):
             return f"the folder that cancelled it was cut off, or ended within {ACK_TIME} s"
 
     def again(self, case):

@@ -1,6 +1,8 @@
 """check/repeats.py, with the promises about mail that is erased on its way, conversations' timers, refused team changes and dead relays."""
 from check.repeats import *
 
+ROSTER_TIME = 60  # seconds in which a sender hears of a new phone
+
 
 class Erasing(Strict):
     def __init__(self, record):
@@ -12,11 +14,11 @@ class Erasing(Strict):
                 ("ERA-3 an undelivered message was deleted", "it was saved, or its sender is gone, and is judged as any such message", lambda case: "saved" in self.shown[case[1]] or case[0]["life"] in self.buried),
                 ("MSG-6 abandoned without damage", "it was erased, and its recipient has lost the keys", self.had_no_text_to_send),
                 ("ERA-2 a sender erased early", "another copy of its post had been delivered for long enough", self.post_had_expired),
-                ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: "abandoned" in case[-1]),
+                ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: self.was_given_up(case[0])),
+                ("BAK-6 late, though its sender was never restored or replaced", "it was abandoned, and `recover` brought it", lambda case: "abandoned" in case[-1] and self.recovered_by(*case[1:3])),
                 ("MAIL-11/SEC-1 not what was sent", "it is the notice of an erased message, at a phone that cannot read that yet", self.is_unread_notice),
                 ("ERA-1 files stay when every message is deleted", "each is the start of a long text whose sender was lost, which is awaited for days", self.are_unfinished_texts),
-                ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text),
-                ("TEAM-10 an unread count is wrong", "it counts unread mail that is named as lost to damage", self.counts_lost_mail)):
+                ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text)):
             self.trace(rule, cause, holds)
         self.erased_texts(), self.abandoned_texts(), self.timers(), self.team_calls(), self.dead_relays()
 
@@ -43,7 +45,11 @@ class Erasing(Strict):
 
     def had_no_text_to_send(self, case):
         life, pos, key = case
-        return key and self.was_erased(life, pos) and (self.changed(key[1], "replacement", "restored") or self.damaged(key[1]))
+        if not key or not self.was_erased(life, pos):
+            return False
+        sent, given_up = self.first_try[key[0]], self.shown[key]["abandoned"][0]
+        keys_lost = [e["t"] for e in self.changed(key[1], "restored")] + [f["t"] for e in self.by_name[key[1]] for f in self.suffered(e["life"], "damage")]
+        return self.changed(key[1], "replacement", after=sent - ROSTER_TIME) or min(keys_lost, default=NEVER) < given_up + ROSTER_TIME
 
     def post_had_expired(self, case):
         e, key, life = case
@@ -54,7 +60,7 @@ class Erasing(Strict):
             waited = max([self.first_try[key[0]]] + [t0 for t0, _, it, how in views if it["state"] in ("queued", "saved") and how == "listed"])
             was_told = any(t <= e["t"] and it["state"] == "delivered" for _, t, it, _ in views)
             return waited if was_told else max(waited, min([self.came(*a[:2]) for a in self.got.get(other, [])], default=NEVER))
-        return life and any(first_delivery(other) + int(life[:-1]) - 1 <= e["t"] for other in self.copies_of(key) if other != key)
+        return life and self.requests[key[0]]["how"] != "send" and any(first_delivery(other) + int(life[:-1]) - 1 <= e["t"] for other in self.copies_of(key) if other != key)
 
     def requeued(self, case):
         is_abandoned = case[2] and "abandoned" in self.shown[case[2]] and self.was_erased(*case[:2])
@@ -74,13 +80,7 @@ class Erasing(Strict):
 
     def is_file_of_given_up_text(self, case):
         why, states = case[4], case[6]
-        return why == "lost" and "abandoned" in states and "saved" not in states
-
-    def counts_lost_mail(self, case):
-        life, c, listed = case
-        named = self.final[life]["status"].get("damage", {}).get("inbox") or []
-        lost = [m for folder in self.line(life) for pos, (_, m) in self.held[folder].items() if pos in named]
-        return 0 < c["unread"] - listed <= len({m["id"] for m in lost if m.get("conversation") == c["id"] and m.get("order", 0) > c["read"]})
+        return why == "lost" and "saved" not in states and self.was_given_up(case[2])
 
     def erased_texts(self):
         for e in [e for e in self.of["delete"] if e["box"] == "outbox" and (e["life"], e["pos"]) in self.slot]:
@@ -107,8 +107,10 @@ class Erasing(Strict):
                     and not any((e["life"], e["pos"], e["code"]) == (life, self.place[key], 200) for e in self.of["cancel"] for life in self.line(sender)):
                 self.counts["abandoned texts checked"] += 1
                 phones = [e["life"] for e in self.by_name[key[1]]]
-                gaps = [g for e in self.of["gaps"] + self.of["final"] if e["life"] in phones for g in e["gaps"]] + [e["it"] for e in self.of["event"] if e["kind"] == "gap" and e["life"] in phones]
-                if not any(g["from"] == self.name(sender) for g in gaps):
+                gaps = [(e["t"], g) for e in self.of["gaps"] + self.of["final"] if e["life"] in phones for g in e["gaps"]] + \
+                    [(e["t"], e["it"]) for e in self.of["event"] if e["kind"] == "gap" and e["life"] in phones]
+                older = [g for t, g in gaps if t < self.first_try[key[0]]]
+                if not any(g["from"] == self.name(sender) and g not in older for _, g in gaps):
                     self.broken["ERA-3 an erased message is abandoned, and no gap is named"].append((key, states))
 
     # Conversations' timers

@@ -35,7 +35,13 @@ class Strict(Traced):
         return count
 
     def late(self, case):
-        return "its sender had given it up" if "abandoned" in case[-1] else super().late(case)
+        return "its sender had given it up" if self.was_given_up(case[0]) else super().late(case)
+
+    def was_given_up(self, key):
+        """A user gave it up before it was saved. Its recipient waits for any other."""
+        when, life = self.shown[key].get("abandoned", (NEVER, None))
+        return life and self.shown[key].get("saved", (NEVER,))[0] > when and \
+            any(e["code"] == 200 and e["pos"] == self.place.get(key) and e["life"] in self.line(life) for e in self.of["cancel"])
 
     def allowance(self):
         """The gap for a lost sender's unfinished text is `unsure`."""
