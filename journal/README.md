@@ -227,6 +227,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [testing-roll-calls-and-the-page](testing-roll-calls-and-the-page.md): Roll calls and the chat page.
 - [testing-the-web-app](testing-the-web-app.md): The web app.
 - [second-look-at-marks](second-look-at-marks.md): The marks on late and repeated mail, and gaps.
+- [cost-of-the-fixes-after-4.0.0](cost-of-the-fixes-after-4.0.0.md): A calm cell, timed in turn with 4.0.0.
 - [second-look-at-erasing](second-look-at-erasing.md): Erasing, timers and photos.
 - [second-look-at-disks-and-the-desk](second-look-at-disks-and-the-desk.md): Relays' storage, verdicts and the operator's commands.
 - [test-of-the-record-and-old-programs](test-of-the-record-and-old-programs.md): The load's record, and the dropping of old programs.

@@ -282,7 +282,7 @@ These are retired, since [their whole subject is gone](old-programs.md). Command
 | `bug-ops-old-mail-waits-for-relays-that-are-gone` | the wait for old acks |
 | `upgrade-under-load` | an upgrade from 3.0.0. `UPGRADE_FROM=DIR cases/load` does that from any release that this one talks to. |
 
-Another 171 were [deleted, since a Go test has their fault](quick-ci.md#the-cases). `load-and-check-3`, `load-and-trace`, `load-and-repeat` and `load-in-a-camp` are now `load`, with these changes:
+Another 152 were [deleted, since a Go test has their fault](quick-ci.md#the-cases). `load-and-check-3`, `load-and-trace`, `load-and-repeat` and `load-in-a-camp` are now `load`, with these changes:
 
 - The checker also takes a message for one that `recover` brought if its position lies between those before and after that call. Before, the rig had to see it within 2 s of the call.
 - The rig ends `inbox --follow` to upgrade a device, and now starts it again from its cursor. The check of what it printed is unchanged.
@@ -355,7 +355,7 @@ Only the unread count changed a verdict. Seeds 950111, 950121 to 950123, 950125 
 | 4.0.0 lists the notice as unreadable | The protocol's rule for unknown kinds, and kept. |
 | An `unsure` gap for an erased message | Promised, and kept. |
 | The start of a lost sender's long text stays | Promised for four days, and kept. The record does not name the files, so only their number is checked, and one could stand for an unerased file. |
-| An unread count includes lost mail | **Promised nowhere, so it is removed.** The count is [wrong](open-without-a-test.md), and seeds 950104, 950107, 950108, 950112, 950124, 950203 and 950301 fail on it. |
+| An unread count includes lost mail | **Promised nowhere, so it is removed.** The count is [wrong](bugs/damaged-mail-counts-as-unread.md), and seeds 950104, 950107, 950108, 950112, 950124, 950203 and 950301 fail on it. |
 
 Seeds 950101 to 950103 and 950401 show a deleted message in a backup under either checker. Their rig did not yet record `erased` there, so they cannot settle that.
 

@@ -20,4 +20,3 @@ Independent tests left these. Those that were only read may be no bugs.
 | A GIF, JPEG 2000 or Photoshop file keeps its place when it is attached. | [Seen](second-look-at-erasing.md). Phones' cameras write none of them. |
 | A restored sender repeats a keyed long text just as its recipient's folder is copied, and that folder is later destroyed. The repeat still showed `saved` after 200 s. The text itself had arrived. | `UPGRADE_FROM` with `FAULTS=all cases/load`, seed 950205, once. It may be the day's wait for a copy's files. Not traced. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
-| After damage takes an unread message, its conversation still counts it as unread, though it cannot be listed. | `FAULTS=all cases/load`, seed 950124 and [six more](changed-scripts.md#a-review-of-those-rules), each too high by no more than the messages that the device names as lost. Such runs fail until it is fixed. |

@@ -54,4 +54,4 @@ Fifteen of them, drawn at random, were compared with the bodies of their tests. 
 | `bug-ops-one-unreadable-photo-stops-every-backup` | the `backup` command |
 | `bug-team-cut-hides-a-dismissed-managers-removal-until-she-is-back` | anything above the merging of lists |
 
-At that rate about 40 of the other deleted scripts covered something that their tests do not. Nobody has read those.
+At that rate about 40 of the other deleted scripts covered something that their tests do not. [A later reading](quick-ci.md#the-cases) restored 15 more.
