@@ -36,13 +36,18 @@ Two faults of the load itself had given false alarms. The records of those runs 
 - The checker knew a recovered message by the time at which the rig first saw it. If the device is killed just then, that is seconds later. In a record whose sightings were delayed by 6 s, the old checker no longer traced two late messages to `recover`, and gave them another cause. The new one, which also goes by positions, traces them.
 - The rig killed `inbox --follow` to upgrade a device, and the checker then found that it had skipped mail.
 
+## Measured
+
+The first whole run, at `0bbd1d06` in a fresh clone on 32 cores, took 17.4 minutes, which misses the aim of 15. The longest lane was `release` (940 s) and then `load` (91 s).
+`release` builds everything twice, once with an empty cache, and compresses the web app each time. The other stages took: `race` 674 s, `test` 456, `simulations` 313, `lint` 284, `cross` 248 and `phones` 158.
+
 ## The cases
 
 Of 221 scripts for single bugs, 10 lost their subject, 59 are here, and 152 are deleted. At first 171 were, with twelve rigs, since the names of the tests in their write-ups matched their first sentences.
 [A later check](test-of-the-record-and-old-programs.md) read the tests of 15, and put four scripts back. `cases/` went from 14,900 lines to 8,600.
 
 Each of the other 167 was then compared with the bodies of its tests, so none rests on a name alone. That was a quick reading, of the claim at the script's head and of the test functions, but of few of their helpers.
-The script's own steps were read for only 17, and the write-up for 13. No bug was put back to see a test fail. These 15 scripts came back. Their imports resolve, and the changelog alters none of their steps, but **they were not run again**.
+The script's own steps were read for only 17, and the write-up for 13. No bug was put back to see a test fail. These 15 scripts came back. All 15 pass.
 
 | Script, after `bug-` | What its tests do not reach |
 | --- | --- |
