@@ -18,6 +18,7 @@ type commands struct {
 	Workload workloadCmd `cmd:"" help:"Write one of the project's workloads, or list them."`
 	Run      runCmd      `cmd:"" help:"Run a workload on this machine."`
 	Check    checkCmd    `cmd:"" help:"Judge a history, and print its figures."`
+	Phases   phasesCmd   `cmd:"" help:"Show where a run's time went: each phase beside its limit, and what the machines did."`
 	Compare  compareCmd  `cmd:"" help:"Show what a fault added to the waits of texts, against a calm twin."`
 	Plot     plotCmd     `cmd:"" help:"Draw a history's waits and the spread of its rosters."`
 	Prepare  prepareCmd  `cmd:"" help:"Prepare this machine for a run on several, and show what runs where."`

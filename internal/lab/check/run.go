@@ -34,6 +34,7 @@ type Run struct {
 	rosters  []*published
 	settled  map[uint64]int64
 	steps    []step
+	machines map[string]*machine
 	counted  map[string]*[]string // one copy of each list of relays in a saved event
 	extended bool                 // devices report their starts, status and gaps
 
@@ -79,7 +80,7 @@ type step struct {
 func NewRun() *Run {
 	return &Run{
 		start: never, settling: never, end: never,
-		messages: map[int]*message{}, settled: map[uint64]int64{}, counted: map[string]*[]string{},
+		messages: map[int]*message{}, settled: map[uint64]int64{}, counted: map[string]*[]string{}, machines: map[string]*machine{},
 	}
 }
 
@@ -144,6 +145,8 @@ func (r *Run) Add(e *history.Event) error {
 		r.settling = latest(r.settling, e.At)
 	case history.End:
 		r.end = latest(r.end, e.At)
+	case history.Machine, history.Used:
+		r.addToMachine(e)
 	case history.Skew:
 		r.skewLow, r.skewHigh = min(r.skewLow, e.Offset), max(r.skewHigh, e.Offset)
 	}

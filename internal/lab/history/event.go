@@ -39,6 +39,8 @@ const (
 	Gone      Kind = "gone"      // Relay: a removed relay is destroyed, since the system calls that safe
 	Settling  Kind = "settling"  // the workload is over, and links and clocks are restored
 	Skew      Kind = "skew"      // Host, Offset: how far a machine's clock is from the others'
+	Machine   Kind = "machine"   // Host, Hardware
+	Used      Kind = "used"      // Host, Usage
 )
 
 // WhyExpired is the reason for a refusal because the roster has expired.
@@ -76,6 +78,9 @@ type Event struct {
 
 	Host   string `json:"host"`
 	Offset int64  `json:"offset"`
+
+	Hardware *Hardware `json:"hardware"`
+	Usage    *Usage    `json:"usage"`
 
 	Header *workload.Header `json:"header"`
 	Step   *Done            `json:"-"`

@@ -29,6 +29,8 @@ const sample = `{"ev":"published","at":1,"version":1000000001,"sum":"a\"b","expi
 {"ev":"settled","at":11,"version":7}
 {"ev":"gone","at":11,"relay":"r1"}
 {"ev":"skew","at":11,"host":"h","offset":-4}
+{"ev":"machine","at":11,"host":"h","hardware":{"roles":"relays","cores":2,"relays":["r1"]}}
+{"ev":"used","at":11,"host":"h","usage":{"user":1,"kernel":2,"disk_wait":3,"stolen":4,"idle":5,"disk_busy":6,"packets":7,"bytes":8}}
 {"ev":"settling","at":12}
 {"ev":"end","at":13}
 `
@@ -58,7 +60,7 @@ func TestUnknownFieldsAreIgnored(t *testing.T) {
 
 func TestBadLinesAreNamed(t *testing.T) {
 	for _, line := range []string{`{"ev":"end"}`, `{"at":1}`, `{"ev":"accepted","at":1,"id":"x"}`, `{"ev":"end","at":1`, `[]`, `{"ev":"step","at":1,"op":"burn","relay":4}`} {
-		if _, err := Read(strings.NewReader(sample + line)); err == nil || !strings.HasPrefix(err.Error(), "line 25:") {
+		if _, err := Read(strings.NewReader(sample + line)); err == nil || !strings.HasPrefix(err.Error(), "line 27:") {
 			t.Errorf("%s: got %v", line, err)
 		}
 	}

@@ -68,6 +68,10 @@ func Append(b []byte, e *Event) []byte {
 		l = l.text("relay", e.Relay)
 	case Skew:
 		l = l.text("host", e.Host).number("offset", e.Offset)
+	case Machine:
+		l = l.text("host", e.Host).key("hardware").value(e.Hardware)
+	case Used:
+		l = l.text("host", e.Host).key("usage").value(e.Usage)
 	}
 	return append(l, "}\n"...)
 }

@@ -110,6 +110,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Report, error) 
 	}
 
 	ctx, s.fail = context.WithCancelCause(ctx)
+	s.spawn(ctx, s.recordUsage)
 	if err = s.setUp(ctx); err == nil {
 		err = s.play(ctx)
 	}
