@@ -21,6 +21,7 @@ type commands struct {
 	Phases   phasesCmd   `cmd:"" help:"Show where a run's time went: each phase beside its limit, and what the machines did."`
 	Compare  compareCmd  `cmd:"" help:"Show what a fault added to the waits of texts, against a calm twin."`
 	Plot     plotCmd     `cmd:"" help:"Draw a history's waits and the spread of its rosters."`
+	Collapse collapseCmd `cmd:"" help:"Overload a scale model of a million devices, and see whether it recovers."`
 	Prepare  prepareCmd  `cmd:"" help:"Prepare this machine for a run on several, and show what runs where."`
 	Share    shareCmd    `cmd:"" help:"Run this machine's share of a workload."`
 	Merge    mergeCmd    `cmd:"" help:"Join the results of a run's shares."`

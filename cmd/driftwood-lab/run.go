@@ -23,6 +23,8 @@ type runFlags struct {
 	HTTPSMirrors      int    `name:"https-mirrors" placeholder:"N" help:"Give devices this many HTTPS addresses to watch, in place of two over HTTP."`
 	NoMirror          bool   `help:"Name no mirror or recovery address in rosters, for a fleet that the lab's one web server can't serve."`
 	CPUProfile        bool   `name:"cpu-profile" help:"Write a CPU profile of each relay and device process beside the logs."`
+	Counts            bool   `help:"Have each process append its counts to a file beside the logs, every second."`
+	Model             int    `placeholder:"K" help:"Stand for a network with K times the relays, and K squared times the devices."`
 	KeepDisks         bool   `help:"Don't delete the disks at the end."`
 }
 
@@ -31,7 +33,7 @@ func (f *runFlags) read(system string, share *run.Share) (*workload.Workload, ru
 		Flags: run.Flags{
 			System: system, DevicesPerProcess: f.DevicesPerProcess, DeviceStore: f.DeviceStore,
 			RelayCores: f.RelayCores, Links: f.Links, CongestionControl: f.CongestionControl, CPUProfile: f.CPUProfile,
-			HTTPSMirrors: f.HTTPSMirrors, NoMirror: f.NoMirror,
+			HTTPSMirrors: f.HTTPSMirrors, NoMirror: f.NoMirror, Counts: f.Counts, Model: f.Model,
 		},
 		Out: f.Out, Data: f.Data, KeepDisks: f.KeepDisks, Progress: os.Stderr, Share: share,
 	}

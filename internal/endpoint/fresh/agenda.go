@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tideline.example/driftwood/internal/protocol/scale"
 )
 
 // A visit is a datagram or a dial that must leave by some time.
@@ -52,7 +54,7 @@ func firstOf(visits agenda, gap time.Duration) visit {
 		others := 0
 		for i, v := range visits {
 			others += v.others
-			first.by = min(first.by, v.by-time.Duration(i+others)*gap)
+			first.by = min(first.by, v.by-time.Duration(scale.Factor*(i+others))*gap)
 		}
 	}
 	return first

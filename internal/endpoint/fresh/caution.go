@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/scale"
 )
 
 // mayHaveSlowed reports whether a quick link has fallen silent, so that nothing would show if it had become thin.
@@ -29,6 +30,6 @@ func (s *sweep) cautiousAsk() visit {
 // rushDue is when a repeat can wait for that pace no longer, since a quick link needs the rest of the minute for the
 // passes that are left and for the roster. On a thin one, whatever follows the rush is too late.
 func (s *sweep) rushDue(t *target) time.Duration {
-	pass := max(time.Duration(len(s.targets))*s.askGap(), s.repeatWait())
+	pass := max(time.Duration(scale.Factor*len(s.targets))*s.askGap(), s.repeatWait())
 	return t.clearAt + timers.DialDue - 2*s.answerWait() - time.Duration(quickAsks-t.asks)*pass
 }

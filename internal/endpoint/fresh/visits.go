@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/scale"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -51,8 +52,9 @@ func (s *sweep) visit() {
 		volley := s.volley(ask.target, !s.links.Budget().Thin())
 		for _, t := range volley {
 			s.ask(t)
+			scale.Asked(t.relay, s.env.Keeper.NewestRank())
 		}
-		s.askedAt += time.Duration(len(volley)-1) * s.askGap()
+		s.askedAt += time.Duration(scale.Factor*len(volley)-1) * s.askGap()
 		ask = s.nextAsk()
 		s.stepBy(s.askedAt + s.askGap()) // that relay's dial is yet to be timed
 	}
@@ -61,7 +63,7 @@ func (s *sweep) visit() {
 		for _, t := range volley {
 			s.dial(t)
 		}
-		s.dialledAt += time.Duration(len(volley)-1) * s.dialGap()
+		s.dialledAt += time.Duration(scale.Factor*len(volley)-1) * s.dialGap()
 	}
 	if dial.target != nil && dial.by > now {
 		s.stepBy(dial.by)
@@ -332,6 +334,7 @@ func (s *sweep) dial(t *target) {
 		defer s.links.Insist(t.relay.Key)
 	} else {
 		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, t.owedUntil-s.env.Now()), !s.links.Budget().Thin()
+		scale.Dialled(t.relay)
 	}
 	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()
 	if t.state == asked || t.state == claiming {
@@ -372,7 +375,7 @@ func (s *sweep) rollDue(t *target) time.Duration {
 
 // headStart is how much sooner the first pass over a large roster must be, to leave time for the repeats.
 func (s *sweep) headStart() time.Duration {
-	return time.Duration(max(len(s.targets)-usualRelays, 0)) * timers.ProbeGap
+	return time.Duration(max(scale.Factor*len(s.targets)-usualRelays, 0)) * timers.ProbeGap
 }
 
 // askGap is the time between two datagrams. A thin link's rate is known only roughly, so it is paced as the thinnest.
@@ -390,7 +393,7 @@ func (s *sweep) askGap() time.Duration {
 }
 
 func (s *sweep) dialGap() time.Duration {
-	return max(min(timers.FirstPass/time.Duration(len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
+	return max(min(timers.FirstPass/time.Duration(scale.Factor*len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
 }
 
 // slow reports whether the link's rate sets the pace of a rush of dials.

@@ -73,7 +73,7 @@ func (d *driftwood) command(m *member, modes []string) (system.Command, error) {
 	if modes != nil {
 		job.Known = d.knownRosters()
 	}
-	return d.childCommand(m.name, child.Job{Relay: job, CPUProfile: m.profile()})
+	return d.childCommand(m.name, m.measured(child.Job{Relay: job}))
 }
 
 func (d *driftwood) startingRoster(name string) string {

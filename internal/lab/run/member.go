@@ -14,6 +14,7 @@ import (
 	"tideline.example/driftwood/internal/lab/run/netns"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/proc"
+	"tideline.example/driftwood/internal/lab/run/tally"
 	"tideline.example/driftwood/internal/lab/run/trace"
 	"tideline.example/driftwood/internal/lab/system"
 )
@@ -246,12 +247,17 @@ func (m *member) describe() string {
 	return "relay " + m.name
 }
 
-// profile names the file for the CPU profile of the member's present process, if one is wanted.
-func (m *member) profile() string {
-	if !m.share.CPUProfile {
-		return ""
+// measured completes the job of the member's next process with what the run's flags ask for.
+func (m *member) measured(job child.Job) child.Job {
+	files := filepath.Join(m.share.logs, fmt.Sprint(m.name, ".", m.starts))
+	if m.share.CPUProfile {
+		job.CPUProfile = files + ".pprof"
 	}
-	return filepath.Join(m.share.logs, fmt.Sprintf("%s.%d.pprof", m.name, m.starts))
+	if m.share.Counts {
+		job.Counts = files + tally.Suffix
+	}
+	job.Model = m.share.Model
+	return job
 }
 
 func (m *member) running() *proc.Process {

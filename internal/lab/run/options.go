@@ -33,6 +33,8 @@ type Flags struct {
 	HTTPSMirrors      int    `json:"https_mirrors,omitempty"`      // 0: a mirror and a recovery address, over HTTP
 	NoMirror          bool   `json:"no_mirror,omitempty"`
 	CPUProfile        bool   `json:"cpu_profile"`
+	Counts            bool   `json:"counts,omitempty"` // see package tally
+	Model             int    `json:"model,omitempty"`  // see scale.Factor
 }
 
 // Options say how to run a workload.
@@ -73,6 +75,8 @@ func (o *Options) Check(w *workload.Workload) error {
 		return fmt.Errorf("--devices-per-process must be from 1 to %d", MaxDevicesPerProcess)
 	case o.RelayCores < 0:
 		return errors.New("--relay-cores must not be negative")
+	case o.Model < 0 || o.Model > 100:
+		return errors.New("--model must be from 1 to 100")
 	case o.HTTPSMirrors < 0 || o.HTTPSMirrors > maxHTTPSMirrors:
 		return fmt.Errorf("--https-mirrors must be from 0 to %d", maxHTTPSMirrors)
 	case o.HTTPSMirrors > 0 && o.NoMirror:

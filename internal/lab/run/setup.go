@@ -64,7 +64,7 @@ func (s *share) newMember(name, log string, actions []plan.Action) *member {
 
 func (s *share) packCommand(m *member) (system.Command, error) {
 	m.job.End = plan.First(m.actions[m.next:], plan.Kill, plan.Rewind, plan.Destroy)
-	command, err := s.childCommand(m.name, child.Job{Pack: m.job, CPUProfile: m.profile()})
+	command, err := s.childCommand(m.name, m.measured(child.Job{Pack: m.job}))
 	command.Env = []string{fmt.Sprint("GOMAXPROCS=", s.coresFor(m))}
 	if s.HTTPSMirrors > 0 {
 		command.Env = append(command.Env, "SSL_CERT_FILE="+s.certificatePath())

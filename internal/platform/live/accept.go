@@ -17,6 +17,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/subscriber"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/scale"
 	"tideline.example/driftwood/roster"
 )
 
@@ -49,8 +50,8 @@ var doorCores = sync.OnceValue(func() int { return min(runtime.GOMAXPROCS(0), ru
 func (d *door) prepare() {
 	d.once.Do(func() {
 		cores := doorCores()
-		d.accepts = rate.NewLimiter(rate.Limit(acceptsPerCore*cores), acceptBurst)
-		d.queue = newQueue(handshakesPerCore * cores)
+		d.accepts = rate.NewLimiter(rate.Limit(acceptsPerCore*cores/scale.Factor), acceptBurst)
+		d.queue = newQueue(handshakesPerCore * cores / scale.Factor)
 		d.queue.lag, d.queue.poller = d.poller.lag, d.poller
 		// The rest is for the store's files and for links to other relays.
 		limit := openFileLimit()
@@ -162,7 +163,7 @@ func (a *admission) standAs(from source) {
 	d := &a.host.door
 	d.mu.Lock()
 	d.handshakes.leave(a.place)
-	place, displaced := d.handshakes.join(a.socket, from, maxHandshakes)
+	place, displaced := d.handshakes.join(a.socket, from, maxHandshakes/scale.Factor)
 	d.mu.Unlock()
 	a.place = place
 	if displaced != nil {

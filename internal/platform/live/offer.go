@@ -17,12 +17,26 @@ import (
 
 // offer has a client's hello ask to resume a session of some name.
 func offer(config *tls.Config, name []byte) error {
-	state, err := unusedSession()
+	state, err := newSession()
 	if err != nil {
 		return err
 	}
 	session, err := tls.NewResumptionState(name, state)
 	config.SessionTicketsDisabled, config.ClientSessionCache, config.Time = false, &oneSession{session}, certificateTime
+	return err
+}
+
+var newSession = unusedSession
+
+// ShareSessions has all the hellos of this process offer one session, which spares each dial a millisecond. A watcher could
+// then link them, so only the lab calls it, before the first dial of a process that holds many devices. See journal/collapse-model.md.
+func ShareSessions() error {
+	state, err := unusedSession()
+	if err != nil {
+		return err
+	}
+	encoded, err := state.Bytes()
+	newSession = func() (*tls.SessionState, error) { return tls.ParseSessionState(encoded) }
 	return err
 }
 

@@ -69,6 +69,11 @@ func (s sealer) request(p wire.Probe, piece int, random func([]byte)) []byte {
 	return s.seal(plain, nil, random)
 }
 
+// Question returns a datagram that asks a relay whether it has anything newer than a rank, for loads that read no answer.
+func Question(relay roster.Key, rank uint64) []byte {
+	return newSealer(relay).request(wire.Probe{Rank: rank}, 0, func([]byte) {})
+}
+
 // Answerer returns a relay's side of the exchange, which gives nil for what is not a probe. Update
 // returns what a holder of the rank lacks, or nil. No answer is longer than its request, so a forged
 // source address gains a flooder nothing.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/scale"
 	"tideline.example/driftwood/roster"
 )
 
@@ -79,7 +80,7 @@ func (k *Keeper) tellBatch(size, others int) {
 		k.untold = nil
 		return
 	}
-	k.telling.Set(k.host, k.host.Now()+batchGap, func() { k.tellBatch(size, others) })
+	k.telling.Set(k.host, k.host.Now()+batchGap*time.Duration(min(scale.Factor, 6)), func() { k.tellBatch(size, others) })
 }
 
 func (k *Keeper) tell(p *peer) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/scale"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -66,7 +67,7 @@ func VersionOf(b *roster.Bundle) *wire.Version {
 
 func (k *Keeper) version() *wire.Version {
 	v := VersionOf(k.held.bundle)
-	v.Crowd = uint64(len(k.order) / 100)
+	v.Crowd = uint64(scale.Factor * len(k.order) / 100)
 	return v
 }
 

@@ -32,6 +32,8 @@ type Job struct {
 	Signer *SignerJob `json:",omitempty"`
 
 	CPUProfile string `json:",omitempty"` // a file for the profile from t = 0 on
+	Counts     string `json:",omitempty"` // a file for package tally
+	Model      int    `json:",omitempty"` // see scale.Factor
 }
 
 // Write stores a job.
@@ -88,6 +90,14 @@ func run(path string, lines []string) error {
 	if job.CPUProfile != "" {
 		go l.profile(job.CPUProfile)
 		defer pprof.StopCPUProfile()
+	}
+	if job.Model > 1 {
+		modelScale(job.Model)
+	}
+	if job.Counts != "" {
+		if err := job.keepCounts(); err != nil {
+			return err
+		}
 	}
 	if job.Relay != nil {
 		return job.Relay.run(l)

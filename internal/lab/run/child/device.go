@@ -55,6 +55,7 @@ type device struct {
 type outgoing struct {
 	id    int
 	saved bool
+	at    time.Time // when the device took it, unless that was before a restart
 }
 
 func newDevice(p *pack, index int, counters *Counters) (*device, error) {
@@ -78,7 +79,7 @@ func newDevice(p *pack, index int, counters *Counters) (*device, error) {
 
 func (d *device) open() (err error) {
 	d.record(history.Event{Kind: history.Up})
-	seams := system.Device{Number: d.number, Dial: d.pack.names.restoreFor(d.link.Dial), Observer: d, Log: newLog().With("device", d.number)}
+	seams := system.Device{Number: d.number, Dial: d.pack.names.restoreFor(countDials(d.link.Dial)), Observer: d, Log: newLog().With("device", d.number)}
 	if site := d.pack.job.Site; site != nil {
 		d.client, err = Peer.Open(*site, seams)
 	} else {

@@ -19,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/run/tally"
 	"tideline.example/driftwood/internal/lab/system"
 	"tideline.example/driftwood/internal/lab/workload"
 	"tideline.example/driftwood/internal/platform/live"
@@ -35,6 +36,7 @@ type driftwood struct {
 	*product.Device
 	lab      *device
 	caughtUp bool
+	versions []uint64      // of the rosters that it has held
 	status   history.Event // the last one recorded
 }
 
@@ -140,7 +142,8 @@ func (c *driftwood) answered(id int, o product.Outgoing, err error) {
 		c.lab.Refused(id, err.Error())
 	default:
 		c.lab.Accepted(id, o.Pos)
-		c.lab.outbox[o.Pos] = outgoing{id: id}
+		c.lab.outbox[o.Pos] = outgoing{id: id, at: time.Now()}
+		tally.Add(tally.Sent, 1)
 		c.progressed(o)
 	}
 }
@@ -163,6 +166,10 @@ func (c *driftwood) notify(e *endpoint.Endpoint, event report.Event) {
 		c.statusChanged(e.Status())
 	case report.RosterChanged:
 		status := e.Status()
+		if !slices.Contains(c.versions, status.Version) {
+			c.versions = append(c.versions, status.Version)
+			tally.Add(tally.SecondRoster, one(len(c.versions) == 2))
+		}
 		c.lab.record(history.Event{Kind: history.Roster, Version: status.Version, Sum: RosterSum(status.Sum)})
 		c.statusChanged(status)
 		if !c.caughtUp {
@@ -200,11 +207,13 @@ func (c *driftwood) progressed(o report.Outgoing) {
 		return
 	}
 	if !known.saved {
-		c.lab.outbox[o.Pos] = outgoing{id: known.id, saved: true}
+		c.lab.outbox[o.Pos] = outgoing{id: known.id, saved: true, at: known.at}
 		c.lab.Saved(known.id, o.Relays)
 	}
 	if o.State == report.Delivered {
 		delete(c.lab.outbox, o.Pos)
+		tally.Add(tally.Delivered, 1)
+		tally.Add(tally.Prompt, one(time.Since(known.at) < 2*time.Second))
 		c.lab.record(history.Event{Kind: history.Delivered, ID: known.id})
 	}
 }
@@ -212,6 +221,7 @@ func (c *driftwood) progressed(o report.Outgoing) {
 func (c *driftwood) statusChanged(s endpoint.Status) {
 	last := c.status
 	c.status = history.Event{Kind: history.Status, CanSend: s.CanSend, CutOff: s.CutOff, Connected: len(s.Connected)}
+	countStatus(last, c.status)
 	if last.Kind == "" || last.CanSend != s.CanSend || last.CutOff != s.CutOff || last.Connected != len(s.Connected) {
 		c.lab.record(c.status)
 	}

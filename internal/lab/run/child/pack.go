@@ -1,6 +1,7 @@
 package child
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"tideline.example/driftwood/internal/lab/run/proc"
 	"tideline.example/driftwood/internal/lab/run/trace"
 	"tideline.example/driftwood/internal/lab/system"
+	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/roster"
 )
 
@@ -136,6 +139,9 @@ func newPack(j *PackJob, l *lab) (*pack, error) {
 		if p.bundle, err = readBundle(j.Memory.Roster); err != nil {
 			return nil, err
 		}
+		if err := p.shareWork(); err != nil {
+			return nil, err
+		}
 	}
 	if err := p.recall(); err != nil {
 		return nil, err
@@ -157,6 +163,18 @@ func newPack(j *PackJob, l *lab) (*pack, error) {
 		}
 	}
 	return p, nil
+}
+
+// shareWork has devices without a disk do once, between them, what would otherwise be most of the cost of a start.
+func (p *pack) shareWork() error {
+	stored := p.bundle.Bytes()
+	trust.ParseStored = func(data []byte) (*roster.Bundle, error) {
+		if bytes.Equal(data, stored) {
+			return p.bundle, nil
+		}
+		return roster.Parse(data)
+	}
+	return live.ShareSessions()
 }
 
 func readBundle(path string) (*roster.Bundle, error) {

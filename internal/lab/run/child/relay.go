@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/lab/adversary"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/shape"
+	"tideline.example/driftwood/internal/lab/run/tally"
 	"tideline.example/driftwood/internal/relay/daemon"
 )
 
@@ -42,6 +43,9 @@ func (j *RelayJob) run(l *lab) (err error) {
 	var hold adversary.Hold
 	if slices.ContainsFunc(j.Cues, func(c plan.Cue) bool { return c.Kind == plan.Hold }) {
 		config.Layer = adversary.Stack(hold.Layer, config.Layer)
+	}
+	if tally.Kept() {
+		config.Layer = adversary.Stack(countFrames, config.Layer)
 	}
 	holds := 0
 	l.follow(j.Cues, func(cue plan.Cue) {

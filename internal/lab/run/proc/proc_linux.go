@@ -117,27 +117,34 @@ func (p *Process) Pause() {
 func (p *Process) Resume() { p.cmd.Process.Signal(syscall.SIGCONT) }
 
 // Usage measures the child. Of one that has ended it knows only the CPU time.
-func (p *Process) Usage() (u Usage) {
+func (p *Process) Usage() Usage {
 	select {
 	case <-p.done:
 		return Usage{CPU: p.State().UserTime() + p.State().SystemTime()}
 	default:
 	}
+	return usageOf(p.PID())
+}
+
+// OwnUsage measures this process.
+func OwnUsage() Usage { return usageOf(os.Getpid()) }
+
+func usageOf(pid int) (u Usage) {
 	// This is the clock that clock_getcpuclockid(3) names.
 	var cpu unix.Timespec
-	if unix.ClockGettime(^int32(p.cmd.Process.Pid)<<3|2, &cpu) == nil {
+	if unix.ClockGettime(^int32(pid)<<3|2, &cpu) == nil {
 		u.CPU = time.Duration(cpu.Nano())
 	}
-	status := p.read("status")
+	status := read(pid, "status")
 	u.RSS, u.PeakRSS = kibibytes(status, "VmRSS:"), kibibytes(status, "VmHWM:")
 	return u
 }
 
 // PSS is the child's proportional share of memory, in bytes.
-func (p *Process) PSS() int64 { return kibibytes(p.read("smaps_rollup"), "\nPss:") }
+func (p *Process) PSS() int64 { return kibibytes(read(p.PID(), "smaps_rollup"), "\nPss:") }
 
-func (p *Process) read(file string) []byte {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.cmd.Process.Pid, file))
+func read(pid int, file string) []byte {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
 	return text
 }
 

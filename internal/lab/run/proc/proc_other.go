@@ -16,6 +16,7 @@ func inherited() *os.File                            { return nil }
 func spawn(*exec.Cmd, Spec) error                    { return errNeedsLinux }
 
 func Cores() ([]int, error)           { return nil, errNeedsLinux }
+func OwnUsage() Usage                 { return Usage{} }
 func Confine([]int) error             { return errNeedsLinux }
 func Map(string, int) ([]byte, error) { return nil, errNeedsLinux }
 

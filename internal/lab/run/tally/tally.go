@@ -1,0 +1,122 @@
+// Package tally keeps a process's running counts, and appends them to a file each second. So they can be watched while a run
+// goes on, and they outlast one that fails.
+package tally
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Suffix ends the name of each file of counts.
+const Suffix = ".counts"
+
+// The counts that have a fixed name. A relay also counts each frame that it receives, under the name of its type.
+const (
+	Linked         = "devices with a link"
+	ThreeLinks     = "devices with three links"
+	CutOff         = "devices cut off"
+	SecondRoster   = "devices that have had a second roster"
+	Sent           = "texts sent"
+	Delivered      = "texts delivered"
+	Prompt         = "texts delivered within 2 s"
+	Dials          = "dials"
+	Datagrams      = "datagrams"
+	ShadowsLeftOut = "shadow dials left out"
+	RelayCPU       = "relays' CPU, in microseconds"
+	DeviceCPU      = "devices' CPU, in microseconds"
+	RelayMemory    = "relays' peak memory, in bytes"
+	DeviceMemory   = "devices' peak memory, in bytes"
+)
+
+// Counts are totals by name.
+type Counts map[string]int64
+
+var (
+	kept   atomic.Bool
+	counts sync.Map
+)
+
+// Kept reports whether anybody will read the counts.
+func Kept() bool { return kept.Load() }
+
+// Add changes a count.
+func Add(name string, n int) {
+	if n == 0 || !Kept() {
+		return
+	}
+	count, ok := counts.Load(name)
+	if !ok {
+		count, _ = counts.LoadOrStore(name, new(atomic.Int64))
+	}
+	count.(*atomic.Int64).Add(int64(n))
+}
+
+// Keep appends a line to a file on every second of the clock, until the process ends. Measure starts each line.
+func Keep(path string, measure func() Counts) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	kept.Store(true)
+	go func() {
+		for {
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+			line := measure()
+			line["at"] = time.Now().Unix()
+			for name, count := range counts.Range {
+				line[name.(string)] = count.(*atomic.Int64).Load()
+			}
+			json.NewEncoder(file).Encode(line)
+		}
+	}()
+	return nil
+}
+
+// Latest adds up the last whole line of each file of counts in the folders that match a pattern.
+func Latest(folders string) (Counts, error) {
+	paths, err := filepath.Glob(filepath.Join(folders, "*"+Suffix))
+	if err != nil {
+		return nil, err
+	}
+	total := Counts{}
+	for _, path := range paths {
+		line, err := lastLine(path)
+		if err != nil {
+			return nil, err
+		}
+		delete(line, "at")
+		for name, n := range line {
+			total[name] += n
+		}
+	}
+	return total, nil
+}
+
+func lastLine(path string) (line Counts, err error) {
+	const longestTwoLines = 16 << 10
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	tail := make([]byte, min(size, longestTwoLines))
+	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
+		return nil, err
+	}
+	lines := bytes.Split(tail, []byte("\n"))
+	if len(lines) < 2 {
+		return nil, nil
+	}
+	err = json.Unmarshal(lines[len(lines)-2], &line)
+	return line, err
+}
