@@ -5,3 +5,58 @@
 Where do 40,000 devices wait at peak and through a burn, and how far is that from what their links allow? One machine cannot
 say. The full fleet takes all of its 32 cores, so every wait there is partly a wait for the lab's own devices, and sixty
 relays share one disk. The smallest network that separates them has about 180 cores.
+
+## The first table
+
+`fleet-burn-storm` at full size, at 7b7c8b99: 40,000 devices, 60 relays, 154,277 messages. It passed the checker.
+
+| Phase | Half | 90% | 99% | Last | Limit: half; last | Relays' machines until 90% | Devices' machines | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | --- | --- |
+| 30,000 start within 20 s: one link | 0.63 s | 6.5 s | 6.6 s | 8.8 s | 0.61; 6.2 s | 9, 16, 0, 27, 47 | 18, 14, 0, 18, 49 | A slower machine had 93% of the worst hundredth. |
+| The same: three links | 0.98 s | 10.4 s | 10.7 s | 17.8 s | 0.62; 6.6 s | the same | the same | Waiting: the standbys' handshakes begin after the first. |
+| A burn reaches every device | 0.55 s | 1.5 s | 2.0 s | 22 s | 0.10; 1.9 s | 15, 31, 5, 15, 34 | 28, 21, 0, 12, 39 | Links of 2 kbit/s are 1% of all, and 45% of the worst. |
+| The burned cell is safe again | | | | 2.6 s | about 0.2 s | | | |
+| A cell is replaced: the roster reaches every device | 0.85 s | 2.1 s | 3.5 s | 28 s | 0.10; 1.9 s | 33, 40, 2, 11, 13 | 52, 27, 0, 14, 7 | One saturated machine of devices (45%), and 2 kbit/s (29%). |
+| 10,000 return at that moment: their waiting mail has moved | 5.3 s | 12.9 s | 31 s | 57 s | 0.61; 76 s | 25, 37, 3, 12, 22 | 37, 22, 0, 16, 26 | 2 kbit/s (67%), and that machine (23%). |
+| The replaced cell is safe again | | | | 16 s | about 0.5 s | | | Its new relays compare mail while their devices all connect. |
+| A text between people who are online | 0.44 s | 3.1 s | 9.8 s | 63 s | 0.39; 9.6 s | 14, 28, 5, 14, 39 | 21, 14, 0, 14, 51 | The 10 s after the return (58%), and 2 kbit/s (51%). |
+
+A machine's five figures are percentages of its cores' time: programs, kernel, waiting for the disk, stolen by the host's other
+tenants, and idle. The kernel's part is nearly all sending and receiving. A relay's machine, with three relays, moved 24,000
+packets and 40 Mbit a second on average, and 47,000 and 74 at the peak. Its disk was busy 39% of the time. An idle machine was
+waiting for the devices' links: the median text took 56 ms more than its own limit.
+
+**The limit** is what each device's link alone needs, with relays and processors taking no time. A connection is three round
+trips and 700 bytes. A roster is half a round trip and 160 bytes. A return is a connection and the bodies that wait. A text is half a round trip
+at each end and its packets, with one more round trip for a first contact. The limit of a return's last device is over its time because the
+lab restores every link at 70 s. A safe cell's limit is arithmetic: five round trips between sites, and its waiting mail at a gigabit.
+
+**Method.** One run, read with `driftwood-lab phases`. There were 21 virtual machines of four AMD EPYC cores for relays, in three sites 20, 30 and
+40 ms apart, and 24 for devices. Their packets pass through a tunnel in user space, which the table counts with the programs
+and the kernel. Devices kept their stores in memory, links were shaped above TCP, and there was no mirror. Other tenants took an eighth to a quarter of the time.
+
+## What it says
+
+- **The typical text is within 1.1 to 1.4 times its limit** on every link but the thinnest. So is a first link. A faster relay cannot help those.
+- **The tail on quick links is the 15 s after 10,000 devices return.** On LTE the p99 goes from 0.3 s to 9 s and back. Both kinds of
+  machine were then nearly full, so the cure is less work for each returning device. Real devices bring their own processors, so this run overstates that wait.
+- **At 2 kbit/s the tail is the link's own queue.** The median text there takes 2.3 times its limit, and a roster up to 15 times.
+- **A relay spent 9 ms of CPU on a message,** where a cell's benchmark spends 0.5 ms. At the fleet's pace nothing shares a packet, a wake-up or a sync, and keep-alives,
+  photos and the return are all in that figure.
+
+## The mixed-version window
+
+`fleet-mixed-window` ran on the same machines. All 447,634 messages arrived once and in order. **It failed P3 once:** a phone
+at 2 kbit/s took 70 s to learn of the burn, which is a known issue.
+
+The p99 wait was 126 s after a cell was added, and 92 s after one was retired. Among texts on LTE and 3G that were due in the 5 s after the cell was added:
+
+| | Texts | Half | 90% | 99% |
+| --- | ---: | ---: | ---: | ---: |
+| The lab keeps the recipient from the roster that moves her mailbox | 67 | 132 s | about 137 s | 145 s |
+| Her mailbox moves, and neither end is kept from the roster | 108 | 1.8 s | 7.5 s | 19 s |
+| Neither end moves or is kept from it | 3,145 | 1.0 s | 3.8 s | 9.7 s |
+| The same, 5 to 10 s before the roster | 2,898 | 0.6 s | 2.3 s | 15 s |
+
+So every wait of minutes is [the hold itself](mixed-window.md). The seconds were there before the move: 13,000 held devices
+search all 60 relays, and the devices' machines were down to 4% idle. This run cannot show what a move alone costs.

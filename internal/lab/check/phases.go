@@ -109,14 +109,34 @@ func (r *Run) startTasks(links int) (tasks []task) {
 }
 
 func (r *Run) rosterTasks(p *published) (tasks []task) {
+	held := r.heldSpans()
 	for _, d := range r.devices {
 		// A device that returns with the roster's publication has first to connect, which the return's phase counts.
-		if holds := d.firstHolds(p.version); !overlaps(d.absences, p.at-2*second, holds) {
+		if holds := d.firstHolds(p.version); !overlaps(d.absences, p.at-2*second, holds) && !overlaps(held[d.number], p.at, holds) {
 			link := d.links.at(p.at)
 			tasks = append(tasks, task{span{p.at, holds}, link.needs(0.5, leastChange), link, []int{d.number}, d.traits(p.at, holds)})
 		}
 	}
 	return tasks
+}
+
+// heldSpans returns, by device, when a step kept newer rosters from it.
+func (r *Run) heldSpans() map[int][]span {
+	spans := map[int][]span{}
+	for _, s := range r.steps {
+		if s.Op == workload.HoldRoster {
+			for _, n := range s.DeviceList {
+				spans[n] = append(spans[n], span{s.at, s.at + s.ForMS*millisecond})
+			}
+		}
+	}
+	return spans
+}
+
+// moved reports whether a device's mailbox was in another cell at some time in a span than at its beginning.
+func (r *Run) moved(device int, s span) bool {
+	home := r.current(s.from).home(device)
+	return slices.ContainsFunc(r.rosters, func(p *published) bool { return p.at > s.from && p.at < s.to && p.home(device) != home })
 }
 
 func (r *Run) returnTasks(group []step) (tasks []task) {
@@ -162,7 +182,7 @@ func (d *device) traits(from, to int64) (traits []string) {
 }
 
 func (r *Run) textTasks() (tasks []task) {
-	bulk, met := r.bulkSpans(), r.newMeetings()
+	bulk, met, held := r.bulkSpans(), r.newMeetings(), r.heldSpans()
 	var faults []step
 	for _, group := range r.groups() {
 		if disturbs(group[0].Op) || group[0].Op == workload.Online {
@@ -182,11 +202,16 @@ func (r *Run) textTasks() (tasks []task) {
 		if overlaps(bulk[m.from], m.due, m.received) || overlaps(bulk[m.to], m.due, m.received) {
 			t.traits = append(t.traits, "a large body on the same link")
 		}
+		if slices.ContainsFunc(held[m.to], func(s span) bool { return m.due < s.to && r.moved(m.to, span{s.from, min(s.to, m.received)}) }) {
+			t.traits = append(t.traits, "the recipient is kept from the roster that moved her mailbox")
+		} else if r.moved(m.to, span{m.due - faultWindow, m.received}) {
+			t.traits = append(t.traits, "the recipient's mailbox moved")
+		}
 		if 2*(m.handed-m.due) > t.over() {
 			t.traits = append(t.traits, "handed over late by the lab")
 		}
 		for _, f := range faults {
-			if m.received >= f.at && m.due < f.at+faultWindow {
+			if m.due >= f.at && m.due < f.at+faultWindow {
 				t.traits = append(t.traits, fmt.Sprintf("within 10 s of the %s at %v", f.Op, r.since(f.at)))
 			}
 		}
