@@ -20,20 +20,15 @@ func Good(cards []*Card, r *roster.Roster) []*Card {
 }
 
 func allGood(cards []*Card, r *roster.Roster) bool {
-	bySigner := make(map[roster.Key][]*Card)
+	var all []curve.Signed
 	for _, c := range cards {
 		signer, standing := c.signer(r)
 		if standing == Void || c.checkKeys() != nil {
 			return false
 		}
-		bySigner[signer] = append(bySigner[signer], c)
+		all = append(all, curve.Signed{Key: signer, Text: c.signed(r.Network), Sig: c.Sig})
 	}
-	for signer, signed := range bySigner {
-		if !curve.VerifyAll(signer, len(signed), func(i int) (text, sig []byte) { return signed[i].signed(r.Network), signed[i].Sig[:] }) {
-			return false
-		}
-	}
-	return true
+	return len(all) == 0 || curve.VerifyAll(all)
 }
 
 // NameIn finds the name in an encoded card without parsing it. It is empty if there is none.

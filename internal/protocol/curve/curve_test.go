@@ -26,8 +26,9 @@ func FuzzSignaturesAreTheStandardLibrarys(f *testing.F) {
 			sig  []byte
 			good bool
 		}{{sig[:], true}, {spoilt[:], false}, {sig[:63], false}, {nil, false}} {
-			batch := [][]byte{sig[:], c.sig, sig[:]}
-			alone, together := Verify(public, text, c.sig), VerifyAll(public, len(batch), func(i int) ([]byte, []byte) { return text, batch[i] })
+			sound := Signed{public, text, sig}
+			alone := Verify(public, text, c.sig)
+			together := len(c.sig) == len(sig) && VerifyAll([]Signed{sound, {public, text, [64]byte(c.sig)}, sound})
 			if alone != c.good || together != c.good {
 				t.Errorf("%x passes alone: %v, and in a batch: %v", c.sig, alone, together)
 			}

@@ -22,17 +22,3 @@ var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 func Verify(key [ed25519.PublicKeySize]byte, text, sig []byte) bool {
 	return voi.VerifyWithOptions(key[:], text, sig, zip215)
 }
-
-// VerifyAll reports whether Verify would pass each of n signatures of one key, at less cost.
-func VerifyAll(key [ed25519.PublicKeySize]byte, n int, signed func(i int) (text, sig []byte)) bool {
-	expanded, err := voi.NewExpandedPublicKey(key[:])
-	if err != nil {
-		return false
-	}
-	batch := voi.NewBatchVerifierWithCapacity(n)
-	for i := range n {
-		text, sig := signed(i)
-		batch.AddExpandedWithOptions(expanded, text, sig, zip215)
-	}
-	return batch.VerifyBatchOnly(nil)
-}

@@ -64,9 +64,11 @@ func FuzzVerifyIsZIP215(f *testing.F) {
 		if !want && (bytes.Equal(all, honest) || ed25519.Verify(key[:], text, sig[:])) {
 			t.Fatal("the rule refuses a good signature")
 		}
-		together := VerifyAll(key, 2, func(int) ([]byte, []byte) { return text, sig[:] })
-		if alone := Verify(key, text, sig[:]); alone != want || together != want {
-			t.Errorf("alone: %v, in a batch: %v, by the rule: %v", alone, together, want)
+		one, other := Signed{key, text, sig}, Signed{[32]byte(honest), text, [64]byte(honest[32:])}
+		for _, batch := range [][]Signed{{one}, {one, one}, {other, one}} {
+			if alone, together := Verify(key, text, sig[:]), VerifyAll(batch); alone != want || together != want {
+				t.Errorf("alone: %v, in a batch of %d: %v, by the rule: %v", alone, len(batch), together, want)
+			}
 		}
 
 		public, ok := PublicOf(key)
@@ -76,25 +78,87 @@ func FuzzVerifyIsZIP215(f *testing.F) {
 	})
 }
 
-// The library sums a large batch by another method than a small one.
-func TestABatchOfAnySizeFindsOneFalseSignature(t *testing.T) {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	var texts, sigs [][]byte
-	for i := range 512 {
-		texts = append(texts, []byte{byte(i), byte(i >> 8)})
-		sigs = append(sigs, ed25519.Sign(key, texts[i]))
+// ZIP 215's own cases: every pair of the encodings of points of small order, canonical or not, with a scalar of zero.
+func TestABatchTakesEveryEncodingOfASmallPointThatASingleCheckDoes(t *testing.T) {
+	var encodings [][]byte
+	for steps := range uint8(8) {
+		encodings = append(encodings, offGroup(edwards25519.NewScalar(), steps))
 	}
-	for _, n := range []int{1, 2, 64, 100, 256, 512} {
-		for _, spoilt := range []int{-1, 0, n / 2, n - 1} {
-			good := VerifyAll([32]byte(key[32:]), n, func(i int) ([]byte, []byte) {
-				if i == spoilt {
-					return []byte("another text"), sigs[i]
-				}
-				return texts[i], sigs[i]
-			})
-			if good != (spoilt < 0) {
-				t.Errorf("a batch of %d with number %d spoilt passes: %v", n, spoilt, good)
+	for _, low := range []byte{0xec, 0xed, 0xee, 0xef} { // y is about the prime, and the last is no point of small order
+		for _, high := range []byte{0x7f, 0xff} {
+			encodings = append(encodings, slices.Concat([]byte{low}, bytes.Repeat([]byte{0xff}, 30), []byte{high}))
+		}
+	}
+	encodings = append(encodings, slices.Concat([]byte{1}, make([]byte, 30), []byte{0x80}))
+	passed := make(map[[64]byte]bool)
+	for _, key := range encodings {
+		for _, r := range encodings {
+			one := Signed{Key: [32]byte(key), Text: []byte("Zcash")}
+			copy(one.Sig[:], r)
+			want := passesZIP215(one.Key, one.Text, one.Sig)
+			if Verify(one.Key, one.Text, one.Sig[:]) != want || VerifyAll([]Signed{one, one}) != want {
+				t.Errorf("the key %x and the point %x should pass: %v", key, r, want)
+			}
+			if want {
+				passed[[64]byte(slices.Concat(key, r))] = true
 			}
 		}
+	}
+	if len(passed) != 14*14 {
+		t.Errorf("%d pairs pass", len(passed))
+	}
+}
+
+// signedBy has runs of one key, and keys that come again.
+func signedBy(keys, n int) (all []Signed) {
+	for i := range n {
+		key, text := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i / 3 % keys)}, ed25519.SeedSize)), []byte{byte(i), byte(i >> 8)}
+		all = append(all, Signed{[32]byte(key[32:]), text, Sign(key, text)})
+	}
+	return all
+}
+
+// The library sums a large batch by another method than a small one.
+func TestABatchOfAnySizeFindsOneFalseSignature(t *testing.T) {
+	for _, keys := range []int{1, 5, 256} {
+		all := signedBy(keys, 1024)
+		for _, n := range []int{1, 2, 64, 100, 256, 512, 1024} {
+			for _, spoilt := range []int{-1, 0, n / 2, n - 1} {
+				batch, want := slices.Clone(all[:n]), slices.Repeat([]bool{true}, n)
+				if spoilt >= 0 {
+					batch[spoilt].Text, want[spoilt] = []byte("another text"), false
+				}
+				if VerifyAll(batch) != (spoilt < 0) || (n <= 100 && !slices.Equal(VerifyEach(batch), want)) {
+					t.Errorf("a batch of %d by %d keys, with number %d spoilt, is misjudged", n, keys, spoilt)
+				}
+			}
+		}
+	}
+}
+
+// Without a factor of its own for each signature, these two errors would cancel.
+func TestTwoFalseSignaturesDoNotCancel(t *testing.T) {
+	batch, step := signedBy(1, 2), hashToScalar()
+	for i := range batch {
+		s, _ := new(edwards25519.Scalar).SetCanonicalBytes(batch[i].Sig[32:])
+		copy(batch[i].Sig[32:], s.Add(s, step).Bytes())
+		step.Negate(step)
+	}
+	if VerifyAll(batch) {
+		t.Error("the batch passes")
+	}
+}
+
+// Adding the group's order to the scalar leaves the equation true.
+func TestABatchRefusesAScalarThatIsTooLarge(t *testing.T) {
+	batch := signedBy(1, 2)
+	order, _ := hex.DecodeString("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010")
+	carry := 0
+	for i, b := range order {
+		carry += int(batch[0].Sig[32+i]) + int(b)
+		batch[0].Sig[32+i], carry = byte(carry), carry>>8
+	}
+	if Verify(batch[0].Key, batch[0].Text, batch[0].Sig[:]) || VerifyAll(batch) {
+		t.Error("it passes")
 	}
 }

@@ -167,7 +167,7 @@ type Store interface {
 	// Get returns nil if the key is absent. The caller may keep the value but not change it.
 	// Background work may call Get too.
 	Get(key []byte) []byte
-	// GetRun is Get for each of several keys, and is faster if they are neighbours, in order.
+	// GetRun is Get for each of several keys, and is faster if they are neighbours, in order. Background work may call it too.
 	GetRun(keys [][]byte) [][]byte
 	// Scan visits the keys that have the prefix and are not below from, in order, until visit
 	// returns false. Visit may keep what it is given, and must not write to the store.

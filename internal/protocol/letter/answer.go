@@ -27,13 +27,6 @@ func AnswerSigned(recipient roster.Key, a *wire.Answer) bool {
 	return curve.Verify(recipient, answerText(a), a.Sig[:])
 }
 
-// AllAnswersSigned reports whether AnswerSigned would pass each of one key's answers, at less cost.
-func AllAnswersSigned(recipient roster.Key, answers []*wire.Answer) bool {
-	return len(answers) == 0 || curve.VerifyAll(recipient, len(answers), func(i int) (text, sig []byte) {
-		return answerText(answers[i]), answers[i].Sig[:]
-	})
-}
-
 // ExtendRun returns the sum of a run of ids, given that of all but the last. The sum of one id is that id.
 //
 // A recipient signs the sum of the ids that it has taken in a row. So a sender that comes to the same sum has

@@ -14,7 +14,6 @@ package letter
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"slices"
 	"sync"
 
 	"tideline.example/driftwood/internal/protocol/curve"
@@ -97,15 +96,9 @@ func Signed(sender roster.Key, l *wire.Letter) bool {
 	if l.Form == wire.Converted {
 		return legacy.LetterSigned(sender, l)
 	}
-	return curve.Verify(sender, digestOf(l).signedText(), l.Sig[:])
+	text := signedTextOf(l)
+	return text != nil && curve.Verify(sender, text, l.Sig[:])
 }
 
-// AllSigned reports whether Signed would pass each of one key's letters, at less cost.
-func AllSigned(sender roster.Key, letters []*wire.Letter) bool {
-	if slices.ContainsFunc(letters, func(l *wire.Letter) bool { return l.Form == wire.Converted }) {
-		return !slices.ContainsFunc(letters, func(l *wire.Letter) bool { return !Signed(sender, l) })
-	}
-	return len(letters) == 0 || curve.VerifyAll(sender, len(letters), func(i int) (text, sig []byte) {
-		return digestOf(letters[i]).signedText(), letters[i].Sig[:]
-	})
-}
+// signedTextOf is what the signature of a letter that is not converted must be of. Nil would mean that none can be true.
+func signedTextOf(l *wire.Letter) []byte { return digestOf(l).signedText() }

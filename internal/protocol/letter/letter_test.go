@@ -10,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 type person struct {
@@ -83,7 +84,7 @@ func TestOnlyItsRecipientOpensALetter(t *testing.T) {
 func TestNoBitOfALetterCanChangeUnseen(t *testing.T) {
 	amina, bilal := enrol(t, "amina", 1), enrol(t, "bilal", 2)
 	l := sealed(t, amina, bilal)
-	if !Signed(amina.card.Key, l) || Signed(bilal.card.Key, l) || !AllSigned(amina.card.Key, []*wire.Letter{l, l}) {
+	if !Signed(amina.card.Key, l) || Signed(bilal.card.Key, l) || !slices.Equal(EachSigned([]roster.Key{amina.card.Key, bilal.card.Key}, []*wire.Letter{l, l}), []bool{true, false}) {
 		t.Fatal("the signature does not name the sender")
 	}
 	eachChange(l, func(bit int, changed *wire.Letter) {
@@ -91,7 +92,7 @@ func TestNoBitOfALetterCanChangeUnseen(t *testing.T) {
 		switch {
 		case RefOf(changed) == RefOf(l):
 			t.Errorf("the ref does not cover bit %d", bit)
-		case Signed(amina.card.Key, changed) || AllSigned(amina.card.Key, []*wire.Letter{l, changed}):
+		case Signed(amina.card.Key, changed) || !slices.Equal(EachSigned([]roster.Key{amina.card.Key, amina.card.Key}, []*wire.Letter{l, changed}), []bool{true, false}):
 			t.Errorf("the signature does not cover bit %d", bit)
 		case err == nil && changed.Sig == l.Sig:
 			t.Errorf("the seal does not cover bit %d", bit)
@@ -158,7 +159,7 @@ func TestNoBitOfAnAnswerOrAClaimCanChangeUnseen(t *testing.T) {
 			t.Fatalf("kind %d", kind)
 		}
 		eachChange(a, func(bit int, changed *wire.Answer) {
-			if AnswerSigned(bilal.card.Key, changed) || AllAnswersSigned(bilal.card.Key, []*wire.Answer{a, changed}) {
+			if AnswerSigned(bilal.card.Key, changed) || !slices.Equal(EachAnswerSigned([]roster.Key{bilal.card.Key, bilal.card.Key}, []*wire.Answer{a, changed}), []bool{true, false}) {
 				t.Errorf("the signature of kind %d does not cover bit %d", kind, bit)
 			}
 		})

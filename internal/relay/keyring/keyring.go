@@ -5,7 +5,6 @@ package keyring
 
 import (
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -88,47 +87,44 @@ func (r *Ring) Learn() {
 
 // LettersSigned says of each letter whether its sender signed it. It is slow, and may run off the loop.
 func (r *Ring) LettersSigned(letters []*wire.Letter) []bool {
-	return signed(r, letters, func(l *wire.Letter) bearer { return bearer{l.From, l.FromKey} }, letter.AllSigned)
+	return signed(r, letters, func(l *wire.Letter) bearer { return bearer{l.From, l.FromKey} }, letter.EachSigned)
 }
 
 // AnswersSigned is LettersSigned for answers.
 func (r *Ring) AnswersSigned(answers []*wire.Answer) []bool {
-	return signed(r, answers, func(a *wire.Answer) bearer { return bearer{a.To, a.ToKey} }, letter.AllAnswersSigned)
+	return signed(r, answers, func(a *wire.Answer) bearer { return bearer{a.To, a.ToKey} }, letter.EachAnswerSigned)
 }
 
 // ClaimsSigned is LettersSigned for claims.
 func (r *Ring) ClaimsSigned(claims []*wire.Claim) []bool {
 	signer := func(c *wire.Claim) bearer { return bearer{c.Route.From, c.Route.FromKey} }
-	return signed(r, claims, signer, func(key roster.Key, run []*wire.Claim) bool {
-		return !slices.ContainsFunc(run, func(c *wire.Claim) bool { return !letter.ClaimSigned(key, c) })
+	return signed(r, claims, signer, func(keys []roster.Key, claims []*wire.Claim) (good []bool) {
+		for i, c := range claims {
+			good = append(good, letter.ClaimSigned(keys[i], c))
+		}
+		return good
 	})
 }
 
-// signed checks each run of one key's items together, which is cheaper, and one by one only if that fails.
-// A nil item is not signed.
-func signed[T any](r *Ring, items []*T, signer func(*T) bearer, allSigned func(roster.Key, []*T) bool) []bool {
-	const longestRun = 64
+// signed gives each core one batch. A nil item is not signed.
+func signed[T any](r *Ring, items []*T, signer func(*T) bearer, eachSigned func([]roster.Key, []*T) []bool) []bool {
+	const leastBatch = 64 // a smaller one costs much more for each signature
 	r.checkCards()
-	good := make([]bool, len(items))
-	checks := onMostCores()
-	for next := 0; next < len(items); {
-		first := next
-		next++
-		if items[first] == nil {
+	places, keys, known := make([]int, 0, len(items)), make([]roster.Key, 0, len(items)), make([]*T, 0, len(items))
+	for i, item := range items {
+		if item == nil {
 			continue
 		}
-		key := signer(items[first])
-		for next < len(items) && next < first+longestRun && items[next] != nil && signer(items[next]) == key {
-			next++
+		if c := r.cards[signer(item)]; c != nil {
+			places, keys, known = append(places, i), append(keys, c.Key), append(known, item)
 		}
-		c, run := r.cards[key], items[first:next]
-		if c == nil {
-			continue
-		}
+	}
+	good, checks := make([]bool, len(items)), onMostCores()
+	for first, size := 0, max(len(known)/mostCores()+1, leastBatch); first < len(known); first += size {
+		end := min(first+size, len(known))
 		checks.Go(func() error {
-			all := allSigned(c.Key, run)
-			for i := range run {
-				good[first+i] = all || (len(run) > 1 && allSigned(c.Key, run[i:i+1]))
+			for i, signed := range eachSigned(keys[first:end], known[first:end]) {
+				good[places[first+i]] = signed
 			}
 			return nil
 		})
@@ -152,9 +148,11 @@ func (r *Ring) checkCards() {
 	r.unchecked = nil
 }
 
-// onMostCores leaves a quarter of the machine to live mail.
+// mostCores leaves a quarter of the machine to live mail.
+func mostCores() int { return max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())*3/4, 1) }
+
 func onMostCores() *errgroup.Group {
 	checks := new(errgroup.Group)
-	checks.SetLimit(max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())*3/4, 1))
+	checks.SetLimit(mostCores())
 	return checks
 }

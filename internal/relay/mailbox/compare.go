@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"hash"
 	"slices"
@@ -108,15 +109,18 @@ func (h *hasher) add(e Entry) {
 
 func (h *hasher) finish() wire.Digest { return wire.Digest(h.sum.Sum(h.text[:0])) }
 
-// Bucket lists the queues that the owners compare in one bucket of the hash tree.
+// Bucket lists the queues that the owners compare in one bucket of the hash tree, in the order of their letters' rows.
 func (s *Store) Bucket(group, bucket int) (queues []*Queue) {
 	for _, m := range s.tree.Bucket(group, bucket) {
 		if m.shared {
 			queues = slices.AppendSeq(queues, m.allQueues)
 		}
 	}
+	slices.SortStableFunc(queues, byRows)
 	return queues
 }
+
+func byRows(a, b *Queue) int { return bytes.Compare(a.prefix[:], b.prefix[:]) }
 
 // sharingChanged follows a change in which letters the owners compare. That is rare, so the whole tree is
 // compared again.

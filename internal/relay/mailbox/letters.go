@@ -99,12 +99,6 @@ func (q *Queue) sealings(date wire.Date, id wire.ID, most int) (found []Entry) {
 	return found
 }
 
-// Read returns nil for a letter that is not here. It may run off the loop. The letter must not be changed.
-func (s *Store) Read(p Place) *wire.Letter {
-	prefix := prefixOf(p.To.order(), p.To, p.From)
-	return s.read(&prefix, p.Ref)
-}
-
 func (s *Store) read(prefix *queuePrefix, ref wire.Ref) *wire.Letter {
 	l := new(wire.Letter)
 	if !record.Get(s.node.Store, prefix.key(node.LetterBodyTable, ref), l) {

@@ -183,6 +183,7 @@ func (s *Store) BoundFor(cell int) (queues []*Queue) {
 			queues = slices.AppendSeq(queues, m.allQueues)
 		}
 	}
+	slices.SortStableFunc(queues, byRows)
 	return queues
 }
 

@@ -49,7 +49,8 @@ type Queue struct {
 
 	tally
 	shares   []share // one for each key that has written
-	reserved int     // letters taken past the quotas, less those that have gone since
+	removals uint64
+	reserved int // letters taken past the quotas, less those that have gone since
 
 	cache
 
@@ -80,6 +81,9 @@ func (q *Queue) From() string { return q.from }
 // Len counts the letters.
 func (q *Queue) Len() int { return int(q.letters) }
 
+// Removals counts the letters that have left. While it stays the same, so does every Entry that the queue has given.
+func (q *Queue) Removals() uint64 { return q.removals }
+
 // Bytes is their size.
 func (q *Queue) Bytes() int64 { return q.bytes }
 
@@ -91,12 +95,14 @@ func (q *Queue) Place(ref wire.Ref) Place { return Place{q.to.address, q.from, r
 
 func (q *Queue) disk() host.Store { return q.to.store.node.Store }
 
-func (q *Queue) indexRows() []byte {
+func (q *Queue) indexTable() byte {
 	if q.refused {
-		return q.prefix.rows(node.RefusedTable)
+		return node.RefusedTable
 	}
-	return q.prefix.rows(node.IndexTable)
+	return node.IndexTable
 }
+
+func (q *Queue) indexRows() []byte { return q.prefix.rows(q.indexTable()) }
 
 func (q *Queue) indexKey(ref wire.Ref) []byte { return ref.Append(q.indexRows()) }
 
@@ -302,6 +308,7 @@ func (q *Queue) strike(e Entry) {
 		q.front = slices.Delete(q.front, at, at+1)
 	}
 	q.charge(e, -1)
+	q.removals++
 	q.reserved = max(q.reserved-1, 0)
 	q.changed()
 	if q.Len() == 0 {

@@ -94,7 +94,7 @@ func FuzzMerge(f *testing.F) {
 				if want := (state{(one[from][i].waits || other[from][i].waits) && !answered, answered}); got != want {
 					t.Fatalf("%+v and %+v have become %+v", one[from][i], other[from][i], got)
 				}
-				if stored := l.Mail.Read(all[from][i].Place()); (stored != nil) != got.waits {
+				if stored := l.Mail.ReadAll([]mailbox.Place{all[from][i].Place()})[0]; (stored != nil) != got.waits {
 					t.Fatalf("a letter that is %+v has the row %v", got, stored)
 				} else if stored != nil {
 					bytes += int64(mailbox.SizeOf(stored))

@@ -9,15 +9,10 @@ import (
 	"tideline.example/driftwood/internal/relay/mailbox"
 )
 
-// A span is the letters of a queue from one ref to one date.
-type span struct {
-	queue *mailbox.Queue
-	first wire.Ref
-	last  wire.Date
-}
+type span = mailbox.Span
 
 // wholeOf leaves out the letters that come later, so that a round ends however fast they come.
-func wholeOf(q *mailbox.Queue) span { return span{queue: q, last: q.Last().Date} }
+func wholeOf(q *mailbox.Queue) span { return span{Queue: q, Last: q.Last().Date} }
 
 func wholeOfEach(queues []*mailbox.Queue) (spans []span) {
 	for _, q := range queues {
@@ -41,16 +36,16 @@ func (set *spanSet) add(s span) {
 	if set.byQueue == nil {
 		set.byQueue = make(map[*mailbox.Queue]orderedSpan)
 	}
-	wider, known := set.byQueue[s.queue]
+	wider, known := set.byQueue[s.Queue]
 	if !known {
 		set.added++
 		wider = orderedSpan{s, set.added}
 	}
-	if s.first.Compare(wider.first) < 0 {
-		wider.first = s.first
+	if s.First.Compare(wider.First) < 0 {
+		wider.First = s.First
 	}
-	wider.last = max(wider.last, s.last)
-	set.byQueue[s.queue] = wider
+	wider.Last = max(wider.Last, s.Last)
+	set.byQueue[s.Queue] = wider
 }
 
 func (set *spanSet) empty() bool { return len(set.byQueue) == 0 }
@@ -79,7 +74,7 @@ func (ch *changes) begin() { *ch = changes{kept: true} }
 func (ch *changes) end() { *ch = changes{} }
 
 func (ch *changes) note(s span) {
-	if ch.kept && s.queue.Len() > 0 {
+	if ch.kept && s.Queue.Len() > 0 {
 		ch.add(s)
 	}
 }
@@ -88,7 +83,7 @@ const mostUnlisted = 2048
 
 // LetterAdded implements mailbox.Observer. Letters are listed in batches, by when most have been delivered.
 func (r *Replicator) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
-	r.unlisted = append(r.unlisted, span{q, e.Ref, e.Ref.Date})
+	r.unlisted = append(r.unlisted, span{Queue: q, First: e.Ref, Last: e.Ref.Date})
 	if len(r.unlisted) == mostUnlisted {
 		r.listChanges()
 	}

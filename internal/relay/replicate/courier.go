@@ -78,8 +78,8 @@ type round struct {
 
 const (
 	requestsInFlight = 6
-	parcelsInFlight  = 24
-	parcelBytes      = 64 << 10 // small, since live mail may wait for one to be read or sent
+	parcelsInFlight  = 16
+	parcelBytes      = 128 << 10 // small, since live mail may wait for one to be read or sent
 	cardsAtOnce      = wire.MaxListed
 )
 

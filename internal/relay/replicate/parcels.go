@@ -12,50 +12,58 @@ import (
 // An offered letter is one that a round has named to the peer. Its queue may have emptied since.
 type offered struct {
 	queue *mailbox.Queue
-	ref   wire.Ref
+	mailbox.Entry
+	follows  bool   // the letter that was offered just before it is its after
+	removals uint64 // from the queue, by then
 }
 
-func (o offered) place() mailbox.Place { return o.queue.Place(o.ref) }
+func (o *offered) place() mailbox.Place { return o.queue.Place(o.Ref) }
 
+// waits reads the index again only if some letter has left the queue.
+func (o *offered) waits() (waits bool) {
+	if o.removals == o.queue.Removals() {
+		return true
+	}
+	e, waits := o.queue.Find(o.Ref)
+	if waits {
+		o.Entry, o.follows, o.removals = e, false, o.queue.Removals()
+	}
+	return waits
+}
+
+// sendManifest takes letters off the front of the round's spans. It leaves out mail that is owed to nobody, or that no relay could check.
 func (c *courier) sendManifest(rd *round) {
 	var manifest wire.Manifest
 	var letters []offered
-	for len(rd.spans) > 0 && len(letters) < wire.MaxBatch {
-		s := &rd.spans[0]
-		refs, more := s.list(wire.MaxBatch - len(letters))
-		if to := s.queue.Mailbox().Address(); len(refs) > 0 {
-			manifest.Lists = append(manifest.Lists, wire.LetterList{From: s.queue.From(), To: to.Name, ToKey: to.Key, Refs: refs})
+	spans, rest, looked := rd.spans, []span(nil), 0
+	c.mail.EachOf(spans, func(at int, e mailbox.Entry) bool {
+		q := spans[at].Queue
+		switch {
+		case q.Mailbox().ForNobody():
+			rest = spans[at+1:]
+			return false
+		case looked == wire.MaxBatch:
+			rest, spans[at].First = spans[at:], e.Ref
+			return false
 		}
-		for _, ref := range refs {
-			letters = append(letters, offered{s.queue, ref})
+		if looked++; e.Unproven() {
+			return true
 		}
-		if !more {
-			rd.spans = rd.spans[1:]
+		o := offered{queue: q, Entry: e, removals: q.Removals()}
+		if last := len(letters) - 1; last >= 0 && letters[last].queue == q {
+			o.follows = letters[last].Ref == e.After
+		} else {
+			to := q.Mailbox().Address()
+			manifest.Lists = append(manifest.Lists, wire.LetterList{From: q.From(), To: to.Name, ToKey: to.Key})
 		}
-	}
+		list := &manifest.Lists[len(manifest.Lists)-1]
+		list.Refs, letters = append(list.Refs, e.Ref), append(letters, o)
+		return true
+	})
+	rd.spans = rest
 	if len(letters) > 0 {
 		c.ask(rd, &manifest, func(answer wire.Frame) { rd.owed = append(rd.owed, c.stillOwed(rd, letters, answer)...) })
 	}
-}
-
-// list takes refs off the front of a span. It leaves out mail that is owed to nobody, or that no relay could check.
-func (s *span) list(most int) (refs []wire.Ref, more bool) {
-	if s.queue.Mailbox().ForNobody() {
-		return nil, false
-	}
-	s.queue.Each(s.first, func(e mailbox.Entry) bool {
-		switch {
-		case e.Ref.Date > s.last:
-			return false
-		case len(refs) == most:
-			s.first, more = e.Ref, true
-			return false
-		case !e.Unproven():
-			refs = append(refs, e.Ref)
-		}
-		return true
-	})
-	return refs, more
 }
 
 // stillOwed reads a peer's answer against what it was offered. An answer that the peer shows confirms its letter
@@ -69,8 +77,8 @@ func (c *courier) stillOwed(rd *round, letters []offered, answer wire.Frame) (re
 	rd.noteVersion(theirs.Version)
 	var shown []shownAnswer
 	for i, o := range letters {
-		switch _, waits := o.queue.Find(o.ref); {
-		case !waits, theirs.Items[i].Purged && o.queue.Mailbox().Lost():
+		switch {
+		case !o.waits(), theirs.Items[i].Purged && o.queue.Mailbox().Lost():
 		case theirs.Items[i].Answer != nil:
 			shown = append(shown, shownAnswer{o.place(), theirs.Items[i].Answer})
 		case theirs.Items[i].Held:
@@ -135,9 +143,7 @@ func (c *courier) sendParcel(rd *round) {
 	p, retrying := c.pack(rd), rd.retrying
 	rd.busy = true
 	c.node.Host.Background(func() {
-		for _, place := range p.places {
-			p.read = append(p.read, c.mail.Read(place))
-		}
+		p.read = c.mail.ReadAll(p.places)
 		if retrying {
 			p.audit()
 		}
@@ -172,22 +178,29 @@ func (c *courier) pack(rd *round) *packing {
 	p := &packing{signers: keyring.New(c.owner.cards, nil)}
 	for size := 0; len(rd.owed) > 0 && size < parcelBytes && len(p.letters) < wire.MaxBatch/2; rd.owed = rd.owed[1:] {
 		o := rd.owed[0]
-		e, waits := o.queue.Find(o.ref)
-		if !waits || o.queue.Mailbox().ForNobody() {
+		if !o.waits() || o.queue.Mailbox().ForNobody() {
 			continue
 		}
-		var before *wire.KeptAnswer
-		if _, follows := o.queue.Find(e.After); !follows && !e.After.IsZero() {
-			before = c.mail.AnswerTo(o.queue.Place(e.After)).Handed()
-		}
+		before := c.answerBefore(&o)
 		if before != nil {
 			p.signers.AddSigner(&before.Answer)
 		}
-		p.signers.Add(e.Sender())
+		p.signers.Add(o.Sender())
 		p.letters, p.places, p.befores = append(p.letters, o), append(p.places, o.place()), append(p.befores, before)
-		size += e.Size
+		size += o.Size
 	}
 	return p
+}
+
+// answerBefore is nil unless the letter's after has ceased to wait.
+func (c *courier) answerBefore(o *offered) *wire.KeptAnswer {
+	if o.follows || o.After.IsZero() {
+		return nil
+	}
+	if _, waits := o.queue.Find(o.After); waits {
+		return nil
+	}
+	return c.mail.AnswerTo(o.queue.Place(o.After)).Handed()
 }
 
 // audit checks the signatures of what a peer has refused. An owner takes letters and answers on their tags alone,

@@ -2,7 +2,7 @@
 // from this one (rule 9), and knows when this relay has caught up and when it is settled (rule 11).
 //
 // A courier makes rounds to one peer (courier.go, compare.go, parcels.go). The peer's side of a
-// round is in replies.go. Recipients' answers follow the rounds (answers.go). What has been
+// round is in replies.go and unpacking.go. Recipients' answers follow the rounds (answers.go). What has been
 // confirmed is in custody.go, and which of the cell's faults that has mended in mending.go.
 package replicate
 
@@ -40,6 +40,7 @@ type Replicator struct {
 	unlisted []span     // letters that are not yet among the cellmates' changes
 
 	outage outage
+	early  earlyChecks
 
 	phase       phase
 	handOffs    []bool          // by cell: this relay holds mail that now belongs there

@@ -3,10 +3,8 @@ package replicate
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/hashtree"
-	"tideline.example/driftwood/internal/relay/keyring"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 )
@@ -84,74 +82,4 @@ func (r *Replicator) answerHoldings(c *mesh.Contact, items []wire.LetterHolding)
 		return
 	}
 	r.answer(c, answer, &answer.Version)
-}
-
-// An unpacking is a parcel on its way through the checks.
-type unpacking struct {
-	*wire.Parcel
-	signers *keyring.Ring
-	refs    []wire.Ref
-
-	letterSigned, beforeSigned []bool
-}
-
-// TakeParcel checks a parcel off the loop, stores what is good, and says what the relay then holds.
-func (r *Replicator) TakeParcel(c *mesh.Contact, f *wire.Parcel) {
-	const itemSize = 512
-	size := 0
-	for i := range f.Letters {
-		size += len(f.Letters[i].Letter.Seal) + itemSize
-	}
-	r.mesh.Enqueue(c, size, func(done func()) {
-		if !c.MayHandIn() {
-			r.answerHoldings(c, nil)
-			done()
-			return
-		}
-		u := &unpacking{Parcel: f, signers: keyring.New(r.cards, f.Cards)}
-		letters, befores := r.needingChecks(u)
-		r.node.Host.Background(func() {
-			u.letterSigned, u.beforeSigned = u.signers.LettersSigned(letters), u.signers.AnswersSigned(befores)
-		}, func() {
-			u.signers.Learn()
-			items, allowed := make([]wire.LetterHolding, len(f.Letters)), mailbox.ForHandOffs(r.Leeway(c))
-			for i := range items {
-				items[i] = r.takeLetter(c, u, i, allowed)
-			}
-			r.answerHoldings(c, items)
-			done()
-		})
-	})
-}
-
-// needingChecks has nil for a letter that the relay would not store. The other cellmate may just have brought it.
-func (r *Replicator) needingChecks(u *unpacking) (letters []*wire.Letter, befores []*wire.Answer) {
-	letters, befores = make([]*wire.Letter, len(u.Letters)), make([]*wire.Answer, len(u.Letters))
-	for i := range u.Letters {
-		l, before := &u.Letters[i].Letter, u.Letters[i].Before
-		u.refs = append(u.refs, letter.RefOf(l))
-		if !r.node.Owns(l.To) || r.mail.Holds(mailbox.PlaceOf(&l.Route, u.refs[i])) {
-			continue
-		}
-		letters[i] = l
-		if before != nil && before.Answer.Ends(&l.Route, l.After) {
-			befores[i] = &before.Answer
-			u.signers.AddSigner(&before.Answer)
-		}
-	}
-	return letters, befores
-}
-
-func (r *Replicator) takeLetter(c *mesh.Contact, u *unpacking, i int, allowed mailbox.Allowance) wire.LetterHolding {
-	l, before := &u.Letters[i].Letter, u.Letters[i].Before
-	if !u.letterSigned[i] || !r.node.Owns(l.To) {
-		return r.mail.Holding(mailbox.PlaceOf(&l.Route, u.refs[i]))
-	}
-	if u.beforeSigned[i] {
-		came := mailbox.HandedBy(before, c.Link().Peer())
-		came.Date, came.Named = l.After.Date, true
-		r.mail.TakeAnswer(&before.Answer, came)
-	}
-	outcome := r.mail.Add(l, u.refs[i], u.signers.Card(l.From, l.FromKey), allowed)
-	return wire.LetterHolding{Held: outcome.Refused == wire.None && outcome.Answer == nil, Answer: outcome.Answer.Handed()}
 }

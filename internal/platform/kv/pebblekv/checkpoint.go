@@ -33,7 +33,7 @@ const (
 	// a multiple of leap, by which its checkpoint is known.
 	leap, mostLeaps = 1 << 20, 1 << 14
 
-	leastDense    = 512 << 10 // that is worth a table of its own
+	leastDense    = 128 << 10 // that is worth a table of its own
 	easySublevels = 16        // in Pebble's level 0, where a read may have to ask each one
 	rowsATurn     = 256
 	draftName     = "checkpoint" + tableFile
@@ -175,14 +175,18 @@ func (db *DB) removeDrafts() {
 	}
 }
 
-// splitDense sets apart the long stretches of rows whose keys start alike. A replacement is filled
+// splitDense sets apart the long stretches of rows whose keys start alike, or nearly so. A replacement is filled
 // in order of key, so such a table overlaps no other, and Pebble need never rewrite it.
 func splitDense(rows []kv.Write) (parts [][]kv.Write) {
-	start := func(i int) []byte { return rows[i].Key[:min(len(rows[i].Key), 2)] }
+	start := func(i int) uint16 {
+		var two [2]byte
+		copy(two[:], rows[i].Key)
+		return binary.BigEndian.Uint16(two[:])
+	}
 	cut, first, size := 0, 0, 0
 	for i := range rows {
 		size += len(rows[i].Value)
-		if i+1 < len(rows) && bytes.Equal(start(i), start(i+1)) {
+		if i+1 < len(rows) && rows[i].Key[0] == rows[i+1].Key[0] && start(i+1)-start(i) <= 1 {
 			continue
 		}
 		if size >= leastDense {
