@@ -40,6 +40,8 @@ and the kernel. Devices kept their stores in memory, links were shaped above TCP
 - **The typical text is within 1.1 to 1.4 times its limit** on every link but the thinnest. So is a first link. A faster relay cannot help those.
 - **The tail on quick links is the 15 s after 10,000 devices return.** On LTE the p99 goes from 0.3 s to 9 s and back. Both kinds of
   machine were then nearly full, so the cure is less work for each returning device. Real devices bring their own processors, so this run overstates that wait.
+- **Most of a returning device's own wait is before it connects:** 2.1 s at the median. These devices had heard no relay since they started, and nothing
+  tells a phone that its link is back, so they were dialling every few seconds. On an idle machine such a device on LTE needs 4.3 s for its mail, and one that lost a working link 40 s before needs 0.5 s.
 - **At 2 kbit/s the tail is the link's own queue.** The median text there takes 2.3 times its limit, and a roster up to 15 times.
 - **A relay spent 9 ms of CPU on a message,** where a cell's benchmark spends 0.5 ms. At the fleet's pace nothing shares a packet, a wake-up or a sync, and keep-alives,
   photos and the return are all in that figure.
@@ -60,3 +62,11 @@ The p99 wait was 126 s after a cell was added, and 92 s after one was retired. A
 
 So every wait of minutes is [the hold itself](mixed-window.md). The seconds were there before the move: 13,000 held devices
 search all 60 relays, and the devices' machines were down to 4% idle. This run cannot show what a move alone costs.
+
+## A move alone
+
+The same workload ran on one machine without the hold: 4,000 devices in three cells, so a quarter to a third of all mailboxes moved each time. Among texts
+on LTE and 3G whose recipient moved, the p99 of the first 5 s was **1.5 s** after a cell was added, and **0.6 s** after one was retired. Before and after, it was 0.44 s.
+That is one run, on a machine that had other work. A move needs no change.
+
+The run missed P3 once. A phone at 2 kbit/s had begun to fetch a photo of 130 kB, 15 s after its link had fallen from 30 kbit/s, and got no roster in the next 70 s.
