@@ -19,7 +19,7 @@ type (
 	// CampStatus says whether a device has Joined a camp, how many other Members it hears, and to how many it is
 	// Linked. Mail for it may wait because it AwaitsOwners, and mail from it because it AwaitsClocks.
 	CampStatus = report.Camp
-	// Whereabouts is the Place to which a queued message has gone without a link to a relay, and Since when.
+	// Whereabouts is the Place to which a queued message has gone, and Since when.
 	Whereabouts = report.Whereabouts
 )
 
@@ -28,7 +28,8 @@ const (
 	NotCarried    = report.NotCarried
 	WithNeighbour = report.WithNeighbour // its recipient's device has it, and cannot take it yet
 	WithCourier   = report.WithCourier
-	AtRelays      = report.AtRelays // by their replies to a pouch
+	AtRelays      = report.AtRelays      // by their replies to a pouch
+	WithTwoRelays = report.WithTwoRelays // it is saved once the device has made sure that no newer roster burns them
 )
 
 var (

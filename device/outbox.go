@@ -99,15 +99,25 @@ func ownCopy(body []byte) ([]byte, error) {
 // first, it returns the message as it stands, with ctx's error. A cancelled one gives ErrCancelled,
 // and an abandoned one ErrAbandoned.
 func (d *Device) Wait(ctx context.Context, pos uint64, state State) (Outgoing, error) {
+	return d.waitUntil(ctx, pos, state, func(o Outgoing) bool { return o.State >= state })
+}
+
+// WaitForTwoRelays is Wait for Saved, but it also returns a queued message whose place is WithTwoRelays. Beside a silent
+// relay or mirror, that can be a minute sooner.
+func (d *Device) WaitForTwoRelays(ctx context.Context, pos uint64) (Outgoing, error) {
+	return d.waitUntil(ctx, pos, Saved, func(o Outgoing) bool { return o.State >= Saved || o.Where.Place == WithTwoRelays })
+}
+
+func (d *Device) waitUntil(ctx context.Context, pos uint64, state State, enough func(Outgoing) bool) (Outgoing, error) {
 	var waiter listener
 	var reached Outgoing
 	waitErr := d.await(ctx, func(done func(error)) {
-		if o, ok := d.core.Outgoing(pos); !ok || o.State >= state {
+		if o, ok := d.core.Outgoing(pos); !ok || enough(o) {
 			done(nil)
 			return
 		}
 		waiter = func(e Event) {
-			if e.Outgoing.State >= state {
+			if enough(e.Outgoing) {
 				reached = e.Outgoing
 				done(nil)
 			}
@@ -127,7 +137,7 @@ func (d *Device) Wait(ctx context.Context, pos uint64, state State) (Outgoing, e
 	if ended := endedBy(o.State); ended != nil && state != o.State {
 		return o, ended
 	}
-	if err != nil || o.State >= state {
+	if err != nil || enough(o) {
 		return o, err
 	}
 	return o, waitErr

@@ -75,7 +75,7 @@ type Outgoing struct {
 	Erased     bool   // it was deleted or has expired, and is still on its way or was given up
 	Automatic  bool   // the device wrote it: a team's list, or a report to the recipient's program
 
-	Place      string // "recipient", "courier" or "relays" if it is queued, and has gone there without a link to a relay
+	Place      string // "recipient", "courier", "relays" or "two_relays" if it is queued, and has gone there
 	PlaceSince int64
 
 	TeamID   string    // of the team that it was posted to

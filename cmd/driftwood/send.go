@@ -130,7 +130,7 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 		if err != nil {
 			return err
 		}
-		err = send(localapi.OnStored(ctx, func() { stored.Store(true) }), client)
+		err = send(localapi.OnStored(ctx, func() { stored.Store(true) }, remarkOnTwoRelays), client)
 		mayBeStored = mayBeStored || !isRefusal(err)
 		return err
 	})
@@ -147,6 +147,10 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 		return cli.WithStatus(cli.Unknown, fmt.Errorf("%v\nThe message may be stored and go. Repeat the command with --id %q, which sends nothing twice", err, c.key))
 	}
 	return err
+}
+
+func remarkOnTwoRelays() {
+	cli.Remarkf("Two relays have it. It counts as saved once the device has made sure that neither is burned.")
 }
 
 // isRefusal reports whether the device has answered that a call stored nothing.

@@ -19,7 +19,7 @@ func TestAListSendWhoseRepeatFailsSaysThatItIsStored(t *testing.T) {
 	photo := file(t, []byte("a bridge"))
 	c := sendCommand{folder: folder{Dir: amina.dir}, ToFile: file(t, []byte("bilal\n")), Words: []string{"Two trucks"},
 		Attach: []string{photo}, Wait: "delivered", Timeout: time.Hour}
-	err := c.Run(localapi.OnStored(dt.Context(t), func() { dt.Check(os.Remove(photo)); kill() }))
+	err := c.Run(localapi.OnStored(dt.Context(t), func() { dt.Check(os.Remove(photo)); kill() }, nil))
 	contains(t, statusOf(err), "4 the message is stored")
 	expect(t, amina.run(0, "outbox", "--json").column("to"), "bilal")
 }
@@ -28,7 +28,7 @@ func TestAnInterruptedSendThatIsStoredExitsWith4(t *testing.T) {
 	amina, _ := besideADaemon(t)
 	ctx, interrupt := context.WithCancel(dt.Context(t))
 	c := sendCommand{folder: folder{Dir: amina.dir}, Words: []string{"bilal", "Two trucks"}, Wait: "delivered", Timeout: time.Hour}
-	contains(t, statusOf(c.Run(localapi.OnStored(ctx, interrupt))), "4 to bilal: the message is stored")
+	contains(t, statusOf(c.Run(localapi.OnStored(ctx, interrupt, nil))), "4 to bilal: the message is stored")
 }
 
 func TestAListThatIsCutShortStillReportsItsRefusals(t *testing.T) {

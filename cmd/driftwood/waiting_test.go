@@ -53,7 +53,7 @@ func TestASendWhoseRepeatFailsSaysWhatIsKnownOfItsMessage(t *testing.T) {
 				if !stored {
 					kill()
 				}
-				return client.Stream(localapi.OnStored(ctx, kill), http.MethodPost, "/v1/send?to=bilal&"+c.query(), []byte("Two trucks"), nil)
+				return client.Stream(localapi.OnStored(ctx, kill, nil), http.MethodPost, "/v1/send?to=bilal&"+c.query(), []byte("Two trucks"), nil)
 			})
 			contains(t, fmt.Sprint(cli.Run("test", "", &failing{err}, nil), " ", err), want)
 			if !stored {

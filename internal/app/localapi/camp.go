@@ -23,9 +23,9 @@ type CampCode struct {
 	Code string `json:"camp_code"`
 }
 
-// Whereabouts is where a queued message has gone without a link to a relay.
+// Whereabouts is where a queued message has gone.
 type Whereabouts struct {
-	Place string    `json:"place"` // recipient, courier or relays
+	Place string    `json:"place"` // recipient, courier, relays or two_relays
 	Since time.Time `json:"since"`
 	Words string    `json:"words"`
 }
@@ -35,7 +35,7 @@ func WhereaboutsOf(w device.Whereabouts) Whereabouts {
 	if w.Place == device.NotCarried {
 		return Whereabouts{}
 	}
-	places := [...]string{device.WithNeighbour: "recipient", device.WithCourier: "courier", device.AtRelays: "relays"}
+	places := [...]string{device.WithNeighbour: "recipient", device.WithCourier: "courier", device.AtRelays: "relays", device.WithTwoRelays: "two_relays"}
 	words := w.String()
 	if day := w.Since.Local().Format(time.DateOnly); day != time.Now().Format(time.DateOnly) {
 		words += " on " + day

@@ -114,9 +114,35 @@ func (c *call) sayListStored() {
 	}
 }
 
-// OnStored returns a context in which a send calls f, from any goroutine, before it waits.
-func OnStored(ctx context.Context, f func()) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error { f(); return nil }})
+// placeHeader comes with a second interim answer.
+const placeHeader = "Place"
+
+// sayHeld lets a caller know that two relays have its message, if that is not saved soon after.
+func (s *server) sayHeld(ctx context.Context, c *call, pos uint64) {
+	const soon = 250 * time.Millisecond
+	if o, err := s.device.WaitForTwoRelays(ctx, pos); err != nil || o.State != device.Queued {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, soon)
+	defer cancel()
+	if o, _ := s.device.Wait(ctx, pos, device.Saved); o.Where.Place == device.WithTwoRelays {
+		c.w.Header().Set(placeHeader, WhereaboutsOf(o.Where).Place)
+		c.w.WriteHeader(http.StatusProcessing)
+		c.w.Header().Del(placeHeader)
+	}
+}
+
+// OnStored returns a context in which a send calls stored, from any goroutine, before it waits. A send to one name may
+// later call held: two relays have the message, and it is not saved yet.
+func OnStored(ctx context.Context, stored, held func()) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+		if header.Get(placeHeader) != "" {
+			held()
+		} else {
+			stored()
+		}
+		return nil
+	}})
 }
 
 // deliver stores one message and waits for it. The deadline bounds only the waiting, so that
@@ -129,6 +155,9 @@ func (s *server) deliver(c *call, to string, body []byte, t terms) (Outgoing, er
 	c.sayStored()
 	ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
 	defer cancel()
+	if t.wait > device.Queued && c.Header.Get(sayStoredHeader) != "" {
+		s.sayHeld(ctx, c, o.Pos)
+	}
 	o, err = s.device.WaitFor(ctx, o, t.wait)
 	result := outgoing(o)
 	result.KeyChanged, _ = s.device.Contacts().KeyChanged(to) // a device that has stopped says so in err

@@ -22,12 +22,17 @@ const (
 	Retries    Class = iota // offers of letters that are not saved yet
 	Copies                  // of texts and look-ups (rule 17)
 	Background              // polls for acks, and look-ups that were denied before
+	// FirstCopies are among the Copies too, but wait only for each other. So the last copies of a burst's first texts
+	// leave room for the first copies of the rest.
+	FirstCopies
 	classes
 )
 
 var shares = [classes]pace.Share{
 	Retries: {OneIn: 2, Ceiling: wire.MaxRate, Burst: time.Second},
 	Copies:  pace.Copies,
+	// A long link's rate is often underrated by two thirds, and a person's burst of texts must still fit.
+	FirstCopies: {OneIn: pace.Copies.OneIn, Ceiling: pace.Copies.Ceiling, Burst: 5 * time.Second},
 	// The ceiling holds a link of 64 kbit/s to this share even if its rate is overestimated.
 	Background: {OneIn: 32, Ceiling: 250, Burst: 8 * time.Second},
 }
@@ -156,8 +161,11 @@ func (b *Budget) noteAnswer(took time.Duration) {
 
 // MayCopy reports whether a copy fits into time in which the link would be idle. Others is how many
 // bytes are in flight besides its original.
-func (b *Budget) MayCopy(others int) bool {
-	return b.TwoWays() && !b.Cramped() && b.Wait(Copies) == 0 && b.Backlog()+pace.Transfer(others, b.Rate()) <= b.RetryTimeout()
+func (b *Budget) MayCopy(others int) bool { return b.MayCopyAs(Copies, others) }
+
+// MayCopyAs is MayCopy for either class of copies.
+func (b *Budget) MayCopyAs(class Class, others int) bool {
+	return b.TwoWays() && !b.Cramped() && b.Wait(class) == 0 && b.Backlog()+pace.Transfer(others, b.Rate()) <= b.RetryTimeout()
 }
 
 // Spend charges a datagram to the uplink.

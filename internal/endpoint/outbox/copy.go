@@ -53,7 +53,8 @@ func (x *transmitter) sendCopies(q *copyQueue, rank int) {
 			return
 		}
 		if p, flights := x.wayForCopy(next); delay > 0 && p != nil {
-			if !x.mayRepeat(flights[len(flights)-1].Flight) {
+			// A first copy is part of the first try, which has had its room. If it waited for more, it would be a round trip late.
+			if (rank > 1 || x.links.Behind()) && !x.mayRepeat(flights[len(flights)-1].Flight) {
 				return
 			}
 			x.copyThrough(p, flights)
@@ -69,7 +70,7 @@ func (x *transmitter) wayForCopy(c pendingCopy) (*links.Path, []flight) {
 	}
 	s := c.stream
 	at, flying := s.flightOf(c.pos)
-	if !flying || s.flights[at].At != c.sentAt || !x.links.Budget().MayCopy(x.window.Flying()-s.flights[at].Size) || !x.mayUpload() {
+	if !flying || s.flights[at].At != c.sentAt || !x.links.Budget().MayCopyAs(s.flights[at].copyClass(), x.window.Flying()-s.flights[at].Size) || !x.mayUpload() {
 		return nil, nil
 	}
 	if f := &s.flights[at]; len(f.copies) > 0 && !x.links.Budget().Affords(budget.Copies, links.Cost(f.copy)+budget.PacketOverhead) {
@@ -89,9 +90,21 @@ func (x *transmitter) copyThrough(p *links.Path, flights []flight) {
 		missing = append(missing, &flights[i])
 	}
 	for _, f := range slices.Backward(missing) {
+		cost := x.repeat(p, f.copy) + budget.PacketOverhead
+		x.links.Budget().Charge(budget.Copies, cost)
+		if f.copyClass() == budget.FirstCopies {
+			x.links.Budget().Charge(budget.FirstCopies, cost)
+		}
 		f.copies, f.copiedAt = append(f.copies, p), x.env.Now()
-		x.links.Budget().Charge(budget.Copies, x.repeat(p, f.copy)+budget.PacketOverhead)
 	}
+}
+
+// copyClass is that of the flight's next copy.
+func (f *flight) copyClass() budget.Class {
+	if len(f.copies) == 0 {
+		return budget.FirstCopies
+	}
+	return budget.Copies
 }
 
 // followCopies makes the copies of the stream's flights their originals, if each has one on a path

@@ -27,7 +27,7 @@ func (o *Outbox) describe(m *message) report.Outgoing {
 		sent.Reason, sent.OldReason = s.lastReason, s.lastReason != s.reason && s.lastReason != ""
 	}
 	if m.shown == report.Queued {
-		sent.Where = m.where
+		sent.Where = m.whereabouts()
 	}
 	sent.NoDevice, sent.Expires = s.standing == denied, o.parts.Expiry.OnWall(sent.Expires)
 	if m.row.Erased && m.stage < acknowledged {

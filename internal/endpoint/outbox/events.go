@@ -131,6 +131,7 @@ func (o *Outbox) FollowRoster(old *roster.Roster) {
 		for _, seat := range changedSeats(old, o.env.Roster(), s.to) {
 			o.retractUntold(s)
 			s.dropReceipt(seat)
+			o.unshowHeld(s)
 			s.wait.polls, s.wait.since, s.wait.latest.at = 0, now, now
 		}
 		o.doubtDates(s)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -41,6 +42,8 @@ type message struct {
 	relays []string     // whose receipts counted
 	// receipts are those for its present letter.
 	receipts receipts
+	// heldSince is when it lacked only the search for a newer roster, in this run; see held.go.
+	heldSince time.Time
 	// newFor is the key whose card the device had, with the time, when the message was written in this run.
 	// A first letter to that key cannot be a repeat.
 	newFor wire.KeyID

@@ -70,6 +70,9 @@ func (o *Outbox) waitedOut(m *message) bool {
 	if m.searchWait != before && o.env.Store.Take(rowBytes) {
 		m.save(o.env.Store)
 	}
+	if !over {
+		o.showHeld(m)
+	}
 	return over
 }
 

@@ -18,7 +18,7 @@ type Camp struct {
 	AwaitsClocks bool
 }
 
-// A Place is where a queued message has gone without a link to a relay. None of them makes it saved.
+// A Place is where a queued message has gone. None of them makes it saved.
 type Place uint8
 
 const (
@@ -26,6 +26,9 @@ const (
 	WithNeighbour       // its recipient's device has it, and cannot take it yet
 	WithCourier
 	AtRelays // by their replies to a pouch
+	// WithTwoRelays says that two of its recipient's relays have given receipts. It is saved once the device has made sure
+	// that no newer roster burns them.
+	WithTwoRelays
 )
 
 // Whereabouts says where a queued message is, and since when by this device's clock.
@@ -39,6 +42,7 @@ func (w Whereabouts) String() string {
 	if w.Place == NotCarried {
 		return ""
 	}
-	words := [...]string{WithNeighbour: "waiting at its recipient's device since ", WithCourier: "with a courier since ", AtRelays: "relays had it at "}
+	words := [...]string{WithNeighbour: "waiting at its recipient's device since ", WithCourier: "with a courier since ", AtRelays: "relays had it at ",
+		WithTwoRelays: "two relays have had it since "}
 	return words[w.Place] + w.Since.Local().Format("15:04")
 }

@@ -16,7 +16,7 @@ import { host } from "./host.js";
  *   topic?: string, team?: string, started: string}} RollCallMark
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string, erased?: boolean,
- *   where?: {place: "recipient" | "courier" | "relays", since: string}}} Outgoing
+ *   where?: {place: "recipient" | "courier" | "relays" | "two_relays", since: string}}} Outgoing
  * @typedef {{id: string, recipients: number} & Record<State, number>} Post
  * @typedef {{order: number, conversation: string, display_name?: string, desk_name?: string, excerpt?: string, incoming?: Incoming,
  *   outgoing?: Outgoing, post?: Post, rollcall?: RollCallMark,
