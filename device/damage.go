@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -23,6 +24,11 @@ func (d *Device) passOnDamage() {
 	}
 }
 
+func (d *Device) loss() index.Loss {
+	found := d.files.Damage()
+	return index.Loss{At: found.At, Keys: found.Lost, Full: len(found.Lost) == sqlitekv.MostReported}
+}
+
 // damage describes the store's report, and ends one that is old.
 func (d *Device) damage() Damage {
 	found := d.files.Damage()
@@ -34,6 +40,9 @@ func (d *Device) damage() Damage {
 		return Damage{At: found.At, Inbox: lostPositions(found), Other: other || found.Unnamed}
 	}
 	if d.sweepFiles(d.isGone) == nil {
+		if d.loss().Full && slices.ContainsFunc(found.Lost, func(key []byte) bool { return !d.files.HasRow(key) }) {
+			d.turn(func() { d.core.Index().ForgetGone(d.isGone) })
+		}
 		d.files.ForgetDamage()
 	}
 	if away := lostPositions(d.files.Damage()); len(away) > 0 {

@@ -159,6 +159,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 		d.core, d.notify = core, s.Notify
 		if d.files != nil {
 			core.Attachments().Shelf().HasRow = d.files.HasRow
+			core.Index().Loss = d.loss
 			d.passOnDamage() // before an upload can take a file that is back for one that is lost
 		}
 		d.dispatch(Event{Kind: RosterChanged})

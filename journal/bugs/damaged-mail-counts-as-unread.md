@@ -1,13 +1,14 @@
-# A message that damage has taken still counts as unread
+# A message that damage had taken still counted as unread
 
-Open.
+**Who found it.** The load's checker, with `FAULTS=all`: seed 950124 and [six more](../changed-scripts.md#a-review-of-those-rules).
 
-**Who found it.** The load's checker, with `FAULTS=all`: seed 950124 and [six more](../changed-scripts.md#a-review-of-those-rules). Such runs fail until it is fixed.
+**How it showed.** A conversation's unread count was too high, by no more than the messages that the device named as lost.
 
-**How it shows.** A conversation's unread count is too high, by no more than the messages that the device names as lost. Reading the conversation clears it.
+**Cause.** `endpoint/index` keeps the count in the conversation's row, and lowered it only when a message was removed or read. Damage does neither.
 
-**Cause.** `endpoint/index` keeps the count in the conversation's row, and lowers it only when a message is removed or read. Damage does neither.
+**Fix.** While the store has a report of damage, the count leaves out each unread message that the report may cover and that cannot be read now (`index/lost.go`). So one whose file was only away counts again when it is back.
+A conversation's unread messages are gone through once for each report. When a report that was too full to name every loss ends, the index forgets all rows that are gone.
 
-**Not tried.** Counting again for the positions that damage has taken. A message that was only away for a time must then count again when it comes back.
+**Not chosen.** Lowering the stored count at once would need a second mark for raising it again. Counting afresh at each reading would read every unread message of a script's inbox, which nobody marks as read.
 
-**Test.** `TestKnownAMessageThatDamageHasTakenIsNotCountedAsUnread` in `device`.
+**Tests.** `TestAMessageThatDamageHasTakenIsNotCountedAsUnread`, `TestAMessageCountsAsUnreadOnlyWhileItsFileIsThere`. No test has a full report.

@@ -2,7 +2,6 @@ package index
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -166,13 +165,14 @@ func (x *Index) List(before uint64, limit int) (ids []string) {
 // Conversation fills in what the index knows. One that does not exist is empty.
 func (x *Index) Conversation(id string) report.Conversation {
 	s, _ := x.summary(id)
-	c := report.Conversation{ID: id, Order: s.rank, Unread: int(s.unread), Read: s.read, Unsent: x.countUnsent(id)}
+	c := report.Conversation{ID: id, Order: s.rank, Read: s.read, Unsent: x.countUnsent(id)}
 	record.Get(x.store, draftKey(id), (*draft)(&c.Draft))
 	timer := x.Timer(id)
 	c.Timer, c.SharedTimer, c.TimerBy = timer.ForSending(), timer.Life, timer.By
 	if last := x.Messages(id, 0, 1); len(last) > 0 {
 		c.Last = last[0]
 	}
+	c.Unread = max(int(s.unread)-x.countLostUnread(id, s), 0) // last, since a read may be what finds the damage
 	return c
 }
 
@@ -252,43 +252,6 @@ func (x *Index) Tidy(id string) {
 	x.store.Delete(draftKey(id))
 	if _, found := x.summary(id); found {
 		x.Lower(id)
-	}
-}
-
-// ForgetLost erases what a conversation still has of received messages that damage has cost.
-func (x *Index) ForgetLost(id string) {
-	var lost []entry
-	for order, p := range x.timeline(id, 0) {
-		if p.table == rows.InboxTable && x.store.Get(rows.PositionKey(p.table, p.pos)) == nil {
-			lost = append(lost, entry{table: p.table, pos: p.pos, order: order, conversation: id})
-		}
-	}
-	x.forget(lost)
-}
-
-// ForgetReceived is Remove for messages that could not be read when they were erased. The positions must be in order.
-func (x *Index) ForgetReceived(positions []uint64) {
-	erased := rows.Erased(x.store, rows.InboxTable)
-	if positions = slices.DeleteFunc(slices.Clone(positions), erased.Has); len(positions) == 0 {
-		return
-	}
-	var lost []entry
-	for key, p := range record.Values[place](x.store, []byte{rows.TimelineTable}, nil) {
-		if _, named := slices.BinarySearch(positions, p.pos); named && p.table == rows.InboxTable {
-			lost = append(lost, entry{table: p.table, pos: p.pos, order: ^record.Number(key), conversation: string(key[1 : len(key)-9])})
-		}
-	}
-	x.forget(lost)
-	for _, pos := range positions {
-		erased.Add(pos)
-	}
-}
-
-func (x *Index) forget(lost []entry) {
-	for _, e := range lost {
-		x.store.Delete(timelineKey(e.conversation, e.order))
-		x.noteRemoval(&e)
-		x.tell(e.conversation, e.order)
 	}
 }
 

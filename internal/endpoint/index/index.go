@@ -1,6 +1,6 @@
 // Package index keeps the rows by which mail is found without reading all of it: conversations with
 // their read marks and drafts (conversations.go), the order of their messages (timeline.go), and the
-// outbox by recipient and by post (outbox.go). It also searches (search.go).
+// outbox by recipient and by post (outbox.go). It also searches (search.go), and allows for damage (lost.go).
 //
 // Each row is written and erased in the same transaction as the message that it describes. All but
 // read marks and drafts can be built again from the inbox and the outbox (build.go).
@@ -33,6 +33,9 @@ type Hooks struct {
 
 // An Index is told of every message that enters or leaves the inbox or the outbox.
 type Index struct {
+	// Loss is set if the store reports damage.
+	Loss func() Loss
+
 	env    *env.Env
 	store  host.Store
 	counts *rows.Counts
@@ -40,6 +43,7 @@ type Index struct {
 
 	untold   map[string][]uint64 // conversations that have changed, with the orders that each has lost
 	settling []uint64            // the positions of messages whose delivery is not on disk
+	lost     lostUnread
 }
 
 // New opens the index. Build must be called before anything else.
