@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -184,22 +184,52 @@ func TestAFoundersNewPhoneThatGivesTheIDHearsOfRemovalsFirst(t *testing.T) {
 }
 
 // The end of the team did not name c, who was out by then. So only her own phone has her removal.
-func TestKnownAFoundersNewPhoneKeepsSomeoneWhoWasAwayWhenItSetAnEndedTeam(t *testing.T) {
-	known.Bug(t, "A founder's new phone can lose someone whom it has listed", "the command has succeeded, and she is out")
-	w := startCrew(t)
-	w.save(w.manager, team.Update{Remove: just(w.c)})
-	w.save(w.manager, only())
-	w.expectOut(w.c, w.a, w.b)
-	w.manager.Destroy()
-	w.manager = w.replace(w.manager)
-	w.c.Kill()
-	w.Run(sim.Soon)
-	if err := w.setAsAUser(w.manager, w.id, w.a, w.b, w.c); !errors.Is(err, report.ErrTeamChanged) {
-		t.Fatalf("setting it gave %v", err)
-	}
-	w.Must(w.setAsAUser(w.manager, w.id, w.a, w.b, w.c))
-	w.c.Start()
-	if w.Run(spread); !w.lists(w.manager, w.c) && w.team(w.manager).Doubts == nil {
-		t.Error("the command has succeeded, and she is out")
+func TestAFoundersNewPhoneAsksAboutSomeoneWhomItListedAndAnOlderRemovalTakesOut(t *testing.T) {
+	for name, stays := range map[string]bool{"she confirms": true, "she declines": false} {
+		for _, everyoneIsAway := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", ", everyoneIsAway), func(t *testing.T) {
+				w := startCrew(t)
+				away := []*sim.Device{w.c}
+				if w.save(w.manager, team.Update{Remove: just(w.c)}); everyoneIsAway {
+					away = append(away, w.a, w.b)
+				} else {
+					w.save(w.manager, only())
+				}
+				w.expectOut(w.c, w.a, w.b)
+				w.manager.Destroy()
+				w.manager = w.replace(w.manager)
+				for _, d := range away {
+					d.Kill()
+				}
+				w.Run(sim.Soon)
+				if err := w.setAsAUser(w.manager, w.id, w.a, w.b, w.c); !everyoneIsAway && !errors.Is(err, report.ErrTeamChanged) {
+					t.Fatalf("setting it gave %v", err)
+				}
+				w.Must(w.setAsAUser(w.manager, w.id, w.a, w.b, w.c))
+				for _, d := range away {
+					d.Start()
+				}
+				w.Run(spread)
+				w.manager.Kill()
+				w.manager.Start()
+				w.Run(spread)
+				doubts := w.team(w.manager).Doubts
+				if len(doubts) != 1 || !slices.Equal(doubts[0].Update.Added(), just(w.c)) {
+					t.Fatalf("the command has succeeded, and she has %+v", w.team(w.manager))
+				}
+				w.settleDoubt(w.manager, doubts[0], stays)
+				w.Run(spread)
+				if left := w.team(w.manager).Doubts; left != nil {
+					t.Errorf("she is still asked about %+v", left)
+				}
+				w.post(w.manager, "Leave the valley")
+				if w.awaitPost("Leave the valley", w.a, w.b); stays {
+					w.awaitPost("Leave the valley", w.c)
+					w.awaitList(w.manager, w.a, w.b, w.c)
+				} else {
+					w.neverPosted("Leave the valley", w.c)
+				}
+			})
+		}
 	}
 }

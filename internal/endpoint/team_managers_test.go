@@ -368,7 +368,7 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 	for range len(r.team(d).Doubts) {
 		if doubts := r.team(d).Doubts; doubts != nil {
 			// A manager is asked about what a cut has dropped. She lets nobody back in who was ever removed.
-			if r.hastens && doubts[0].ID == r.team(d).Version+1 {
+			if (r.hastens || r.isAboutAFormerPhonesTime(d, doubts[0])) && doubts[0].ID == r.team(d).Version+1 {
 				if !r.isWarrantedByACut(doubts[0]) {
 					r.t.Fatalf("%s has %+v, and asks its user what the cut does not hide", d, r.team(d))
 				}
@@ -385,6 +385,13 @@ func (r *teamRun) answerDoubts(d *sim.Device) {
 			r.On(d, func() { d.Endpoint.Teams().Settle(r.id, doubts[0].ID, !isForged(doubts[0])) })
 		}
 	}
+}
+
+// isAboutAFormerPhonesTime reports whether the founder's new phone asks about rights that it had given, each of which has been taken away.
+func (r *teamRun) isAboutAFormerPhonesTime(d *sim.Device, doubt report.Doubt) bool {
+	list := r.list(d)
+	return d.Identity.Name == list.Founder && d.Card.Serial > 1 && doubt.From == list.Founder && doubt.Remove == nil && doubt.Demote == nil &&
+		!slices.ContainsFunc(doubt.Added(), list.Has) && !slices.ContainsFunc(doubt.Appoint, list.Manages)
 }
 
 // isWarrantedByACut reports whether a doubt removes nobody, or its signer has ever lost her place or her phone.

@@ -11,7 +11,7 @@ Found by a stress test of 4.0.0.
 **Why nothing is done in part.** Doing the rest would get a leaver out one command sooner. But every interface would need a result that is both a change and an error, and a script could not tell what state it had left.
 A refusal needs no new code in any of them, and removes the fitting.
 
-**What is left.** A removal that the device has not heard of still wins afterwards, as between any two managers. For a new phone, that is [an open bug](a-new-phone-loses-someone-whom-it-listed.md).
+**What is left.** A removal that the device has not heard of still wins afterwards, as between any two managers. A founder's new phone [then asks its user](a-new-phone-loses-someone-whom-it-listed.md).
 
 **It refused too much at first.** A running device judges a removal about 300 ms after acknowledging it, and `team list` waits for that. A command in that moment took the removal for unseen.
 It now goes by what `team list` would show, unless the device was started for that command (`TestARemovalThatWasDeliveredBeforeAnUpdateCountsAsSeen`).

@@ -57,7 +57,7 @@ func (l *List) Refusing(missed []Miss) Update {
 
 // Missed is for a phone that has gone from an earlier list to this one.
 func (l *List) Missed(earlier *List, phone *card.Card) []Miss {
-	return append(l.dropped(earlier, phone), l.crossed(earlier, phone)...)
+	return slices.Concat(l.dropped(earlier, phone), l.crossed(earlier, phone), l.overruled(earlier, phone))
 }
 
 // dropped returns what a new cut has taken from an earlier list, unseen.
