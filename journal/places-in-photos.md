@@ -23,4 +23,4 @@ No orientation changed. Two mistakes showed:
 - `imagemeta` names the fields of the Interoperability directory as if they were of GPS, so Canon's and Sony's raw files were refused.
 - A JPEG XL file whose boxes had become free space passed for a video in `ffmpeg`. Those boxes are now left out.
 
-No real file of Olympus, Panasonic or Fujifilm was tried, nor a phone's video. A place name in a raw file's maker's note stays, as does anything in a GIF, a JPEG 2000, a PDF or an archive. [A second look](second-look-at-erasing.md) added three formats.
+No real file of Olympus, Panasonic or Fujifilm was tried, nor a phone's video. A place name in a raw file's maker's note stays, as does anything in a PDF or an archive. [A second look](second-look-at-erasing.md) added three formats, and [three more](bugs/three-formats-kept-their-place.md) came later.

@@ -45,6 +45,12 @@ func formatOf(file []byte) (f format, known bool) {
 		return format{imagemeta.WebP, stripWebP}, true
 	case has(0, "\x00\x00\x00\x0cJXL "):
 		return format{imagemeta.JXL, stripJXL}, true
+	case has(0, "\x00\x00\x00\x0cjP  "):
+		return format{strip: stripJPEG2000}, true
+	case has(0, "GIF87a", "GIF89a"):
+		return format{strip: stripGIF}, true
+	case has(0, "8BPS\x00\x01", "8BPS\x00\x02"):
+		return format{strip: stripPhotoshop}, true
 	case has(0, "\x00\x00") && has(4, "ftyp", "wide", "free", "skip"), has(4, "moov", "mdat") && file[0] < '\t': // older videos have no ftyp
 		return format{imagemeta.HEIF, stripBoxes}, true
 	case has(0, "\x1a\x45\xdf\xa3"):
@@ -98,7 +104,7 @@ func HasPlace(file []byte) bool {
 
 // placeFields are how videos and XMP name a place, and how a latitude's entry starts in each kind of TIFF.
 var placeFields = []string{
-	"\xa9xyz", "loci\x00\x00\x00\x00", "quicktime.location", "mdtalocation", "LOCATION", "GPSLatitude",
+	"\xa9xyz", "loci\x00\x00\x00\x00", "quicktime.location", "mdtalocation", "LOCATION", "GPSLatitude", "photoshop:City", "Iptc4xmpCore:Location",
 	"\x02\x00\x05\x00\x03\x00\x00\x00", "\x00\x02\x00\x05\x00\x00\x00\x03", "\x00\x02\x00\x05\x00\x00\x00\x00\x00\x00\x00\x03",
 }
 

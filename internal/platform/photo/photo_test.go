@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"image"
+	"image/gif"
 	"image/png"
 	"reflect"
 	"slices"
@@ -77,12 +78,35 @@ func matroska(trackType string) string {
 		element("\x12\x54\xc3\x67", tag) + "\x1f\x43\xb6\x75\xff" + element("\xa3", pixels) + element("\x12\x54\xc3\x67", tag)
 }
 
+func placedGIF() string {
+	var plain strings.Builder
+	gif.Encode(&plain, pt.Picture(), nil)
+	ramp := []byte{1} // it leads a reader that takes the XMP for blocks to the end
+	for i := range 256 {
+		ramp = append(ramp, byte(255-i))
+	}
+	comment := "\x21\xfe" + string([]byte{byte(len(pt.Town))}) + pt.Town + "\x00"
+	return strings.TrimSuffix(plain.String(), ";") + comment + "\x21\xff\x0bXMP DataXMP" + pt.XMP + string(ramp) + "\x00;"
+}
+
+// placedPhotoshop also has a photo in a layer.
+func placedPhotoshop() string {
+	resource := func(id int, body string) string {
+		return "8BIM" + big(id)[2:] + "\x00\x00" + big(len(body)) + body + "\x00"[:len(body)%2]
+	}
+	resources, layers := resource(1005, "its density")+resource(1028, pt.Town)+resource(1058, pt.Exif)+resource(1060, pt.XMP), "Exif\x00\x00"+pt.Exif
+	return "8BPS\x00\x01" + strings.Repeat("\x00", 20) + big(0) + big(len(resources)) + resources + big(len(layers)) + layers + pixels
+}
+
 var placed = map[string]string{
 	"JPEG":                    string(pt.JPEG()),
 	"PNG":                     placedPNG(),
 	"WebP":                    placedWebP(),
 	"HEIC":                    placedHEIC(),
 	"JPEG XL":                 box("JXL ", "\r\n\x87\n") + box("ftyp", "jxl ") + box("Exif", big(0), pt.Exif) + box("jxlc", pixels),
+	"JPEG 2000":               box("jP  ", "\r\n\x87\n") + box("ftyp", "jp2 ") + box("uuid", "JpgTiffExif->JP2", pt.Exif) + box("xml ", pt.XMP) + box("jp2c", pixels),
+	"GIF":                     placedGIF(),
+	"Photoshop":               placedPhotoshop(),
 	"a video":                 video("vide", "avc1"),
 	"an old QuickTime video":  strings.Replace(video("vide", "avc1"), "ftyp", "wide", 1),
 	"WebM":                    matroska("\x01"),
