@@ -8,6 +8,6 @@
 
 **Fix.** The inbox tells roll calls when a message is older than mail that has been shown, if phones' clocks are right (`SeemsLate`). They treat it as they did in 4.0.0: her row keeps a doubt, and she is asked again. The inbox's marks do not change.
 
-**Not chosen.** To doubt every answer of unknown order would also catch a backup whose clock was fast. But it would doubt the first "safe" of every new or restored phone in a camp. So, as in 4.0.0, such a backup's "safe" counts unless a call for help has reached the caller.
+**Not chosen.** To doubt every answer of unknown order would also catch a backup whose clock was fast. But it would doubt the first "safe" of every new or restored phone in a camp. [A narrower rule](a-fast-clock-made-a-backups-safe-count.md) has since caught it.
 
 **Test.** `TestABackupsSafeThatSeemsOlderThanHerOtherMailMakesNobodySafe`, which passes on 4.0.0 too.

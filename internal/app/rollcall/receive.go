@@ -58,7 +58,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	}
 }
 
-// mayBeStale heeds a phone's clock, unlike the inbox's mark. A needless doubt costs one more question, and a stale "safe" may cost a life.
+// mayBeStale needs no proof, unlike the inbox's mark. A needless doubt costs one more question, and a stale "safe" may cost a life.
 func mayBeStale(m *rows.Message) bool { return m.Late || m.SeemsLate }
 
 // mostOfOne bounds the calls that one name can make this device hold in memory, and watch.

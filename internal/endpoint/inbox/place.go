@@ -150,7 +150,7 @@ func (in *Inbox) mark(h *held, from *correspondent) {
 	l, m, at := h.letter, &h.message, in.placeOf(h, from)
 	m.Late = m.Late || at == late
 	m.OrderUnknown = !m.Late && at == unproved
-	m.SeemsLate = m.OrderUnknown && from.isBelow(from.highest, l, in.now()) && h.goesByDate(from.highest)
+	m.SeemsLate = m.OrderUnknown && in.mayPrecedeShown(h, from)
 	if names(l, from.last) && l.After.ID == from.last {
 		from.runSum = letter.ExtendRun(cmp.Or(from.runSum, from.last), l.ID)
 	} else {
@@ -160,6 +160,12 @@ func (in *Inbox) mark(h *held, from *correspondent) {
 	if at != late {
 		in.moveTip(h, from, at)
 	}
+}
+
+// mayPrecedeShown is for a letter of unknown order. One that only its phone's clock has timed may have waited in a backup, whatever that clock says.
+func (in *Inbox) mayPrecedeShown(h *held, from *correspondent) bool {
+	_, timing := letter.Writing(h.letter)
+	return (timing == letter.Untimed && !in.followsAllShown(h, from)) || (from.isBelow(from.highest, h.letter, in.now()) && h.goesByDate(from.highest))
 }
 
 // moveTip remembers no time above now, or a thief's could make all true mail late. But a sender adds some seconds after a break.

@@ -111,7 +111,7 @@ type Message struct {
 	Unparsed     bool // Body is a whole label that did not parse
 	Late         bool
 	OrderUnknown bool
-	SeemsLate    bool // it is older than mail that has been shown, if phones' own clocks are right; not stored
+	SeemsLate    bool // it may have waited in a backup while mail that has been shown was written; not stored
 	MayRepeat    bool
 	KeyChanged   bool
 	Nearby       bool // it came straight from its sender, whose card was last confirmed at ConfirmedMs
