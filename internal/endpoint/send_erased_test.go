@@ -239,6 +239,44 @@ func TestABackupThatGivesUpAnErasedTextAgainLeavesNoSecondGap(t *testing.T) {
 	}
 }
 
+// The lost phone's letter of it stays at the relays, and no later one speaks for it.
+func TestAnErasedTextThatWasTheLastForALostPhoneLeavesOneGap(t *testing.T) {
+	w := startCrew(t)
+	w.a.Kill()
+	erased := w.write(w.outsider, w.a, mill, report.Terms{})
+	w.awaitState(w.outsider, erased.Pos, report.Saved)
+	w.Must(w.deleteSent(w.outsider, erased.Pos))
+	next := w.replace(w.a)
+	w.write(w.outsider, next, "After", report.Terms{})
+	after := w.awaitPost("After", next)
+	w.Run(5 * minute)
+	if gaps := next.Gaps(); len(gaps) != 1 || gaps[0].After >= after.Pos {
+		t.Errorf("the gaps are %+v, and the next text is %d", gaps, after.Pos)
+	}
+}
+
+func TestAnErasedTextThatAwaitsWordOfACancelCanBeGivenUp(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	from, cut := w.outsider, w.Confine(w.outsider)
+	held := w.write(from, w.a, mill, report.Terms{})
+	backup := sim.BackUpAndRestart(from)
+	muteReplies(from.Home()...)
+	from.Restore(backup)
+	cut.Heal()
+	w.Run(2 * minute)
+	if err := w.deleteSent(from, held.Pos); err != nil && !errors.Is(err, report.ErrHidden) {
+		t.Fatal(err)
+	}
+	w.write(from, w.a, "Later", report.Terms{})
+	w.On(from, func() { from.Endpoint.GiveUp(held.Pos, func(_ report.Outgoing, err error) { w.Must(err) }) })
+	w.awaitPost("Later", w.a)
+	w.awaitState(from, held.Pos, report.Abandoned)
+	if _, count := received(w.a, mill); count > 0 || hasOnDisk(from, mill) || from.Status().Undelivered > 1 {
+		t.Errorf("it has come %d times, and its sender has %+v", count, from.Status())
+	}
+}
+
 // Release 4.0.0 keeps the notice as a message that it cannot read.
 func TestANoticeThatWasKeptUnreadLeavesItsGapInItsOwnPlace(t *testing.T) {
 	w := startCrew(t)

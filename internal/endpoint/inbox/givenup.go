@@ -31,7 +31,7 @@ func (in *Inbox) readNotice(h *held) {
 	if id, _ := h.message.Fields.Get(label.GivenUp); len(id) == len(wire.ID{}) {
 		if key := noticeKey(h, wire.ID(id)); in.env.Store.Get(key) == nil {
 			in.env.Store.Put(key, []byte{noticeOpen})
-			in.markGivenUp(h, wire.ID(id))
+			in.markGivenUp(h, wire.ID(id), h.ref.ID)
 			in.files.StopAwaiting(h.from.Key, wire.ID(id))
 		}
 	}
@@ -46,11 +46,19 @@ func (in *Inbox) followNotice(h *held) {
 
 // markGivenUp tells the owners of a replacement, which would otherwise list the text as mail that its predecessor never took.
 // They may list it as soon as they have the letter's answer, so the mark leaves ahead of that.
-func (in *Inbox) markGivenUp(h *held, text wire.ID) {
+func (in *Inbox) markGivenUp(h *held, text, toldBy wire.ID) {
 	if in.stranded.needed() {
-		mark := subject{kind: wire.Acked, from: h.letter.From, ref: wire.Ref{ID: letter.GivenUpMark(h.letter.FromKey, text)}, sum: h.ref.ID}
+		mark := subject{kind: wire.Acked, from: h.letter.From, ref: wire.Ref{ID: letter.GivenUpMark(h.letter.FromKey, text)}, sum: toldBy}
 		in.unreported.add(mark, 0)
 		in.answers.give(mark, 0, h.carriers())
+	}
+}
+
+// markErased follows the notice of an erased text, whose gap has just been reported. The owners would list that text's old letter for a second one.
+// They need not find the notice in the old queue: a thief's false notice leaves a gap too, and so hides none.
+func (in *Inbox) markErased(notice *held) {
+	if erased, isNotice := notice.message.Fields.ErasedID(); isNotice && readable(&notice.message) && !in.ledger.knows(notice.letter.From, erased) {
+		in.markGivenUp(notice, erased, erased)
 	}
 }
 
@@ -78,7 +86,7 @@ func (in *Inbox) refuseIfGivenUp(q *queue, h *held) bool {
 			in.env.Store.Put(noticeKey(h, h.ref.ID), []byte{noticeUsed})
 		}
 		in.pass(q, h)
-		in.markGivenUp(h, h.ref.ID)
+		in.markGivenUp(h, h.ref.ID, h.ref.ID)
 	}
 	body, _ := h.message.Fields.LargeBody()
 	in.files.BodyPassed(body.Blob, h.ref.ID)

@@ -226,6 +226,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		in.ledger.putCorrespondent(q.name, from)
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m, h.from)
+		in.markErased(h)
 	} else {
 		in.noteUnshown(h)
 	}

@@ -42,7 +42,7 @@ func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
 		o.endAsAbandoned(m)
 		o.reportGivenUp(m)
 		o.parts.GaveUp(m.row.Peer)
-	} else if m != nil && m.mayBeCancelled && m.stream.has(m) && m.stage <= sealed && !m.row.Erased { // the lost store may have sent it
+	} else if m != nil && m.mayBeCancelled && m.stream.has(m) && m.stage <= sealed { // the lost store may have sent it
 		o.endAsAbandoned(m)
 		o.transmitter.proceed(m.stream)
 	}
