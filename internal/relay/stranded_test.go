@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster/rostertest"
@@ -256,4 +257,18 @@ func TestANewPhoneAsksEverLessOftenIfBurnedRelaysNeverReturn(t *testing.T) {
 	if rounds := *questions / len(next.Home()); rounds > 12 {
 		t.Errorf("it asked its owners %d times", rounds)
 	}
+}
+
+// Mail from a restored sender has the phone look again, which moves its later looks within the half minute for which owners wait.
+func TestStrandedMailIsReportedSoonAfterItsSenderHasHadItsTime(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	other := sim.Bystander(n, from, to)
+	n.ByCommand = true
+	other.Restore(sim.BackUpAndRestart(other))
+	to.Kill()
+	sim.SaveAndVanish(n, from, to, 3)
+	next := to.Replace()
+	n.PublishCards(next.Card)
+	other.Send(next, 100)
+	n.Await("a gap to be reported", timers.SenderAway+12*time.Second, func() bool { return len(next.Gaps()) > 0 })
 }

@@ -153,7 +153,7 @@ func (s *survey) next() {
 		s.again.NoLater(in.env.Host, in.env.Now()+timers.StrandedLook, s.lookAgain)
 	}
 	if slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
-		s.again.NoLater(in.env.Host, in.env.Now()+pace.Backoff(timers.Vigil, s.looks, timers.StrandedLook), s.lookAgain)
+		s.again.NoLater(in.env.Host, in.env.Now()+s.nextLook(), s.lookAgain)
 	}
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
 	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last || p.partial || len(p.alone) > 0 }))
@@ -177,6 +177,17 @@ func (s *survey) next() {
 	s.asked.Send(&wire.Senders{Stranded: s.stranded, Lost: s.lost, After: p.after})
 	in.env.After(&s.alarm, pace.Backoff(2*timers.HoldLook+link.RetryTimeout(), s.unheard, timers.StrandedLook), s.next)
 	s.unheard++
+}
+
+// nextLook is the wait before partial lists are asked for again. Owners hold stranded mail back for half a minute, so the
+// waits grow only once that has passed.
+func (s *survey) nextLook() time.Duration {
+	const steady = 3
+	looks := s.looks
+	if s.stranded {
+		looks = max(looks-steady, 0)
+	}
+	return pace.Backoff(timers.Vigil, looks, timers.StrandedLook)
 }
 
 func (s *survey) endRound() {
