@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -46,5 +47,26 @@ func TestAFalseNoticeErasesNoHalfFetchedBody(t *testing.T) {
 	n.Await("the long text", 5*minute, func() bool { return long.Received })
 	if *moved > size*3/2 {
 		t.Errorf("%d bytes of %d crossed the link", *moved, size)
+	}
+}
+
+// No link lasts until an owner would remind the phone of the claim.
+func TestAFilesAckThatWentDownWithItsLinksIsGivenAgain(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Run(10 * second)
+	m := from.SendFile(to, sim.PhotoSize)
+	to.Hear = func(e report.Event) {
+		if files := e.Incoming.Attachments; len(files) == 1 && files[0].State == report.Complete {
+			n.After(0, to.NetworkChanged)
+		}
+	}
+	n.Await("the file", minute, func() bool { return to.HasFiles(m) })
+	n.Run(second)
+	for range 3 {
+		to.NetworkChanged()
+		n.Run(2 * second)
+	}
+	if sent := m.Outgoing(); sent.State != report.Delivered {
+		t.Errorf("it is %v", sent.State)
 	}
 }

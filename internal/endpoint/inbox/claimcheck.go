@@ -35,6 +35,7 @@ func (f *Files) checkAgain() {
 func (f *Files) check(way Way) {
 	if owner, _ := way.Owner(); isLink(way) && (f.checks[owner] == nil || f.checks[owner].way != way) {
 		f.checks[owner] = &claimCheck{way: way}
+		f.giveLostAnswers()
 		f.checkFrom(f.checks[owner], nil)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -32,6 +33,8 @@ type Files struct {
 	// carriers are the ways other than relays by which each name's mail has lately come.
 	carriers *recent.Map[string, []Way]
 	judging  judging
+	underWay []givenAnswer
+	arrival  host.Alarm // for the last of those
 }
 
 func newFiles(in *Inbox, s *shelf.Shelf) *Files {
@@ -50,6 +53,7 @@ func (f *Files) answer(from string, claim wire.ID, kind wire.AnswerKind, asker W
 		owners := f.in.owners.ways()
 		carriers, _ := f.carriers.Get(from)
 		ways = slices.Concat(owners[:min(len(owners), 2)], carriers)
+		f.noteUnderWay(subject{kind: kind, from: from, ref: wire.Ref{ID: claim}}, ways)
 	}
 	f.in.answers.give(subject{kind: kind, from: from, ref: wire.Ref{ID: claim}}, 0, ways)
 }
