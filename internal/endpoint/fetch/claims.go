@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -50,7 +49,7 @@ func (f *Fetcher) Owe(claim Claim, b wire.Blob) {
 	case w == nil:
 		f.hooks.Answer(claim, f.Outcome(b))
 	case len(w.claims) < mostClaims && f.owed[claim.ID] == nil:
-		w.claims, w.answered, f.owed[claim.ID] = append(w.claims, claim), false, w
+		w.claims, w.answered, w.givenUp, f.owed[claim.ID] = append(w.claims, claim), false, false, w
 		f.save(w)
 	}
 }
@@ -126,7 +125,7 @@ func (f *Fetcher) StopAwaiting(sender roster.Key, message wire.ID) {
 	}
 	slices.SortFunc(ended, func(a, b *want) int { return bytes.Compare(a.key(), b.key()) })
 	for _, w := range ended {
-		w.since, w.home = f.begin().Add(-timers.LostInCampAfter), f.homeSum()
+		w.givenUp = true
 		f.save(w)
 		f.review(w)
 	}

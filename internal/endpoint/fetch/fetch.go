@@ -68,6 +68,7 @@ type want struct {
 	lapsed    bool       // it was shown as lost, and none of it has come since
 	answered  bool       // a lost store had answered its claims
 	nearby    bool       // a claim on it came from nearby
+	givenUp   bool       // the sender of its only claim will upload no more of it
 
 	from    string        // see senders.go
 	asked   bool          // it has one of that sender's places
@@ -107,7 +108,7 @@ func (w *want) Code(c *wire.Coder) {
 	wire.List(c, &w.positions, 1<<24, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 	c.Fixed(w.bodyFrom[:])
 	c.Time(&w.since)
-	c.Flags(&w.urged, &w.lapsed, &w.answered, &w.nearby)
+	c.Flags(&w.urged, &w.lapsed, &w.answered, &w.nearby, &w.givenUp)
 	if c.More() {
 		c.Fixed(w.bodyOf[:])
 		c.Uint(new(uint64))
@@ -411,7 +412,7 @@ func (f *Fetcher) lacking(b wire.Blob) {
 	if w.nearby {
 		patience = timers.LostInCampAfter
 	}
-	if wait := patience - f.age(w); wait > 0 {
+	if wait := patience - f.age(w); wait > 0 && !w.givenUp {
 		f.env.After(&w.lostLook, wait+time.Second, func() {
 			if f.wants[b] == w && w.wait == fetching {
 				f.review(w)
@@ -422,7 +423,7 @@ func (f *Fetcher) lacking(b wire.Blob) {
 	if f.downloads.Unexpected(b) {
 		f.setLapsed(w, true)
 		f.setWait(w, lost)
-	} else if f.age(w) >= timers.LostInCampAfter { // a claim outlasts any patience, and its sender's word that no more will come
+	} else if w.givenUp || f.age(w) >= timers.LostInCampAfter { // a claim outlasts any patience, and its sender's word that no more will come
 		f.setLapsed(w, true)
 	}
 }

@@ -37,6 +37,25 @@ func TestAFileOfATextThatWasGivenUpIsSoonShownAsLost(t *testing.T) {
 	}
 }
 
+func TestAFileOfATextThatWasGivenUpIsShownAsLostThoughItsOwnersChange(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	AwaitDelivered(n, from.Send(to, 100))
+	from.Unwatched, to.Unwatched, from.Rate = true, true, 20_000
+	away := to.Home()[1:] // so no two owners can say that they lack it
+	for _, r := range away {
+		r.Kill()
+	}
+	m := from.send(to, 50_000, []*File{{Size: 20 << 20, name: "film"}})
+	n.Await("the text", 2*minute, func() bool { return len(to.Endpoint.Inbox(1, 1)) == 1 })
+	m.GiveUp()
+	n.Run(minute)
+	n.Burn(away[0])
+	n.Publish()
+	n.Run(minute)
+	away[1].Start()
+	n.Await("the file to show as lost", 5*minute, func() bool { return to.Endpoint.Inbox(1, 1)[0].Attachments[0].State == report.Lost })
+}
+
 // The owners have the whole text and a claim on its file, so they go on saying that the rest may come. Their receipts are still on their way.
 func TestAFileOfATextThatWasGivenUpIsLostThoughTheOwnersAwaitIt(t *testing.T) {
 	arrived := 0
