@@ -24,7 +24,7 @@ type publishCommand struct {
 	ShortLived bool          `help:"Publish it although it expires within three days."`
 	Override   bool          `help:"Publish it although it undoes the live roster, because a thief signed that."`
 	Unchecked  bool          `help:"Publish it although it cannot be fully checked, as when too few servers answer to show the live roster. The refusal says what you must check yourself."`
-	EndWeb     bool          `help:"Publish it although it drops the web app's site or the certificate authority."`
+	DropLines  bool          `help:"Publish it although it drops a line that an old signer would not know, such as the web app's site."`
 	Yes        bool          `short:"y" help:"At a terminal, go ahead without asking."`
 	File       string        `arg:"" name:"roster" help:"The signed roster."`
 }

@@ -56,8 +56,8 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		cli.Remarkf("Warning: %v.", review.Unchecked)
 	}
 	if before := review.Before(c.Override); before != nil {
-		if !review.Already && !c.EndWeb {
-			if err := checkKeepsWeb(before.Roster.Web, next.Roster); err != nil {
+		if !review.Already && !c.DropLines {
+			if err := checkKeepsLines(before, next); err != nil {
 				return err
 			}
 		}
@@ -277,4 +277,14 @@ func unseenWarning(own, live *roster.Bundle) string {
 	return fmt.Sprintf("roster %d was not published from this folder, and differs from your version %d:%s\n"+
 		"If your own officers signed it, run driftwood-ops status --accept %[1]d. If not, the root is stolen: replace it",
 		live.Roster.Version, own.Roster.Version, indented(changes))
+}
+
+// checkKeepsLines refuses a roster that lacks a kind of line of the one before, as an old signer's does.
+func checkKeepsLines(before, next *roster.Bundle) error {
+	lost := next.Drops(before)
+	if len(lost) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was published, because roster %d drops:%s\nThe network would lose what those lines turn on. A signer that is too old to know them drops them unasked: "+
+		"upgrade it, add them to its plan, and sign again. If you mean it, or a burn cannot wait, pass --drop-lines", next.Roster.Version, indented(lost))
 }

@@ -30,22 +30,6 @@ func remarkOnCertificates(ctx context.Context, client ops.Client, r *roster.Rost
 	}
 }
 
-// checkKeepsWeb refuses a roster that lacks a web line of the one before. A signer of 4.0.0 drops both, and says that nothing changes.
-func checkKeepsWeb(before roster.Web, next *roster.Roster) error {
-	var lost []string
-	if before.Authority != "" && next.Web.Authority == "" {
-		lost = append(lost, fmt.Sprintf("the certificate authority %s, without which the relays turn web devices away", before.Authority))
-	}
-	if before.Site != "" && next.Web.Site == "" {
-		lost = append(lost, fmt.Sprintf("the site %s, which nobody would watch any more", before.Site))
-	}
-	if lost == nil {
-		return nil
-	}
-	return fmt.Errorf("nothing was published, because roster %d drops:%s\nA signer of 4.0.0 does that unasked: upgrade it, add those lines to its plan, and sign again. "+
-		"If you mean it, or a burn cannot wait, pass --end-web", next.Version, indented(lost))
-}
-
 type inviter = func(context.Context, *roster.Bundle, []string, time.Duration, func(desk.Taken) (bool, error)) ([]*invite.Invitation, error)
 
 // webInviter sends nobody to a site that may be in other hands, or that she must not be seen to call.

@@ -167,6 +167,12 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 		return nil, err
 	}
 	draft.Warnings = append(draft.Warnings, cautions(last, next)...)
+	if d.last != nil {
+		for _, line := range d.last.UnknownLines() {
+			draft.Changes = append(draft.Changes, "- "+line)
+			draft.Warnings = append(draft.Warnings, fmt.Sprintf("This signer is too old to know the line %.80q, and drops it. Upgrade it first, unless a burn cannot wait.", line))
+		}
+	}
 	return draft, nil
 }
 

@@ -3,6 +3,7 @@ package signer
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,8 +22,26 @@ func (l log) path(version uint64) string {
 	return filepath.Join(string(l), fmt.Sprintf("%012d.roster", version))
 }
 
+// fenceVersion names a file that stops a signer of 4.0.0, which takes it for the newest roster and cannot read it. That release
+// would drop every later kind of line from its next roster, and say that nothing changes. A desk of 4.0.0 would publish that.
+const fenceVersion = math.MaxUint64
+
+// fence is a note that release 4.0.0 refuses with the advice to upgrade.
+var fence = roster.Note{Text: []byte("driftwood-roster 5.0.0\n"), Signatures: []roster.Signature{{Name: "none"}}}
+
+// add leaves the fence standing for as long as the newest roster has such lines.
 func (l log) add(b *roster.Bundle) error {
-	return durable.WriteFile(l.path(b.Roster.Version), b.Bytes(), 0o600)
+	later := b.LaterLines()
+	if later != nil {
+		if err := durable.WriteFile(l.path(fenceVersion), fence.Bytes(), 0o600); err != nil {
+			return err
+		}
+	}
+	if err := durable.WriteFile(l.path(b.Roster.Version), b.Bytes(), 0o600); err != nil || later != nil {
+		return err
+	}
+	os.Remove(l.path(fenceVersion)) // one that stays only stops an old signer
+	return nil
 }
 
 // versions lists the log, oldest first.
@@ -102,7 +121,7 @@ func (l log) numbered(suffix string) ([]uint64, error) {
 	var versions []uint64
 	for _, entry := range entries {
 		number, isRoster := strings.CutSuffix(entry.Name(), suffix)
-		if version, err := strconv.ParseUint(number, 10, 64); isRoster && err == nil {
+		if version, err := strconv.ParseUint(number, 10, 64); isRoster && err == nil && version != fenceVersion {
 			versions = append(versions, version)
 		}
 	}
