@@ -306,12 +306,11 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) (err error) {
 		}
 	}
 	retired, _ := findBridges(d.ledger, c.Bridges) // they have been found above
-	for _, b := range retired {
-		if !d.ledger.GateIsInUse(b) {
-			cli.Remarkf("Warning: the gate at %s has no bridge left, so it is not told, and a restored desk could believe it. "+
-				"Once the new deals have arrived, stop it, or run driftwood-ops bridges shut %s.", b.Gate.Address, b.Host)
+	defer func() { // those who have a seized bridge must not wait for its gate
+		if err := d.witnesses().TellEmptied(ctx, retired); err != nil {
+			cli.Remarkf("Warning: %v.\nIf such a gate starts again, an older backup of this desk could believe it. Keep it stopped, or run driftwood-ops bridges shut.", err)
 		}
-	}
+	}()
 	isRetired := func(host string) bool { return d.ledger.Bridges[host].Use == bridges.Retired }
 	holders := d.ledger.Names(func(last *bridges.Dealt) bool { return slices.ContainsFunc(last.Hosts, isRetired) })
 	// An earlier run may have been cut off after it had logged their deals.

@@ -90,6 +90,19 @@ func (h hearing) checkEnough() error {
 	return nil
 }
 
+// checkBehind is for a ledger that has missed something. Half of its gates may be just those whose bridges were retired meanwhile, so it needs more.
+func (h hearing) checkBehind(l *Ledger) error {
+	h = slices.DeleteFunc(slices.Clone(h), func(one witness) bool { return !slices.Contains(l.gatesInUse(), one.Gate) })
+	if _, err := h.silence(); l.Gap.Open && err != nil && 2*h.answered() <= len(h) {
+		return fmt.Errorf("%w\nThis desk's ledger is out of date, and the gates that answer may have been retired since. Start the others, or import the newest ledger", err)
+	}
+	return nil
+}
+
+func (h hearing) answered() int {
+	return len(slices.DeleteFunc(slices.Clone(h), func(one witness) bool { return one.err != nil }))
+}
+
 // ErrFewNoted means that a restored desk could still miss a retirement.
 var ErrFewNoted = errors.New("too few gates have noted the retirement, so a restored desk could deal the bridge again")
 
@@ -100,8 +113,7 @@ func (h hearing) checkNoted(l *Ledger) error {
 	for _, b := range l.Bridges {
 		ever = union(ever, b.Gates())
 	}
-	noted := slices.DeleteFunc(slices.Clone(h), func(one witness) bool { return one.err != nil })
-	if len(noted) < min(len(h), len(ever)/2+1) {
+	if h.answered() < min(len(h), len(ever)/2+1) {
 		return fmt.Errorf("%w: start the silent gates, or move or retire their bridges, and run this again", ErrFewNoted)
 	}
 	return nil
@@ -143,7 +155,7 @@ func (w Witnesses) Read(ctx context.Context) (*Ledger, error) {
 func (w Witnesses) Preview(ctx context.Context, l *Ledger) error {
 	h := w.hear(ctx, l)
 	l.learn(h, time.Now())
-	return h.checkEnough()
+	return cmp.Or(h.checkEnough(), h.checkBehind(l))
 }
 
 // Update is File.Update for deals. Half of the gates must have been heard before the change, and must have noted it afterwards.
@@ -162,15 +174,43 @@ func (w Witnesses) NoteRetirements(ctx context.Context) (*Ledger, error) {
 	return l, h.checkNoted(l)
 }
 
+// TellEmptied is for the gates that some retired bridges have left with none. They are not asked any more, since they may be seized. But if they are
+// half of all, a backup could go by them alone. They are then left a new edition, as at any deal, and nothing that shows a retirement.
+func (w Witnesses) TellEmptied(ctx context.Context, retired []*Bridge) error {
+	var emptied hearing
+	l, err := w.File.Update(func(l *Ledger) error {
+		for _, b := range retired {
+			if one := (witness{Gate: b.Gate}); !l.GateIsInUse(b) && !slices.ContainsFunc(emptied, func(other witness) bool { return other.Gate == b.Gate }) {
+				emptied = append(emptied, one)
+			}
+		}
+		if len(emptied) < len(l.gatesInUse()) {
+			emptied = nil
+		} else if emptied != nil {
+			l.beginEditions()
+			l.newEdition(0)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	inParallel(emptied, func(one *witness) {
+		w.exchange(ctx, one, telling{Notes: Notes{Editions: l.Editions[len(l.Editions)-1:]}})
+	})
+	_, err = emptied.silence()
+	return err
+}
+
 func (w Witnesses) update(ctx context.Context, change func(*Ledger) error) (*Ledger, hearing, error) {
-	_, h, err := w.catchUp(ctx)
+	l, h, err := w.catchUp(ctx)
 	if err == nil {
-		err = h.checkEnough()
+		err = cmp.Or(h.checkEnough(), h.checkBehind(l))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	l, err := w.File.Update(change)
+	l, err = w.File.Update(change)
 	if err != nil {
 		return nil, nil, err
 	}
