@@ -151,7 +151,7 @@ func (v *view) addCells() {
 		if cell.down > 1 {
 			dead = append(dead, cell.Name)
 		} else if at := slices.IndexFunc(cell.Relays, isDown); at >= 0 {
-			v.Warnings = append(v.Warnings, fmt.Sprintf("%s does not answer, so cell %s can afford no other fault: bring it back, or burn it.", cell.Relays[at].Name, cell.Name))
+			v.Warnings = append(v.Warnings, fmt.Sprintf("%s %s, so cell %s can afford no other fault: bring it back, or burn it.", cell.Relays[at].Name, cell.Relays[at].Silence(), cell.Name))
 		}
 	}
 	switch {

@@ -26,14 +26,19 @@ type session struct {
 	key      roster.Key // the relay's
 	memory   *Memory
 
-	peer       wire.Version // the last that the relay announced
-	stamp      wire.Stamp   // the last that it showed
-	reported   bool
-	greeted    bool
-	askedWhole bool
-	proven     bool           // it has shown a roster of this network
-	shown      *roster.Bundle // that roster, if it is older than ours or a rival of it
+	peer         wire.Version // the last that the relay announced
+	stamp        wire.Stamp   // the last that it showed
+	reported     bool
+	greeted      bool
+	askedWhole   bool
+	statuses     int            // that it has been asked for
+	awaitsStatus bool           // it has greeted, and not given the first
+	proven       bool           // it has shown a roster of this network
+	shown        *roster.Bundle // that roster, if it is older than ours or a rival of it
 }
+
+// ErrNoStatus is of a relay that greets, and then says nothing. A status waits for the relay's disk, and a greeting does not.
+var ErrNoStatus = errors.New("it runs but gives no status, as when its disk is full or failing: see its log")
 
 // visit connects, exchanges versions, and runs work. With hand, a relay that is behind is given
 // the roster first. That publishes it for good, so only publish and a mirror may ask for it.
@@ -47,7 +52,8 @@ func (c Client) visit(ctx context.Context, rosters *tracker, relay roster.Relay,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &session{ctx: ctx, rosters: rosters, patience: c.patience(), key: relay.Key, memory: c.Memory}
-	s.watchdog = time.AfterFunc(s.patience, func() { cancel(fmt.Errorf("no answer within %v", s.patience)) })
+	overdue := fmt.Errorf("no answer within %v", s.patience)
+	s.watchdog = time.AfterFunc(s.patience, func() { cancel(overdue) })
 	defer s.watchdog.Stop()
 
 	dialling, dialled := sparingLookUps(ctx, s.watchdog, s.patience)
@@ -59,7 +65,11 @@ func (c Client) visit(ctx context.Context, rosters *tracker, relay roster.Relay,
 			err = work(s)
 		}
 	}
-	if err != nil && ctx.Err() != nil {
+	switch {
+	case err == nil || ctx.Err() == nil:
+	case s.awaitsStatus && errors.Is(context.Cause(ctx), overdue):
+		return fmt.Errorf("%w (%w)", ErrNoStatus, overdue)
+	default:
 		return context.Cause(ctx)
 	}
 	return err
@@ -239,6 +249,8 @@ func (s *session) status(before ...wire.Frame) (*wire.Status, error) {
 		return nil, err
 	}
 	status, err := await[*wire.Status](s)
+	s.awaitsStatus = err != nil && s.statuses == 0
+	s.statuses++
 	s.progressed()
 	return status, err
 }

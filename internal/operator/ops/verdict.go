@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -250,7 +251,7 @@ func (r RelayState) unsettled() string {
 	case r.Removed && (!r.Awaited || r.SafeToDestroy || r.WrittenOff):
 		return ""
 	case !r.Up:
-		return "does not answer"
+		return r.Silence()
 	case r.Status.Copied:
 		return "runs on two machines"
 	case r.lostStore():
@@ -271,6 +272,14 @@ func (r RelayState) unsettled() string {
 	return "is still handing mail on"
 }
 
+// Silence says in words what is wrong with a relay that is not Up.
+func (r RelayState) Silence() string {
+	if errors.Is(r.Err, ErrNoStatus) {
+		return "runs but gives no status (check its disk)"
+	}
+	return "does not answer"
+}
+
 // Gone reports a relay that is still waited for, and does not answer.
 func (r RelayState) Gone() bool {
 	return r.Awaited && r.Err != nil && !r.SafeToDestroy && !r.WrittenOff
@@ -289,7 +298,7 @@ func (r RelayState) Fate() string {
 	case r.WrittenOff:
 		return "written off, so mail that only it held may be lost"
 	case r.Excused() && !r.Up:
-		return "does not answer, and is not waited for: its cell has settled without it. " + keepItsDisk
+		return r.Silence() + ", and is not waited for: its cell has settled without it. " + keepItsDisk
 	case r.Excused():
 		return "is not waited for: its cell has settled without it. " + keepItsDisk
 	case !r.Awaited:
