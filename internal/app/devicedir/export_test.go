@@ -7,6 +7,8 @@ import (
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/trust"
+	"tideline.example/driftwood/roster"
 )
 
 // MailKey is what an examiner who has the folder's secret can work out.
@@ -33,6 +35,16 @@ func (f Folder) Credentials() (*card.Identity, *card.Card, error) {
 	}
 	defer h.lock.Close()
 	return h.credentials()
+}
+
+// Roster reads the folder's without opening its mail.
+func (f Folder) Roster() (*roster.Bundle, error) {
+	h, err := f.unlocked(ErrNotJoined)
+	if err != nil {
+		return nil, err
+	}
+	defer h.lock.Close()
+	return trust.Stored(h.vault())
 }
 
 // LoseRow leaves the store as a repair does when a page that held only this row was damaged.

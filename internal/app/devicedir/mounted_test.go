@@ -1,7 +1,6 @@
 package devicedir_test
 
 import (
-	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -28,13 +27,4 @@ func TestAFolderWithAVolumeForItsFilesCanBeWipedAndUsedAgain(t *testing.T) {
 		t.Fatalf("the wipe gives %v, and leaves %v", err, bulkFiles(folder.Dir))
 	}
 	dt.Must(folder.EnsureIdentity("chen"))
-}
-
-func TestAnOutlineGoesByTheCardsCopy(t *testing.T) {
-	t.Parallel()
-	dir, _ := withMail(t)
-	dt.Check(os.Remove(filepath.Join(dir, "card")))
-	if outline, err := hasty(dir, first).Outline(); err != nil || !outline.Upgraded {
-		t.Errorf("it gives %+v, %v", outline, err)
-	}
 }

@@ -26,7 +26,7 @@ func TestAPhoneThatLosesItsStoreStillOpensItsSavedMail(t *testing.T) {
 	dt.Must(amina.Wait(ctx, sent.Pos, device.Saved))
 	dt.Check(amina.Close())
 
-	pass := &card.Pass{Card: bilal.card, Bundle: dt.Must(bilal.folder.Outline()).Roster}
+	pass := &card.Pass{Card: bilal.card, Bundle: dt.Must(bilal.folder.Roster())}
 	dt.Check(os.Remove(filepath.Join(bilal.folder.Dir, "mail.db")))
 	dt.Check(bilal.folder.Join(pass))
 	if m := dt.Next(t, dt.Open(t, bilal.folder.Dir, device.Options{}), 0); m.ID != sent.ID {
@@ -50,7 +50,7 @@ func TestARestoreWithoutTheLaterKeyFileKeepsTheKeysThatItCannotOpen(t *testing.T
 	dt.Check(bilal.folder.Protect(first))
 	copyOver(dir, other)
 	dt.Check(errors.Join(os.Remove(filepath.Join(other, "mail.db")), os.Remove(filepath.Join(other, "secrets.db"))))
-	dt.Check(hasty(other, first).Join(&card.Pass{Card: bilal.card, Bundle: dt.Must(hasty(dir, first).Outline()).Roster}))
+	dt.Check(hasty(other, first).Join(&card.Pass{Card: bilal.card, Bundle: dt.Must(hasty(dir, first).Roster())}))
 	backup := backUp(t, other)
 	dt.Check(errors.Join(hasty(dir, first).Protect(second), os.Remove(filepath.Join(dir, "mail.db"))))
 	moveKey := func(from, to string) {

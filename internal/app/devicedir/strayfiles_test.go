@@ -112,7 +112,7 @@ func TestAStoreThatIsPutBackFindsItsFilesThoughAnotherHasRun(t *testing.T) {
 	dt.Check(errors.Join(d.Delete(t.Context(), 1), saveBackup(d, path), d.Close()))
 	_, own, err := original.Credentials()
 	dt.Check(err)
-	pass := &card.Pass{Card: own, Bundle: dt.Must(original.Outline()).Roster}
+	pass := &card.Pass{Card: own, Bundle: dt.Must(original.Roster())}
 
 	for name, replace := range map[string]func(devicedir.Folder) error{
 		"restore": func(f devicedir.Folder) error { return device.WithBackup(path, f.Restore) },

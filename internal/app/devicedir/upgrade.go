@@ -9,13 +9,10 @@ import (
 	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/durable"
-	"tideline.example/driftwood/internal/platform/kv/boltfile"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
-	"tideline.example/driftwood/internal/protocol/trust"
-	"tideline.example/driftwood/roster"
 )
 
 // upgradeStore converts a store of an earlier release, in one commit. If that fails, the earlier release can still open
@@ -84,68 +81,4 @@ func (f Folder) tellOfUpgrade() {
 	if f.OnUpgrade != nil {
 		f.OnUpgrade()
 	}
-}
-
-// An Outline is what can be read from the folder of any release without upgrading it.
-type Outline struct {
-	Name     string
-	Roster   *roster.Bundle
-	Upgraded bool // earlier releases can no longer open it
-}
-
-// Outline takes the folder for a moment, and leaves it as its own release can open it.
-func (f Folder) Outline() (Outline, error) {
-	h, err := f.hold()
-	if err != nil {
-		return Outline{}, err
-	}
-	defer h.lock.Close()
-	if h.record, err = f.loadKey(f.disk()); err != nil {
-		return Outline{}, err
-	}
-	switch {
-	case h.record != nil && h.record.Converting:
-		return h.outlineFirstRelease()
-	case !f.has(cardFile) && !f.has(cardFile+spareSuffix):
-		return Outline{}, f.notJoined()
-	case h.record == nil:
-		return h.outlineFirstRelease()
-	}
-	if err = h.unlock(f.Secret); err != nil {
-		return Outline{}, err
-	}
-	identity, _, err := h.credentials()
-	if err != nil {
-		return Outline{}, err
-	}
-	bundle, err := trust.Stored(h.vault())
-	if err != nil {
-		return Outline{}, h.lost(trustFile, err)
-	}
-	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
-	if err != nil {
-		return Outline{}, adviseOnMail(err)
-	}
-	defer mail.Close()
-	format, err := mail.Get(record.FormatKey)
-	return Outline{identity.Name, bundle, format != nil && format[0] > legacy.Format}, err
-}
-
-func (h *held) outlineFirstRelease() (Outline, error) {
-	if plainMail, err := boltfile.Is(h.path(mailFile)); err != nil || !plainMail {
-		return Outline{Upgraded: err == nil}, err // an upgrade was cut short after its point of no return
-	}
-	data, err := os.ReadFile(h.path(cardFile))
-	if err != nil {
-		return Outline{}, err
-	}
-	own, err := card.Parse(data)
-	if err != nil {
-		return Outline{}, h.lost(cardFile, err)
-	}
-	bundle, err := trust.Stored(trust.OpenFileOn(h.disk(), h.path(trustFile)))
-	if err != nil {
-		return Outline{}, h.lost(trustFile, err)
-	}
-	return Outline{Name: own.Name, Roster: bundle}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
 	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/boltfile"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/relay/legacy"
@@ -38,7 +40,25 @@ func eachOldSite(t *testing.T, check func(*site)) {
 
 // listing opens a folder, and so converts it.
 func (s *site) listing(dir string, disk durable.Disk) (string, error) {
-	parts, err := devicedir.Folder{Dir: dir, Disk: disk, Clock: s.clock}.Open()
+	return s.listingOf(devicedir.Folder{Dir: dir, Disk: disk, Clock: s.clock})
+}
+
+// converter returns a listing for copies of Amina's folder, which also reports whether her release could still have opened the copy.
+// For 1.0.0 that ends with its store, before the rest is converted.
+func (s *site) converter() func(dir string) (listing string, wasOld bool, err error) {
+	hasFirstStore := func(dir string) bool { is, _ := boltfile.Is(filepath.Join(dir, "mail.db")); return is }
+	isOfFirstRelease := hasFirstStore(s.path("amina"))
+	return func(dir string) (listing string, wasOld bool, err error) {
+		wasOld = hasFirstStore(dir)
+		noteOld := func() { wasOld = wasOld || !isOfFirstRelease }
+		listing, err = s.listingOf(devicedir.Folder{Dir: dir, Disk: durabletest.Hasty{}, Clock: s.clock, OnUpgrade: noteOld})
+		return listing, wasOld, err
+	}
+}
+
+func (s *site) listingOf(folder devicedir.Folder) (string, error) {
+	dir := folder.Dir
+	parts, err := folder.Open()
 	if err != nil {
 		return "", err
 	}
@@ -58,7 +78,7 @@ func TestADevicesConversionSurvivesAPowerCutAtAnyStep(t *testing.T) {
 	eachOldSite(t, func(s *site) {
 		want := dt.Must(s.listing(s.copyOf("amina"), durabletest.Hasty{}))
 		disk, chance := durabletest.New(s, s.path("amina")), rand.New(rand.NewPCG(1, 2))
-		upgraded := make(map[bool]int)
+		upgraded, convert := make(map[bool]int), s.converter()
 		var cutting sync.Mutex // a store's upkeep uses the disk from its own goroutine
 		disk.Before(func(op, _ string) error {
 			cutting.Lock()
@@ -68,11 +88,11 @@ func TestADevicesConversionSurvivesAPowerCutAtAnyStep(t *testing.T) {
 			}
 			for _, chance := range []*rand.Rand{nil, chance} {
 				image := disk.Cut(chance)
-				outline, err := devicedir.Folder{Dir: image, Disk: durabletest.Hasty{}}.Outline()
-				if got, openErr := s.listing(image, durabletest.Hasty{}); got != want || err != nil {
-					s.Errorf("after a cut before a %s the device has %.200q: %v, %v", op, got, err, openErr)
+				got, wasOld, err := convert(image)
+				if got != want {
+					s.Errorf("after a cut before a %s the device has %.200q: %v", op, got, err)
 				}
-				upgraded[outline.Upgraded]++
+				upgraded[!wasOld]++
 				dt.Check(os.RemoveAll(image))
 			}
 			return nil
@@ -97,11 +117,11 @@ func TestADevicesConversionWorksOrLeavesTheFolderToTheOldProgram(t *testing.T) {
 				break
 			}
 			refusals++
-			outline := dt.Must(devicedir.Folder{Dir: dir}.Outline())
-			if !errors.Is(err, syscall.ENOSPC) || outline.Upgraded || free > 16<<20 {
-				s.Fatalf("with %d bytes free it says %v, and the folder is upgraded: %v", free, err, outline.Upgraded)
+			got, wasOld, _ := s.converter()(dir)
+			if !errors.Is(err, syscall.ENOSPC) || !wasOld || free > 16<<20 {
+				s.Fatalf("with %d bytes free it says %v, and the folder is upgraded: %v", free, err, !wasOld)
 			}
-			if got := dt.Must(s.listing(dir, durabletest.Hasty{})); got != want {
+			if got != want {
 				s.Errorf("once there is room, the device has %.200q", got)
 			}
 		}
