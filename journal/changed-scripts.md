@@ -363,3 +363,8 @@ Seeds 950101 to 950103 and 950401 show a deleted message in a backup under eithe
 
 `TestFromAnyStateOfASmallDiskDeletingWorksAndMailThenMoves` failed under load, since deleting through a position now names the mail that has yet to leave, where 4.0.0 passed over it.
 It takes that one refusal, and now also requires that every delivered message is gone. Its steps and seeds are unchanged. [A second reader](second-look-at-marks.md#the-checks) agrees.
+
+## A disowning cuts a phone off
+
+In load 960104 a phone took four messages 0.1 s before a roster disowned every enroller. Its card was void until it was wiped 2 s later, so their acks never left, and `recover` brought them again.
+That is the threat model's lost ack, which no mark can show. The checker knew a revocation as its cause, and not a disowning. It now accepts one that is published within 1.5 s of the taking, if the folder ends before its adoption.

@@ -49,6 +49,14 @@ class Traced(Findings):
             due = max(due, e["t"] + RESEND_TIME) if e["t0"] < due else due
         return "`doctor` ended its links as it took it, and it was lost before it gave the ack again" if due > max(ended, came + ACK_TIME) else None
 
+    def was_disowned(self, came, ended):
+        """Whether a roster made all cards void just after a message came, and they stayed so until some time."""
+        for f in [f for f in self.of["fault"] if f["what"] == "disown-enroller"]:
+            published = min([r["at"] for r in self.of["roster"] if r["at"] > f["t"]] + [NEVER])
+            adopted = min([g["t"] for g in self.of["fault"] if (g["who"], g["what"]) == (f["who"], "over") and g["t"] > f["t"]] + [NEVER])
+            if f["t"] < came + ACK_TIME and came < published < came + ACK_TIME and ended < adopted:
+                return True
+
     def came(self, life, pos):
         return min([e["t"] for e in self.of["came"] if (e["life"], e["pos"]) == (life, pos)] + [self.held[life][pos][0]])
 
@@ -83,6 +91,8 @@ class Traced(Findings):
             return f"the first folder ended within {ACK_TIME} s of taking it"
         if self.upset(first.__eq__, came, came + ACK_TIME):
             return "the first folder was cut off, stopped or revoked as it took it"
+        if self.was_disowned(came, ended):
+            return "every enroller was disowned as it took it, and its folder ended before it was adopted"
         read = {e["n"] for e in self.of["file"] + self.of["decline"] if (e["life"], e["pos"]) == (first, pos) and e["code"] in (200, 204) and e["t"] < ended - ACK_TIME}
         if len(read) < len(self.requests[key[0]]["files"]):
             return "the first folder had not fetched all its files"
