@@ -306,7 +306,7 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) (err error) {
 		}
 	}
 	retired, _ := findBridges(d.ledger, c.Bridges) // they have been found above
-	defer func() { // those who have a seized bridge must not wait for its gate
+	defer func() {                                 // those who have a seized bridge must not wait for its gate
 		if err := d.witnesses().TellEmptied(ctx, retired); err != nil {
 			cli.Remarkf("Warning: %v.\nIf such a gate starts again, an older backup of this desk could believe it. Keep it stopped, or run driftwood-ops bridges shut.", err)
 		}
