@@ -161,6 +161,8 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [blackout](blackout.md): When every device returns at once, relays skip the callers that have hung up.
 - [first-links](first-links.md): Every device's first link goes before anyone's second.
 - [a-million-start](a-million-start.md): Devices repeat less while a large fleet starts. The collapse of a million was not reproduced.
+- [collapse-model](collapse-model.md): A scale model repeats the collapse of a million devices on one machine.
+- [two-doors](two-doors.md): A relay serves admitted work before visits, in its own time and through a filter upstream.
 - [a-site-returns](a-site-returns.md): Which delays after the loss of a site were the lab's, and which the product's.
 - [fleet](fleet.md): What was changed because of the runs on many machines.
 

@@ -40,6 +40,9 @@ func (r *Roster) facts() (facts []string) {
 	for keyword, url := range r.Web.lines() {
 		facts = append(facts, keyword+" "+url)
 	}
+	if r.InnerDoor != 0 {
+		facts = append(facts, fmt.Sprintf("an inner door %d ports above each relay's", r.InnerDoor))
+	}
 	for _, key := range r.Enrollers {
 		facts = append(facts, "enroller "+key.String())
 	}

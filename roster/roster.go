@@ -43,14 +43,17 @@ type Removed struct {
 // A Roster is one version of the network. One that is in a Bundle must not be changed; to sign
 // the next, change a Clone.
 type Roster struct {
-	Network          string
-	Version          uint64
-	ClockEpoch       uint64    // raised to restart the devices' time floor, after a wrong date
-	Issued, Expires  time.Time // in whole seconds
-	Cells            []Cell
-	Removed          []Removed
-	Mirrors          []string
-	Web              Web
+	Network         string
+	Version         uint64
+	ClockEpoch      uint64    // raised to restart the devices' time floor, after a wrong date
+	Issued, Expires time.Time // in whole seconds
+	Cells           []Cell
+	Removed         []Removed
+	Mirrors         []string
+	Web             Web
+	// InnerDoor, unless it is zero, is how far above each of its ports a relay also listens for its own devices, its peers and
+	// operators. Programs of 4.0.0 pass over it.
+	InnerDoor        uint16
 	Enrollers        []Key
 	RetiredEnrollers []Key
 	// Keys that earlier rosters listed and this one does not, oldest first. They keep an old plan
@@ -101,6 +104,9 @@ func (r *Roster) text(record [32]byte) []byte {
 	}
 	for keyword, url := range r.Web.lines() {
 		l.add(keyword, url)
+	}
+	if r.InnerDoor != 0 {
+		l.add(innerDoorLine, formatNumber(uint64(r.InnerDoor)))
 	}
 	for _, key := range r.Enrollers {
 		l.add("enroller", key.String())
@@ -170,6 +176,8 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			r.Web.Authority = v.rest
 		case "site":
 			r.Web.Site = v.rest
+		case innerDoorLine:
+			r.InnerDoor = uint16(v.number())
 		case "enroller":
 			r.Enrollers = append(r.Enrollers, v.checked("key"))
 		case "retired-enroller":

@@ -28,11 +28,14 @@ type collapseCmd struct {
 	Blackout span    `placeholder:"FROM-TO" help:"Cut off every device."`
 	Squeeze  span    `placeholder:"FROM-TO" help:"Leave the relays' machines a tenth of their packets."`
 
-	FleetLinks bool   `help:"Give devices the links of the fleet's workloads, down to 2 kbit/s."`
-	DeviceLab  string `placeholder:"PROGRAM" help:"Run the devices with another build of the lab."`
-	Check      bool   `help:"Let the run settle, and judge its history."`
-	CPUProfile bool   `name:"cpu-profile" help:"Write a CPU profile of each process beside the logs."`
-	Seed       uint64 `default:"1" placeholder:"N" help:"The source of the workload and the keys."`
+	Filter     string  `enum:"none,upstream,host" default:"none" help:"Load the rules of driftwood-relay firewall ahead of each machine's bottleneck, or on the machine."`
+	Only443    int     `name:"only-443" placeholder:"PERCENT" help:"Let this part of the devices reach only the outer doors, and only by TCP."`
+	Flood      *string `enum:"outer,inner" placeholder:"DOOR" help:"Have all relays but one withhold the burn's roster, and flood this door of that one: outer or inner."`
+	FleetLinks bool    `help:"Give devices the links of the fleet's workloads, down to 2 kbit/s."`
+	DeviceLab  string  `placeholder:"PROGRAM" help:"Run the devices with another build of the lab."`
+	Check      bool    `help:"Let the run settle, and judge its history."`
+	CPUProfile bool    `name:"cpu-profile" help:"Write a CPU profile of each process beside the logs."`
+	Seed       uint64  `default:"1" placeholder:"N" help:"The source of the workload and the keys."`
 }
 
 type span collapse.Span
@@ -58,8 +61,12 @@ func (c *collapseCmd) Run(ctx context.Context) error {
 		return cli.Usagef("--rush must be at least 1, and --lead at least as long")
 	case c.Seconds < 10 || c.Burn < 0 || max(c.Burn, c.Site.To, c.Blackout.To, c.Squeeze.To) > c.Seconds:
 		return cli.Usagef("--seconds must be at least 10, and every event must fall within them")
-	case c.Packets < 0 || c.Cores < 0 || c.Packets == 0 && c.Squeeze != span{}:
-		return cli.Usagef("--packets and --cores must not be negative, and --squeeze needs a limit on packets")
+	case c.Packets < 0 || c.Cores < 0 || c.Packets == 0 && (c.Squeeze != span{} || c.Filter != "none"):
+		return cli.Usagef("--packets and --cores must not be negative, and --squeeze and --filter need a limit on packets")
+	case c.Flood != nil && (c.Burn == 0 || c.Packets == 0):
+		return cli.Usagef("--flood needs --burn, and a limit on packets")
+	case c.Only443 < 0 || c.Only443 > 100:
+		return cli.Usagef("--only-443 must be from 0 to 100")
 	}
 	program, err := os.Executable()
 	if err != nil {
@@ -69,7 +76,10 @@ func (c *collapseCmd) Run(ctx context.Context) error {
 		Relays: program, Devices: cmp.Or(c.DeviceLab, program), Out: c.Out, Seed: c.Seed,
 		Cells: c.Cells, Fleet: c.Fleet, Rate: c.Rate, Packets: c.Packets, Cores: c.Cores, Rush: c.Rush, Lead: c.Lead, Seconds: c.Seconds,
 		Burn: c.Burn, Site: collapse.Span(c.Site), Blackout: collapse.Span(c.Blackout), Squeeze: collapse.Span(c.Squeeze),
-		FleetLinks: c.FleetLinks, Finish: c.Check, Profile: c.CPUProfile,
+		Filter: c.Filter, Only443: c.Only443, FleetLinks: c.FleetLinks, Finish: c.Check, Profile: c.CPUProfile,
+	}
+	if c.Flood != nil {
+		options.Flood = *c.Flood
 	}
 	series, err := collapse.Run(interruptible(ctx), options, os.Stdout)
 	if err != nil {

@@ -23,6 +23,7 @@ type commands struct {
 	Plot     plotCmd     `cmd:"" help:"Draw a history's waits and the spread of its rosters."`
 	Collapse collapseCmd `cmd:"" help:"Overload a scale model of a million devices, and see whether it recovers."`
 	Prepare  prepareCmd  `cmd:"" help:"Prepare this machine for a run on several, and show what runs where."`
+	Filter   filterCmd   `cmd:"" help:"Print the nftables rules that stand for a filter upstream, in a run on several machines."`
 	Share    shareCmd    `cmd:"" help:"Run this machine's share of a workload."`
 	Merge    mergeCmd    `cmd:"" help:"Join the results of a run's shares."`
 }

@@ -25,6 +25,7 @@ type runFlags struct {
 	CPUProfile        bool   `name:"cpu-profile" help:"Write a CPU profile of each relay and device process beside the logs."`
 	Counts            bool   `help:"Have each process append its counts to a file beside the logs, every second."`
 	Model             int    `placeholder:"K" help:"Stand for a network with K times the relays, and K squared times the devices."`
+	OwnSources        bool   `hidden:"" help:"Give each device an address in 10.64.0.0/10, which the machine must take for its own."`
 	KeepDisks         bool   `help:"Don't delete the disks at the end."`
 }
 
@@ -33,7 +34,7 @@ func (f *runFlags) read(system string, share *run.Share) (*workload.Workload, ru
 		Flags: run.Flags{
 			System: system, DevicesPerProcess: f.DevicesPerProcess, DeviceStore: f.DeviceStore,
 			RelayCores: f.RelayCores, Links: f.Links, CongestionControl: f.CongestionControl, CPUProfile: f.CPUProfile,
-			HTTPSMirrors: f.HTTPSMirrors, NoMirror: f.NoMirror, Counts: f.Counts, Model: f.Model,
+			HTTPSMirrors: f.HTTPSMirrors, NoMirror: f.NoMirror, Counts: f.Counts, Model: f.Model, OwnSources: f.OwnSources,
 		},
 		Out: f.Out, Data: f.Data, KeepDisks: f.KeepDisks, Progress: os.Stderr, Share: share,
 	}

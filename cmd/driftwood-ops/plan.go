@@ -26,6 +26,7 @@ type planCommand struct {
 	Mirror    []string      `sep:"none" placeholder:"URL" help:"A mirror to add. May be repeated."`
 	Site      string        `placeholder:"URL" help:"The site of the web app, in place of any earlier one. Whoever holds it can take web devices over."`
 	Authority string        `name:"certificate-authority" placeholder:"URL" help:"The ACME directory from which seated relays get the certificates that browsers need."`
+	InnerDoor *uint16       `placeholder:"N" help:"Have each relay also listen this many ports higher, for its own devices. A new network gets 8000, and 0 is none."`
 	Timeout   time.Duration `default:"10m" help:"How long servers may take to boot."`
 	Out       string        `placeholder:"FILE" help:"Write the plan here, for driftwood-root sign."`
 }
@@ -57,6 +58,7 @@ func (c *planCommand) Run(ctx context.Context) error {
 	plan := planfile.Of(live)
 	plan.Enrollers, plan.Mirrors = addNew(plan.Enrollers, c.Enroller), addNew(plan.Mirrors, c.Mirror)
 	plan.Site, plan.Authority = cmp.Or(roster.TidySite(c.Site), plan.Site), cmp.Or(c.Authority, plan.Authority)
+	plan.InnerDoor = cmp.Or(c.InnerDoor, plan.InnerDoor)
 	for _, cell := range inventory.Cells(servers) {
 		added := planfile.Cell{Name: cell[0].Cell}
 		for _, s := range cell {

@@ -20,9 +20,10 @@ import (
 )
 
 type commands struct {
-	Init  initCommand  `cmd:"" help:"Make a relay's folder and key, and print its public key."`
-	Run   runCommand   `cmd:"" help:"Run the relay until it is stopped."`
-	Merge mergeCommand `cmd:"" help:"Add the mail of another of this relay's disks to its store."`
+	Init     initCommand     `cmd:"" help:"Make a relay's folder and key, and print its public key."`
+	Run      runCommand      `cmd:"" help:"Run the relay until it is stopped."`
+	Merge    mergeCommand    `cmd:"" help:"Add the mail of another of this relay's disks to its store."`
+	Firewall firewallCommand `cmd:"" help:"Print nftables rules that put a relay's own devices first in an overload."`
 }
 
 func (commands) Help() string { return initCommand{}.Help() }

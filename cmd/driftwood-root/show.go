@@ -62,7 +62,7 @@ func showJSON(b *roster.Bundle) error {
 		"network": r.Network, "fingerprint": b.Fingerprint(), "version": r.Version, "sum": fmt.Sprintf("%x", b.Sum()),
 		"issued": r.Issued, "expires": r.Expires, "clock_epoch": r.ClockEpoch,
 		"cells": r.Cells, "removed": list(r.Removed), "mirrors": list(r.Mirrors),
-		"certificate_authority": r.Web.Authority, "site": r.Web.Site,
+		"certificate_authority": r.Web.Authority, "site": r.Web.Site, "inner_door": r.InnerDoor,
 		"enrollers": list(r.Enrollers), "retired_enrollers": list(r.RetiredEnrollers),
 		"former_enrollers": list(r.FormerEnrollers), "former_relays": list(r.FormerRelays),
 		"generation": head.Generation, "root": head.Root, "threshold": head.Threshold, "successors": head.Successors,
@@ -91,6 +91,9 @@ func showText(b *roster.Bundle) error {
 	}
 	if r.Web.Site != "" {
 		fmt.Fprintf(w, "  site\t%s\n", r.Web.Site)
+	}
+	if r.InnerDoor != 0 {
+		fmt.Fprintf(w, "  inner door\t%d ports above each relay's\n", r.InnerDoor)
 	}
 	for _, key := range r.Enrollers {
 		fmt.Fprintf(w, "  enroller\t%s\n", key)

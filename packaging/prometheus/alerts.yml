@@ -99,6 +99,14 @@ groups:
           summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} has set damaged data aside since it started, and refills from its cell.'
           action: Check its disk. A restart clears this.
 
+      - alert: DriftwoodInnerDoorShut
+        expr: (driftwood_inner_door_shut == 1) * on (instance) group_left (relay, cell) driftwood:named
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The inner door of {{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} is shut, so it would recover slowly from an overload.'
+          action: Free its port, and open that in the firewall. See "Two doors" in relay.md.
+
       - alert: DriftwoodMailRefused
         expr: (rate(driftwood_refusals_total{reason=~"disk_full|mailbox_full|sender_quota"}[10m]) > 0) * on (instance) group_left (relay, cell) driftwood:named
         for: 15m

@@ -96,6 +96,9 @@ func (l *Set) routeFor(p *Path, route host.Route) host.Route {
 	route.Key, route.Addresses = p.relay.Key, p.relay.Addresses
 	route.Connected = func(proceed func()) { l.connected(p, proceed) }
 	route.Queued = func(span time.Duration) { p.queued = span }
+	if p.AtHome() {
+		route.InnerDoor = l.env.Roster().InnerDoor
+	}
 	if p.patient {
 		route.PutOff = func(wait time.Duration) { l.putOff(p, wait) }
 	}

@@ -17,7 +17,7 @@ func (a *liar) hearBlobs(l *tapped, f wire.Frame) (swallowed bool) {
 	switch f := f.(type) {
 	case *wire.Chunks:
 		// It tells the sender that it has what it throws away.
-		if l.class == host.Device {
+		if l.class == host.Device || l.class == host.Visitor {
 			l.Link.Send(&wire.Staged{Handle: f.Handle, Have: f.First + blob.Count(f.Data)})
 		}
 		return true

@@ -44,6 +44,10 @@ type Options struct {
 	Burn                    int // when a relay is burned; 0 is never
 	Site, Blackout, Squeeze Span
 
+	Filter  string // where the firewall's rules are, if anywhere
+	Flood   string // the door that is flooded during the burn, if any
+	Only443 int    // the percentage of devices whose networks pass only TCP to the outer doors
+
 	FleetLinks bool // devices have the links of the fleet's workloads, and not perfect ones
 	Finish     bool // the shares end by themselves, and so write their histories
 	Profile    bool
@@ -76,13 +80,15 @@ func Run(ctx context.Context, o Options, table io.Writer) (*Series, error) {
 	if err := n.startShares(zero); err != nil {
 		return nil, err
 	}
+	flooding, endFlood := context.WithCancel(ctx)
+	defer endFlood()
 	series := &Series{Options: o}
 	series.printHeading(table)
 	for t := -o.Lead; t <= o.Seconds && err == nil; t++ {
 		const afterTheCounts = 300 * time.Millisecond
 		select {
 		case <-time.After(time.Until(zero.Add(time.Duration(t)*time.Second + afterTheCounts))):
-			err = errors.Join(n.play(t), series.sample(n))
+			err = errors.Join(n.play(flooding, t), series.sample(n))
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		}
@@ -90,6 +96,7 @@ func Run(ctx context.Context, o Options, table io.Writer) (*Series, error) {
 			series.printLine(table, t)
 		}
 	}
+	endFlood()
 	if err == nil && (o.Finish || o.Profile) {
 		err = n.awaitShares(ctx)
 	}
@@ -97,10 +104,13 @@ func Run(ctx context.Context, o Options, table io.Writer) (*Series, error) {
 }
 
 // play does what is due in one second.
-func (n *network) play(t int) (err error) {
+func (n *network) play(flooding context.Context, t int) (err error) {
 	o := n.options
 	if t == -o.Lead {
 		err = n.limitCores() // setting up is no part of the test
+	}
+	if o.Flood != "" && t == o.Burn+floodLag {
+		err = errors.Join(err, n.startFlood(flooding))
 	}
 	for _, m := range n.machines {
 		if t < o.Seconds && m.ended() {
@@ -137,7 +147,11 @@ func (o *Options) writeWorkload() error {
 	}
 	w.Steps = slices.DeleteFunc(w.Steps, func(s workload.Step) bool { return s.Op != workload.Send })
 	if o.Burn > 0 {
-		w.Steps = append(w.Steps, workload.Step{T: float64(1000 * o.Burn), Op: workload.Burn, Args: &workload.Args{Relay: new(workload.Relay)}})
+		burn := workload.Step{T: float64(1000 * o.Burn), Op: workload.Burn, Args: &workload.Args{Relay: new(workload.Relay)}}
+		if o.Flood != "" {
+			w.Steps = append(w.Steps, o.hideRoster(&burn)...)
+		}
+		w.Steps = append(w.Steps, burn)
 	}
 	if o.FleetLinks {
 		fleet, err := workload.Generate("fleet-blackout", size)

@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/lab/run/netns"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/proc"
+	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/lab/run/tally"
 )
 
@@ -63,7 +64,7 @@ func newNetwork(o *Options) (n *network, err error) {
 		return n, fmt.Errorf("the model needs root on Linux: %w", err)
 	}
 	_, err = shell(n.hub, `ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward
-		nft 'add table ip hub; add set ip hub cut { type ipv4_addr; }; add chain ip hub forward { type filter hook forward priority 0; }
+		nft 'add table ip hub; add set ip hub cut { type ipv4_addr; flags interval; }; add chain ip hub forward { type filter hook prerouting priority -500; }
 			add rule ip hub forward ip saddr @cut drop; add rule ip hub forward ip daddr @cut drop'`)
 	for _, m := range n.machines {
 		if err == nil {
@@ -73,7 +74,7 @@ func newNetwork(o *Options) (n *network, err error) {
 	if err != nil {
 		return n, fmt.Errorf("the model needs iproute2 and nftables: %w", err)
 	}
-	return n, n.limitPackets(o.Packets)
+	return n, errors.Join(n.limitPackets(o.Packets), n.confineTo443(), n.loadFilter())
 }
 
 // plugIn fixes both ends' hardware addresses, since a full queue would also drop the questions about them.
@@ -89,7 +90,12 @@ func (n *network) plugIn(m *machine) (err error) {
 		return err
 	}
 	_, err = shell(m.space, `ip link set lo up; ip addr add %[1]s/24 dev eth0; ip link set eth0 up; ip route add default via %[2]s
-		ip neigh add %[2]s lladdr 02:00:00:00:00:01 dev eth0 nud permanent; echo 16384 65000 > /proc/sys/net/ipv4/ip_local_port_range`, m.address, gateway)
+		ip neigh add %[2]s lladdr 02:00:00:00:00:01 dev eth0 nud permanent`, m.address, gateway)
+	if err == nil && m.hasDevices() {
+		_, local := shell(m.space, "ip route add local %s dev lo", shape.Sources)
+		_, routed := shell(n.hub, "ip route add %s via %s", shape.Sources, m.address)
+		err = cmp.Or(local, routed)
+	}
 	if err == nil && m.hasRelays() {
 		const usualBacklog = 4096
 		_, err = shell(m.space, "echo %d > /proc/sys/net/core/somaxconn", int(usualBacklog/n.options.shrink()))
@@ -120,6 +126,9 @@ func (n *network) cut(on bool, chosen func(*machine) bool) error {
 	for _, m := range n.machines {
 		if chosen(m) {
 			addresses = append(addresses, m.address)
+		}
+		if chosen(m) && m.hasDevices() {
+			addresses = append(addresses, shape.Sources.String())
 		}
 	}
 	_, err := shell(n.hub, "nft %s element ip hub cut '{ %s }'", verb, strings.Join(addresses, ", "))

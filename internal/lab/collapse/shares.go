@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/proc"
 )
 
@@ -29,6 +30,13 @@ func (m *machine) ended() bool {
 	}
 }
 
+func (n *network) hosts() (hosts plan.Hosts) {
+	for _, m := range n.machines {
+		hosts = append(hosts, plan.Host{Address: m.address, Roles: []plan.Role{m.role}})
+	}
+	return hosts
+}
+
 func (n *network) startShares(zero time.Time) error {
 	o := n.options
 	var hosts strings.Builder
@@ -45,7 +53,7 @@ func (n *network) startShares(zero time.Time) error {
 			program = o.Devices
 		}
 		args := append([]string{program, "share", o.workloadPath(), "--hosts", hostsPath, "--out", o.Shares()[i]}, strings.Fields(fmt.Sprintf(
-			"--host %s --seed %d --start %d --device-store memory --devices-per-process %d --links sockets --no-mirror --rush %ds --rush-from %ds --counts --model %d --cpu-profile=%t",
+			"--host %s --seed %d --start %d --device-store memory --devices-per-process %d --links sockets --no-mirror --rush %ds --rush-from %ds --own-sources --counts --model %d --cpu-profile=%t",
 			m.address, o.Seed, zero.Unix(), devicesPerProcess, o.Rush, o.Lead, int(math.Round(o.shrink())), o.Profile))...)
 		if err := m.start(o, args); err != nil {
 			return err

@@ -33,8 +33,9 @@ type Flags struct {
 	HTTPSMirrors      int    `json:"https_mirrors,omitempty"`      // 0: a mirror and a recovery address, over HTTP
 	NoMirror          bool   `json:"no_mirror,omitempty"`
 	CPUProfile        bool   `json:"cpu_profile"`
-	Counts            bool   `json:"counts,omitempty"` // see package tally
-	Model             int    `json:"model,omitempty"`  // see scale.Factor
+	Counts            bool   `json:"counts,omitempty"`      // see package tally
+	Model             int    `json:"model,omitempty"`       // see scale.Factor
+	OwnSources        bool   `json:"own_sources,omitempty"` // see shape.Sources
 }
 
 // Options say how to run a workload.

@@ -20,6 +20,7 @@ import (
 	"tideline.example/driftwood/internal/lab/run/child"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/proc"
+	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/lab/workload"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/signer"
@@ -212,7 +213,7 @@ func (d *driftwood) sign(ctx context.Context, r *plan.Roster) (*roster.Bundle, e
 	mirrors, recovery := d.watchedURLs()
 	job := &child.SignerJob{
 		Dir: filepath.Join(d.disks, "signer"), Out: d.rosterPath(r.Version), Version: r.Version, Life: r.Life,
-		Plan:     signer.Plan{Mirrors: mirrors, Enrollers: []roster.Key{roster.KeyOf(d.plan.Seed.EnrollerKey())}},
+		Plan:     signer.Plan{Mirrors: mirrors, InnerDoor: new(uint16(shape.InnerDoor)), Enrollers: []roster.Key{roster.KeyOf(d.plan.Seed.EnrollerKey())}},
 		LoseRoot: r.Step != nil && r.Step.Step.Op == workload.LoseRoot, Recovery: recovery,
 	}
 	if last := d.bundle(); last != nil {

@@ -47,7 +47,7 @@ func (s *share) addMembers() {
 		m := s.newMember(pack.Name, "devices", pack.Actions)
 		m.pack = pack
 		m.job = &child.PackJob{
-			Devices: pack.Devices, Cues: pack.Cues, Gossip: pack.Gossip, Camp: s.plan.Camp,
+			Devices: pack.Devices, Cues: pack.Cues, Gossip: pack.Gossip, Camp: s.plan.Camp, OwnSources: s.OwnSources,
 			Files: filepath.Join(s.work, pack.Name),
 			// Any of several machines may lose power at any time.
 			MayCrash: plan.Includes(pack.Actions, plan.Kill) || s.Share != nil && s.DeviceStore == Disk,

@@ -20,7 +20,7 @@ var ErrOtherKey = errors.New("it answers with another key than it did before")
 func (c Client) FetchKey(ctx context.Context, addresses []string, ticket firstboot.Ticket, proved *roster.Key) (roster.Key, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*c.patience())
 	defer cancel()
-	conn, err := c.connect(ctx, roster.Relay{Addresses: addresses})
+	conn, err := c.connect(ctx, roster.Relay{Addresses: addresses}, 0)
 	if err != nil {
 		return roster.Key{}, err
 	}

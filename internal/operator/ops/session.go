@@ -57,7 +57,7 @@ func (c Client) visit(ctx context.Context, rosters *tracker, relay roster.Relay,
 	defer s.watchdog.Stop()
 
 	dialling, dialled := sparingLookUps(ctx, s.watchdog, s.patience)
-	conn, err := c.connect(dialling, relay)
+	conn, err := c.connect(dialling, relay, innerDoorOf(relay, rosters.newest().Roster))
 	dialled()
 	if s.conn = conn; err == nil {
 		s.progressed()
@@ -122,8 +122,17 @@ func (s *session) awaitRoster(b *roster.Bundle) error {
 	return nil
 }
 
-func (c Client) connect(ctx context.Context, relay roster.Relay) (*live.Conn, error) {
-	return live.ConnectWith(ctx, c.Dial, c.Key, host.Route{Key: relay.Key, Addresses: relay.Addresses})
+// innerDoorOf is zero for an address that was typed and that no seated relay has. It may be anybody's.
+func innerDoorOf(relay roster.Relay, r *roster.Roster) uint16 {
+	listed := func(t target) bool { return slices.Contains(t.Addresses, relay.Addresses[0]) }
+	if relay.Key == (roster.Key{}) && !slices.ContainsFunc(seated(r), listed) {
+		return 0
+	}
+	return r.InnerDoor
+}
+
+func (c Client) connect(ctx context.Context, relay roster.Relay, innerDoor uint16) (*live.Conn, error) {
+	return live.ConnectWith(ctx, c.Dial, c.Key, host.Route{Key: relay.Key, Addresses: relay.Addresses, InnerDoor: innerDoor})
 }
 
 func (s *session) progressed() { s.watchdog.Reset(s.patience) }

@@ -22,10 +22,12 @@ const MaxSize = 4 << 20
 type Plan struct {
 	// BasedOn, if set, is the version that the plan was copied from. The plan is stale if the
 	// network has changed since.
-	BasedOn          uint64       `toml:"based_on"`
-	Mirrors          []string     `toml:"mirrors"`
-	Authority        string       `toml:"certificate_authority"` // see roster.Web
-	Site             string       `toml:"site"`
+	BasedOn   uint64   `toml:"based_on"`
+	Mirrors   []string `toml:"mirrors"`
+	Authority string   `toml:"certificate_authority"` // see roster.Web
+	Site      string   `toml:"site"`
+	// InnerDoor is that of roster.Roster. Without it, a running network keeps what it has, and a new one gets the usual.
+	InnerDoor        *uint16      `toml:"inner_door"`
 	Enrollers        []roster.Key `toml:"enrollers"`
 	RetiredEnrollers []roster.Key `toml:"retired_enrollers"`
 	Cells            []Cell       `toml:"cell"`
@@ -43,6 +45,9 @@ type Cell struct {
 func Of(r *roster.Roster) Plan {
 	c := r.Clone()
 	p := Plan{BasedOn: c.Version, Mirrors: c.Mirrors, Authority: c.Web.Authority, Site: c.Web.Site, Enrollers: c.Enrollers, RetiredEnrollers: c.RetiredEnrollers}
+	if c.InnerDoor != 0 {
+		p.InnerDoor = &c.InnerDoor
+	}
 	for _, cell := range c.Cells {
 		p.Cells = append(p.Cells, Cell{Name: cell.Name, Relays: cell.Relays[:]})
 	}
@@ -163,6 +168,9 @@ func (p Plan) String() string {
 	}
 	if p.Site != "" {
 		fmt.Fprintf(&out, "site = %q\n", p.Site)
+	}
+	if p.InnerDoor != nil {
+		fmt.Fprintf(&out, "inner_door = %d\n", *p.InnerDoor)
 	}
 	if len(p.Spares) > 0 {
 		fmt.Fprintf(&out, "spares = %s\n", relayArray(p.Spares))

@@ -129,6 +129,14 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 		Web: roster.Web{Authority: plan.Authority, Site: plan.Site},
 	}}
 	next := &draft.Roster
+	switch {
+	case plan.InnerDoor != nil:
+		next.InnerDoor = *plan.InnerDoor
+	case len(last.Cells) == 0:
+		next.InnerDoor = roster.UsualInnerDoor
+	default:
+		next.InnerDoor = last.InnerDoor
+	}
 	if err := d.date(draft, t); err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ type office struct {
 	terms Terms
 }
 
-func newOffice(t testing.TB, cells int) *office {
+func newOffice(t testing.TB, cells int, changes ...func(*Plan)) *office {
 	o := &office{t: t, heir: newSuccessor(t), terms: Terms{Now: rostertest.Epoch}}
 	dir := t.TempDir()
 	must(Init(dir, "tideline", Charter{Successors: []roster.Commitment{o.heir.Fingerprint()}}, passphrase))
@@ -46,7 +46,11 @@ func newOffice(t testing.TB, cells int) *office {
 	}
 	first := roster.Roster{Enrollers: []roster.Key{newRelay("e").Key}}
 	first.Cells, _ = rostertest.Cells(rand.Reader, cells)
-	o.sign(o.Plan(PlanOf(&first), o.terms))
+	plan := PlanOf(&first)
+	for _, change := range changes {
+		change(&plan)
+	}
+	o.sign(o.Plan(plan, o.terms))
 	return o
 }
 

@@ -99,15 +99,35 @@ func Connect[T io.Closer](ctx context.Context, d *Dialer, addresses []string, gr
 // any one IP address. A proxy, a name server and the other addresses' turns take none of that time.
 // For Config.Dial, see appDials.
 func ConnectWithin[T io.Closer](ctx context.Context, d *Dialer, addresses []string, limit time.Duration, greet Greeting[T]) (T, error) {
+	return ConnectAbove(ctx, d, addresses, 0, limit, greet)
+}
+
+// ConnectAbove is ConnectWithin for ports that are so much higher than those of the addresses. Both share what the
+// dialer knows of each address. Check GoesStraight first.
+func ConnectAbove[T io.Closer](ctx context.Context, d *Dialer, addresses []string, above uint16, limit time.Duration, greet Greeting[T]) (T, error) {
 	targets := d.targets(addresses)
 	for i := range targets {
-		targets[i].limit = limit
+		targets[i].limit, targets[i].above = limit, above
 	}
 	won, err := race(ctx, d, targets, greet)
 	if err == nil {
 		d.book.found(won.target)
 	}
 	return won.value, err
+}
+
+// GoesStraight reports whether the dialer takes no proxy, bridge or browser to any of the addresses.
+func (d *Dialer) GoesStraight(addresses []string) bool {
+	return HasSockets && d.way == nil && !slices.ContainsFunc(d.targets(addresses), func(t target) bool { return t.proxy != nil || t.err != nil })
+}
+
+// HeadStart is how long a connection may take to open before it is late. On a link that has not been timed, that is
+// when the system first repeats its packet.
+func (d *Dialer) HeadStart() time.Duration {
+	if d.connectTime.Load() == 0 {
+		return time.Second
+	}
+	return d.headStart()
 }
 
 // DialAny returns the first connection that opens to any of a peer's addresses. It cannot tell who answers, and either

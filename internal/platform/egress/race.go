@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tideline.example/driftwood/roster"
 )
 
 const (
@@ -37,6 +39,7 @@ type target struct {
 	proxy   *url.URL
 	err     error         // why it can't be tried
 	limit   time.Duration // see ConnectWithin
+	above   uint16        // see ConnectAbove
 
 	translate  bool // it stands for its IP's addresses at the network's translators
 	remembered bool // its name no longer leads there
@@ -48,7 +51,7 @@ type target struct {
 
 func (t target) at(ips []netip.AddrPort) (all []target) {
 	for _, ip := range ips {
-		all = append(all, target{address: t.address, ip: ip, limit: t.limit, remembered: t.remembered})
+		all = append(all, target{address: t.address, ip: ip, limit: t.limit, above: t.above, remembered: t.remembered})
 	}
 	return all
 }
@@ -128,7 +131,7 @@ func race[T io.Closer](ctx context.Context, d *Dialer, waiting []target, greet G
 			}
 			tried, waiting = append(tried, waiting[0]), waiting[1:]
 			running++
-			headStart = time.After(min(leastHeadStart+2*time.Duration(d.connectTime.Load()), mostHeadStart))
+			headStart = time.After(d.headStart())
 		}
 		if running == 0 && len(waiting) == 0 {
 			return outcome[T]{}, errors.Join(errs...)
@@ -149,6 +152,10 @@ func race[T io.Closer](ctx context.Context, d *Dialer, waiting []target, greet G
 	}
 }
 
+func (d *Dialer) headStart() time.Duration {
+	return min(leastHeadStart+2*time.Duration(d.connectTime.Load()), mostHeadStart)
+}
+
 func (c *contest[T]) run(ctx context.Context, t target) {
 	o := outcome[T]{target: t}
 	switch {
@@ -157,7 +164,7 @@ func (c *contest[T]) run(ctx context.Context, t target) {
 	case t.proxy == nil && !t.ip.IsValid() && c.dialer.config.Dial == nil:
 		o.found, o.err = c.dialer.resolve(ctx, t.address)
 		for i := range o.found {
-			o.found[i].limit = t.limit
+			o.found[i].limit, o.found[i].above = t.limit, t.above
 		}
 	case t.translate:
 		o.found = t.at(c.dialer.translatedBesideRoute(ctx, t.ip))
@@ -273,6 +280,15 @@ func noteTime(usual *atomic.Int64, took time.Duration) {
 }
 
 func (d *Dialer) open(ctx context.Context, t target) (net.Conn, error) {
+	if t.above != 0 {
+		host, service, _ := net.SplitHostPort(t.address)
+		outer, _ := strconv.ParseUint(service, 10, 16)
+		port := roster.InnerPort(uint16(outer), t.above)
+		if port == 0 {
+			return nil, fmt.Errorf("%s: no port is %d higher", t.address, t.above)
+		}
+		t.address, t.ip = net.JoinHostPort(host, strconv.Itoa(int(port))), netip.AddrPortFrom(t.ip.Addr(), port)
+	}
 	if d.config.Dial != nil {
 		conn, err := d.appDials.dial(ctx, d.config.Dial, t)
 		if err == nil {

@@ -30,18 +30,25 @@ const (
 	maxHandshakes = 8192 // begun and not finished
 )
 
-// The door admits connections at a pace that leaves time for messages.
+// The door admits connections at a pace that leaves time for messages. It has two halls. Callers that come by the inner
+// port, or with the ticket of a link that was admitted, wait in the one. Visitors get the handshakes that those leave,
+// and never less than a tenth, since a visit may be a device's only way to a new roster.
 type door struct {
 	once           sync.Once
 	poller         *poller
-	accepts        *rate.Limiter
-	queue          *queue
-	tickets        tickets
+	hall           // the visitors'
+	admitted       hall
 	side           sideDoor
 	maxConnections int64
 	saidFull       rate.Sometimes
 
-	mu         sync.Mutex
+	mu sync.Mutex // guards the halls' handshakes
+}
+
+type hall struct {
+	accepts    *rate.Limiter
+	queue      *queue
+	tickets    tickets
 	handshakes crowd[*socket]
 }
 
@@ -50,9 +57,13 @@ var doorCores = sync.OnceValue(func() int { return min(runtime.GOMAXPROCS(0), ru
 func (d *door) prepare() {
 	d.once.Do(func() {
 		cores := doorCores()
-		d.accepts = rate.NewLimiter(rate.Limit(acceptsPerCore*cores/scale.Factor), acceptBurst)
-		d.queue = newQueue(handshakesPerCore * cores / scale.Factor)
-		d.queue.lag, d.queue.poller = d.poller.lag, d.poller
+		for _, in := range []*hall{&d.hall, &d.admitted} {
+			in.accepts = rate.NewLimiter(rate.Limit(acceptsPerCore*cores/scale.Factor), acceptBurst)
+			in.queue = newQueue(handshakesPerCore * cores / scale.Factor)
+			in.queue.lag, in.queue.poller = d.poller.lag, d.poller
+		}
+		d.queue.lag = d.poller.visitorsLag
+		d.queue.yieldTo(d.admitted.queue)
 		// The rest is for the store's files and for links to other relays.
 		limit := openFileLimit()
 		d.maxConnections = limit - min(limit/4, 2048)
@@ -62,15 +73,20 @@ func (d *door) prepare() {
 
 // Serve accepts links until the host stops, which closes the listener. Call it after Start.
 func (h *Host) Serve(listener net.Listener) {
-	h.serve(listener, roster.KeyOf(h.config.Key), h.dialer.certificate)
+	h.serve(listener, &h.door.hall, roster.KeyOf(h.config.Key), h.dialer.certificate)
+}
+
+// ServeInner is Serve for the inner door. It also ends if the listener is closed.
+func (h *Host) ServeInner(listener net.Listener) {
+	h.serve(listener, &h.door.admitted, roster.KeyOf(h.config.Key), h.dialer.certificate)
 }
 
 // ServeAnonymously is Serve with a throwaway key for each caller, who thus learns nothing of ours.
 func (h *Host) ServeAnonymously(listener net.Listener) {
-	h.serve(listener, roster.Key{}, func() *tls.Certificate { return throwaway(h.config.versions) })
+	h.serve(listener, &h.door.hall, roster.Key{}, func() *tls.Certificate { return throwaway(h.config.versions) })
 }
 
-func (h *Host) serve(listener net.Listener, key roster.Key, certificate func() *tls.Certificate) {
+func (h *Host) serve(listener net.Listener, in *hall, key roster.Key, certificate func() *tls.Certificate) {
 	h.door.prepare()
 	config := serverTLS(certificate)
 	if h.config.WebCertificate != nil {
@@ -78,11 +94,11 @@ func (h *Host) serve(listener net.Listener, key roster.Key, certificate func() *
 	}
 	context.AfterFunc(h.ctx, func() { listener.Close() })
 	h.running.Go(func() {
-		for h.door.accepts.Wait(h.ctx) == nil {
+		for in.accepts.WaitN(h.ctx, h.door.acceptPrice(in)) == nil {
 			conn, err := listener.Accept()
 			switch {
 			case err == nil:
-				h.accept(conn, key, config)
+				h.accept(conn, in, key, config)
 			case errors.Is(err, net.ErrClosed):
 				return
 			default:
@@ -91,6 +107,14 @@ func (h *Host) serve(listener net.Listener, key roster.Key, certificate func() *
 			}
 		}
 	})
+}
+
+// acceptPrice slows the outer door's accepts while admitted links are behind, down to an eighth.
+func (d *door) acceptPrice(in *hall) int {
+	if in == &d.admitted {
+		return 1
+	}
+	return d.admitted.queue.price()
 }
 
 // serverTLS takes both links and HTTPS, whose hellos are alike. A link's caller then shows a key.
@@ -108,15 +132,15 @@ func serverTLS(certificate func() *tls.Certificate) *tls.Config {
 	return config
 }
 
-func (h *Host) accept(conn net.Conn, key roster.Key, config *tls.Config) {
+func (h *Host) accept(conn net.Conn, in *hall, key roster.Key, config *tls.Config) {
 	s := newSocket(conn, &h.stats, new(account))
 	s.source, s.onClose = sourceOf(conn), func() { h.stats.connections.Add(-1) }
 	if h.stats.connections.Add(1)+h.stats.tunnels.Load() > h.door.maxConnections && !h.makeRoom() {
 		h.shed(s)
 		return
 	}
-	a := &admission{host: h, key: key, config: config, socket: s, caller: s.source}
-	a.standAs(s.source)
+	a := &admission{host: h, key: key, config: config, socket: s, caller: s.source, hall: in}
+	a.standAs(s.source, in)
 	go func() {
 		stop := s.guard(h.ctx)
 		shaken, err := a.run()
@@ -133,7 +157,11 @@ func (h *Host) accept(conn net.Conn, key roster.Key, config *tls.Config) {
 			s.Close()
 		default:
 			h.stats.handshakes.Add(1)
-			if !h.Do(func() { h.open(&link{host: h, class: host.Stranger, accepted: true}, shaken) }) {
+			l := &link{host: h, class: host.Stranger, accepted: true, invited: a.hall == &h.door.admitted}
+			if l.invited {
+				h.stats.admitted.Add(1)
+			}
+			if !h.Do(func() { h.open(l, shaken) }) {
 				shaken.Close()
 			}
 		}
@@ -151,6 +179,7 @@ type admission struct {
 	key    roster.Key // zero if the host does not show its own
 	config *tls.Config
 	socket *socket // the outermost
+	hall   *hall
 	place  *place[*socket]
 	caller source // see socket.caller
 	placed bool   // its source is the caller's own, and not a front's
@@ -159,13 +188,13 @@ type admission struct {
 var errSilent = errors.New("the caller said nothing")
 
 // standAs gives the connection its place among the unfinished handshakes.
-func (a *admission) standAs(from source) {
+func (a *admission) standAs(from source, in *hall) {
 	d := &a.host.door
 	d.mu.Lock()
-	d.handshakes.leave(a.place)
-	place, displaced := d.handshakes.join(a.socket, from, maxHandshakes/scale.Factor)
+	a.hall.handshakes.leave(a.place)
+	place, displaced := in.handshakes.join(a.socket, from, maxHandshakes/scale.Factor)
 	d.mu.Unlock()
-	a.place = place
+	a.hall, a.place = in, place
 	if displaced != nil {
 		a.host.shed(displaced.member)
 	}
@@ -175,14 +204,14 @@ func (a *admission) leave() {
 	d := &a.host.door
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.handshakes.leave(a.place)
+	a.hall.handshakes.leave(a.place)
 }
 
 // believe takes a front's word for the caller's address.
 func (a *admission) believe(caller netip.Addr) {
 	if !a.placed && caller.IsValid() && a.host.isFront(a.socket) {
 		a.caller, a.placed = subscriber.Of(caller), true
-		a.standAs(a.caller)
+		a.standAs(a.caller, a.hall)
 	}
 }
 
@@ -229,21 +258,24 @@ func (a *admission) run() (session, error) {
 func (a *admission) shakeHands(s *socket) (session, error) {
 	h := a.host
 	note := bytes.Clone(offeredName(s.readHello()))
-	if from, ok := h.door.tickets.sourceOf(note); ok {
+	if from, ok := h.door.admitted.tickets.sourceOf(note); ok {
 		a.placed = true
-		a.standAs(from)
+		a.standAs(from, &h.door.admitted)
+	} else if from, ok := h.door.tickets.sourceOf(note); ok && a.hall == &h.door.hall {
+		a.placed = true
+		a.standAs(from, a.hall)
 	}
 	s.source, s.caller = a.place.source, a.caller
 	s.shrink()
 	arrived, config := elapsed(), a.config
 	if decodeNote(a.key, note).kind == canWait {
-		if wait, busy := h.door.queue.putOff(s.source); busy {
+		if wait, busy := a.hall.queue.putOff(s.source); busy {
 			s.Write(helloNote{comeBack, wait}.refusal(a.key))
 			s.awaitDrained()
 			return session{}, errCrowded
 		}
 	}
-	if !h.door.side.admits(s.caller) && !h.door.queue.wait(h.ctx, s.source, a.socket.abandoned) {
+	if !h.door.side.admits(s.caller) && !a.hall.queue.wait(h.ctx, s.source, a.socket.abandoned) {
 		return session{}, errCrowded
 	}
 	if queued := elapsed() - arrived; queued >= time.Millisecond && a.key != (roster.Key{}) {

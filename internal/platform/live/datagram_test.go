@@ -61,7 +61,7 @@ func TestAProbeIsNotWrittenIntoAStream(t *testing.T) {
 	}
 }
 
-// A burst is a socket on which so many datagrams of one size have come at once.
+// A burst is a socket on which so many datagrams of one size have come at once, each from an address of its own.
 type burst struct {
 	size, left, answered int
 	drained              func()
@@ -72,7 +72,7 @@ func (b *burst) ReadMsgUDPAddrPort(_, _ []byte) (n, oobn, flags int, from netip.
 	if b.left == 0 {
 		b.drained()
 	}
-	return b.size, 0, 0, from, nil
+	return b.size, 0, 0, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(b.left >> 8), byte(b.left)}), 1), nil
 }
 
 func (b *burst) WriteMsgUDPAddrPort(answer, _ []byte, _ netip.AddrPort) (n, oobn int, err error) {
@@ -86,13 +86,15 @@ func TestAFleetsQuestionsAreAllAnsweredAndAFloodOfLongOnesIsNot(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, drained := context.WithCancel(t.Context())
 			b, began := &burst{size: size, left: count, drained: drained}, time.Now()
-			answerDatagrams(ctx, b, echoAll)
+			answerDatagrams(ctx, b, noLag, echoAll)
 			if b.answered != want || time.Since(began) > 0 {
 				t.Errorf("%d datagrams of %d bytes were answered, in %v", b.answered, size, time.Since(began))
 			}
 		})
 	}
 }
+
+func noLag() time.Duration { return 0 }
 
 func echoAll(batch []datagram) {
 	for i := range batch {
@@ -105,7 +107,7 @@ func TestABusyLoopStillAnswersAFleetsQuestions(t *testing.T) {
 		const count = 40_000
 		ctx, drained := context.WithCancel(t.Context())
 		b, began := &burst{size: 24, left: count, drained: drained}, time.Now()
-		answerDatagrams(ctx, b, func(batch []datagram) {
+		answerDatagrams(ctx, b, noLag, func(batch []datagram) {
 			time.Sleep(5 * time.Millisecond) // for its turn
 			echoAll(batch)
 		})

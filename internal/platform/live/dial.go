@@ -39,7 +39,7 @@ func (e busyError) Error() string { return fmt.Sprint("the relay is busy for ", 
 func (h *Host) Dial(route host.Route) host.Link {
 	ctx, cancel := context.WithCancel(h.ctx)
 	l := &link{host: h, class: host.Relay, cancelDial: cancel}
-	hooks := dialHooks{connected: h.poller.awaitRound}
+	hooks := dialHooks{connected: h.poller.awaitRound, unhurried: route.PutOff != nil || h.config.Crowded}
 	if h.strays != nil {
 		hooks.stray = h.openStray
 	}
@@ -82,10 +82,11 @@ func (h *Host) Dial(route host.Route) host.Link {
 	return l
 }
 
-// dialHooks are what a host adds to a dial. Either may be nil.
+// dialHooks are what a host adds to a dial. Any may be zero.
 type dialHooks struct {
 	stray     func(session)              // takes a session with another key than the route's
 	connected func(context.Context) bool // reports whether a handshake may begin
+	unhurried bool                       // see doorCall
 }
 
 // whileDialling runs f on the loop, unless the machine has given the dial up.
@@ -128,6 +129,7 @@ type dialer struct {
 	speaks      versions
 	certificate func() *tls.Certificate
 	yieldUntil  atomic.Int64 // as elapsed
+	doors       doorMemory
 }
 
 func newDialer(key ed25519.PrivateKey, speaks versions, out *egress.Dialer) *dialer {
@@ -178,18 +180,29 @@ func (d *dialer) connect(ctx context.Context, route host.Route, stats *counters,
 		return c.greet(ctx, newSocket(conn, stats, new(account)), namedAddress(route.Addresses))
 	}
 	out := d.out.Through(route.Way)
-	return egress.ConnectWithin(ctx, out, route.Addresses, route.Limit, func(ctx context.Context, conn net.Conn, address string) (session, error) {
-		if hooks.connected != nil && !hooks.connected(ctx) || !d.yield(ctx, route.Yield) {
-			return session{}, errors.Join(ctx.Err(), conn.Close())
-		}
+	ready := func(ctx context.Context) bool {
+		return (hooks.connected == nil || hooks.connected(ctx)) && d.yield(ctx, route.Yield)
+	}
+	greet := func(ctx context.Context, conn net.Conn, address string, door int) (*socket, func() (session, error)) {
 		s, began := newSocket(conn, stats, new(account)), elapsed()
 		s.onClose = func() {
 			asked := time.Duration(s.askedAt.Load())
-			if asked != 0 && elapsed()-asked > unanswered && asked-began < youngLink {
+			// An inner door that never speaks is more likely blocked.
+			if asked != 0 && elapsed()-asked > unanswered && asked-began < youngLink && (door == outer || s.arrived.Load() > 0) {
 				out.Stalled(address)
 			}
 		}
-		return c.greet(ctx, s, address)
+		return s, func() (session, error) { return c.greet(ctx, s, address) }
+	}
+	if route.InnerDoor != 0 && out.GoesStraight(route.Addresses) {
+		return (&doorCall{out: out, route: route, ready: ready, greet: greet}).run(ctx, &d.doors, hooks.unhurried)
+	}
+	return egress.ConnectWithin(ctx, out, route.Addresses, route.Limit, func(ctx context.Context, conn net.Conn, address string) (session, error) {
+		if !ready(ctx) {
+			return session{}, errors.Join(ctx.Err(), conn.Close())
+		}
+		_, shakeHands := greet(ctx, conn, address, outer)
+		return shakeHands()
 	})
 }
 

@@ -195,9 +195,9 @@ func TestAHandshakeLastsAsLongAsItProgresses(t *testing.T) {
 			must(t, server.Start(func(host.Host) (host.Machine, error) { return machine, nil }))
 			server.door.prepare()
 			if c.want != nil { // or both ends would give up at the same moment
-				time.AfterFunc(time.Second, func() { server.accept(far, roster.KeyOf(key), serverTLS(server.dialer.certificate)) })
+				time.AfterFunc(time.Second, func() { server.accept(far, &server.door.hall, roster.KeyOf(key), serverTLS(server.dialer.certificate)) })
 			} else {
-				server.accept(far, roster.KeyOf(key), serverTLS(server.dialer.certificate))
+				server.accept(far, &server.door.hall, roster.KeyOf(key), serverTLS(server.dialer.certificate))
 			}
 
 			var taken atomic.Bool

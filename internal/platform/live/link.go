@@ -36,12 +36,15 @@ type link struct {
 	thin    atomic.Bool           // a device is at one end, and letters pass
 
 	sharedClass atomic.Int32 // class, for the reader
+	visitor     atomic.Bool  // its frames get the time that the others leave
 	in          inflow
 
 	// The loop's.
 	machine    host.Machine
 	class      host.Class
 	accepted   bool
+	invited    bool // it came by the inner door, or with the ticket of an admitted link
+	ticketedIn *hall
 	served     bool // it counts in Host.served
 	ended      bool // for the machine
 	silenced   bool // the machine closed it, so Closed must not follow
@@ -101,6 +104,10 @@ func (l *link) Allow(class host.Class) {
 		return
 	}
 	h := l.host
+	l.visitor.Store(class == host.Visitor || class == host.Stranger && !l.invited)
+	if class == host.Visitor {
+		class = host.Device
+	}
 	l.sharedClass.Store(int32(class))
 	if class != l.class {
 		l.class, l.meter = class, 0

@@ -60,7 +60,7 @@ func TestACallerIsToldHowLongItStoodInLine(t *testing.T) {
 		server.door.prepare()
 		server.door.queue = newQueue(1)
 		server.door.queue.pace.AllowN(time.Now(), handshakeBurst)
-		server.accept(far, roster.KeyOf(key), serverTLS(server.dialer.certificate))
+		server.accept(far, &server.door.hall, roster.KeyOf(key), serverTLS(server.dialer.certificate))
 
 		dial := func(context.Context, string, string) (net.Conn, error) { return near, nil }
 		conn, err := ConnectWith(t.Context(), dial, nil, host.Route{Key: roster.KeyOf(key), Addresses: []string{"relay.test:443"}})

@@ -21,6 +21,8 @@ const (
 	// with their uploads, and quiet senders with busy ones, where the machine could neither see that nor tell them.
 	relaysTime  = 4 * time.Millisecond
 	devicesTime = 4 * time.Millisecond
+	// Visitors get as much as devices if those lines have been served to their ends, and otherwise a tenth of a full round.
+	visitorsTime = (relaysTime + devicesTime) / 9
 
 	// swampedLag is where the door's own pace can fall no further.
 	swampedLag = handshakeBurst * tolerableLag
@@ -41,18 +43,19 @@ type poller struct {
 	links   map[int32]*polled // by descriptor; nil once the poller has stopped
 	resumed []*polled
 
-	lagging   atomic.Int64 // see lag
-	swamped   atomic.Bool  // see awaitRound
-	roundEnds chan struct{}
+	lagging         atomic.Int64 // see lag
+	visitorsLagging atomic.Int64
+	swamped         atomic.Bool // see awaitRound
+	roundEnds       chan struct{}
 
 	// The goroutine's.
-	relays, devices []*polled     // that wait for a turn
-	load            gauge         // of changes
-	began           time.Duration // this round
-	took            time.Duration // a recent round, on average
-	dirty           []*link
-	outgoing        outgoing
-	ahead           readAhead
+	relays, devices, visitors []*polled     // that wait for a turn
+	load                      gauge         // of changes
+	began                     time.Duration // this round
+	took                      time.Duration // a recent round, on average
+	dirty                     []*link
+	outgoing                  outgoing
+	ahead                     readAhead
 }
 
 // A polled is a link as the poller's goroutine knows it.
@@ -126,6 +129,11 @@ func (p *poller) run() {
 		}
 		p.serve(&p.relays, relaysTime)
 		p.serve(&p.devices, devicesTime)
+		if len(p.relays)+len(p.devices) > 0 {
+			p.serve(&p.visitors, visitorsTime)
+		} else {
+			p.serve(&p.visitors, devicesTime)
+		}
 		p.noteLag()
 		quiet := p.load.aTick() < busyChanges && !p.hasWork()
 		if !p.endRound(quiet) {
@@ -155,7 +163,7 @@ func (p *poller) stop() {
 	p.epoll.close()
 }
 
-func (p *poller) hasWork() bool { return len(p.relays)+len(p.devices) > 0 }
+func (p *poller) hasWork() bool { return len(p.relays)+len(p.devices)+len(p.visitors) > 0 }
 
 // collect queues the links that have something new, and reports whether there is work.
 func (p *poller) collect() bool {
@@ -202,6 +210,8 @@ func (p *poller) queue(l *polled) {
 	case !l.taken:
 	case l.isRelay():
 		p.relays = append(p.relays, l)
+	case l.visitor.Load():
+		p.visitors = append(p.visitors, l)
 	default:
 		p.devices = append(p.devices, l)
 	}
@@ -284,7 +294,19 @@ func (p *poller) lag() time.Duration {
 	return time.Duration(p.lagging.Load())
 }
 
+// visitorsLag is the same for the visitors' line, or the devices' if that is longer.
+func (p *poller) visitorsLag() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return max(p.lag(), time.Duration(p.visitorsLagging.Load()))
+}
+
 func (p *poller) noteLag() {
+	p.visitorsLagging.Store(0)
+	if len(p.visitors) > 0 {
+		p.visitorsLagging.Store(int64(elapsed() - p.visitors[0].queuedAt))
+	}
 	var lag time.Duration
 	if len(p.devices) > 0 {
 		lag = elapsed() - p.devices[0].queuedAt

@@ -16,4 +16,6 @@ func (*poller) adopt(*link) bool { return false }
 
 func (*poller) awaitRound(context.Context) bool { return true }
 
+func (*poller) visitorsLag() time.Duration { return 0 }
+
 func (*poller) lag() time.Duration { return 0 }

@@ -35,6 +35,10 @@ type queue struct {
 	poller *poller
 	lag    func() time.Duration // how far the host is behind with its open links
 
+	// These are set if another queue, which shares the pace, goes first.
+	ahead *queue
+	tenth *rate.Limiter
+
 	mu    sync.Mutex
 	work  time.Duration // of a recent handshake
 	lines map[source]*line
@@ -54,12 +58,20 @@ func newQueue(perSecond int) *queue {
 	return &queue{pace: rate.NewLimiter(full, handshakeBurst), full: full, common: newLine(), began: time.Now(), lag: func() time.Duration { return 0 }, work: nominalWork, lines: make(map[source]*line)}
 }
 
+// yieldTo leaves this queue the turns that another does not take, and a tenth in any case.
+func (q *queue) yieldTo(ahead *queue) {
+	q.ahead, q.pace, q.tenth = ahead, ahead.pace, rate.NewLimiter(q.full/10, 2)
+}
+
 // took fits the pace to what a handshake costs on this machine, at its present load.
 func (q *queue) took(work time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.work += (min(work, longestWork) - q.work) / 32
 	q.pace.SetLimit(q.full * rate.Limit(nominalWork) / rate.Limit(max(q.work, nominalWork)))
+	if q.tenth != nil {
+		q.tenth.SetLimit(q.pace.Limit() / 10)
+	}
 }
 
 // putOff says whether a caller that can wait should come back, and when. Sources take turns, so
@@ -68,7 +80,10 @@ func (q *queue) putOff(from source) (wait time.Duration, busy bool) {
 	lag := q.lag()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	cost, rounds := time.Duration(float64(time.Second)/float64(q.pace.Limit())), 1
+	cost, rounds := q.cost(), 1
+	if q.ahead != nil && q.ahead.common.waiting.Load() >= handshakeBurst {
+		cost *= 10
+	}
 	if own := q.lines[from]; own != nil {
 		rounds += int(own.waiting.Load())
 	}
@@ -91,8 +106,29 @@ func (q *queue) wait(ctx context.Context, from source, gone func() bool) bool {
 	return q.atFront(ctx, own, func() bool {
 		q.common.waiting.Add(1)
 		defer q.common.waiting.Add(-1)
-		return q.atFront(ctx, q.common, func() bool { return !gone() && q.pace.WaitN(ctx, q.price()) == nil && q.poller.awaitRound(ctx) })
+		return q.atFront(ctx, q.common, func() bool { return !gone() && q.awaitTurn(ctx) && q.poller.awaitRound(ctx) })
 	})
+}
+
+func (q *queue) cost() time.Duration {
+	return time.Duration(float64(time.Second) / float64(q.pace.Limit()))
+}
+
+// awaitTurn books no turn in advance for a queue that yields, so it finds none while the other has any booked.
+func (q *queue) awaitTurn(ctx context.Context) bool {
+	if q.ahead == nil {
+		return q.pace.WaitN(ctx, q.price()) == nil
+	}
+	for !q.pace.AllowN(time.Now(), q.price()) {
+		if q.tenth.Allow() {
+			q.pace.Reserve()
+			break
+		}
+		if !Sleep(ctx, handshakeBurst/2*q.cost()) {
+			return false
+		}
+	}
+	return true
 }
 
 // price is how many turns a handshake takes. A new link's first frames join those that are already late,

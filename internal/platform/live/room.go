@@ -25,8 +25,14 @@ func (h *Host) seat(l *link) {
 		l.fail(errFull)
 		return
 	}
-	if l.class != host.Stranger && !l.served {
-		h.door.tickets.add(l.peer, l.ticket())
+	// A whole network's visitors would soon push the tickets of the host's own devices out of one book.
+	in := &h.door.admitted
+	if l.visitor.Load() {
+		in = &h.door.hall
+	}
+	if l.class != host.Stranger && l.ticketedIn != in {
+		l.ticketedIn = in
+		in.tickets.add(l.peer, l.ticket())
 	}
 	if l.class == host.Relay && !l.served {
 		h.door.side.openTo(l.socket.caller)
@@ -51,12 +57,16 @@ func (h *Host) makeRoom() (made bool) {
 	h.Do(func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		made = d.handshakes.places.Len()+h.strangers.places.Len() > 0
-		if h.strangers.places.Len() > d.handshakes.places.Len() {
+		unfinished := &d.handshakes
+		if d.admitted.handshakes.places.Len() > 9*unfinished.places.Len() {
+			unfinished = &d.admitted.handshakes
+		}
+		made = unfinished.places.Len()+h.strangers.places.Len() > 0
+		if h.strangers.places.Len() > unfinished.places.Len() {
 			h.stats.shed.Add(1)
 			h.strangers.displace().member.fail(errCrowded)
 		} else if made {
-			h.shed(d.handshakes.displace().member)
+			h.shed(unfinished.displace().member)
 		}
 	})
 	return made

@@ -88,6 +88,10 @@ type Route struct {
 	Key       roster.Key // the key that the peer must prove; zero accepts any, and shows it a throwaway
 	Addresses []string   // raced; with Via they only name the peer, for a reverse proxy
 
+	// InnerDoor, if set, is roster.Roster.InnerDoor, for a caller that the relay admits: a device of its cell, a peer or an
+	// operator. The host then also tries that door, at no cost in time if it is blocked.
+	InnerDoor uint16
+
 	// Yield marks one of many dials of which one may be enough. When it connects, others that do so
 	// within this time wait out the rest of it before they cost anyone a handshake.
 	Yield time.Duration
@@ -158,6 +162,8 @@ const (
 	Stranger Class = iota
 	Device
 	Relay
+	// A Visitor is a Device that has no mail to move here, and gets the time that the others leave.
+	Visitor
 )
 
 // A Store is an ordered table on disk. Writes are readable at once and reach the disk later,

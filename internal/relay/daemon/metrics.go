@@ -26,6 +26,7 @@ type snapshot struct {
 	failing     error
 	blobTrouble error
 	unsynced    int
+	innerShut   bool
 	blobs       int
 	blobBytes   int64
 	name, cell  string // empty for a spare
@@ -37,7 +38,7 @@ func (d *daemon) snapshot() (s snapshot, up bool) {
 	take := func(status wire.Status) {
 		s := snapshot{
 			Status: status, Counters: in.relay.Counters(), Stats: in.host.Stats(), expires: in.relay.Bundle().Roster.Expires,
-			failing: in.failing(), blobTrouble: in.relay.BlobTrouble(), unsynced: in.store.Unsynced(),
+			failing: in.failing(), blobTrouble: in.relay.BlobTrouble(), unsynced: in.store.Unsynced(), innerShut: in.innerShut.Load(),
 		}
 		s.blobs, s.blobBytes = in.relay.Blobs()
 		s.name, s.cell = listedAs(in.relay.Bundle().Roster, roster.KeyOf(d.key))
@@ -176,6 +177,8 @@ func (d *daemon) Collect(out chan<- prometheus.Metric) {
 	counter("letters_handed_on", "Letters handed to other relays.", s.HandedOn)
 	counter("uploads_dropped", "Copies and repeats of uploads that were dropped for overload.", s.Surplus)
 	counter("handshakes", "Accepted connections whose peers proved a key.", s.Handshakes)
+	counter("handshakes_admitted", "Of those, the ones that went ahead of visitors: by the inner door, or with the ticket of an earlier link.", s.Admitted)
+	flag("inner_door_shut", "Whether the roster names an inner door that cannot be opened, or at which nobody has called.", s.innerShut)
 	counter("connections_shed", "Connections closed for overload, or for not reading.", s.Shed)
 	counter("connections_malformed", "Connections closed for a failed handshake or a bad frame.", s.Malformed)
 	counter("received_bytes", "Bytes received on links, TLS included.", s.BytesReceived)

@@ -83,6 +83,7 @@ func (in *Ingress) newSession(c *mesh.Contact, f *wire.Hello) *session {
 
 func (s *session) begin(f *wire.Hello) {
 	s.sender = s.in.gate.Join(s)
+	s.in.mesh.NoteName(s.contact, s.card.Name)
 	s.in.mesh.SetSession(s.contact, s)
 	s.giveNameplate()
 	s.greet(f.Greeting)

@@ -33,6 +33,7 @@ type Contact struct {
 	ticket   uint64  // names the link to other relays and to enrollers; 0 until needed
 	peer     *Peer   // set if this is the link that the relay keeps to a peer
 	session  Session // set if it is a device's
+	visitor  bool    // see visitors.go
 	dialled  bool
 	arriving bool // a relay has dialled it, and sent nothing yet
 	heard    bool // since the last housekeeping
@@ -72,7 +73,7 @@ func (m *Mesh) Contact(link host.Link) *Contact { return m.contacts[link] }
 
 // SetSession makes a link a device's, or with nil a stranger's again.
 func (m *Mesh) SetSession(c *Contact, s Session) {
-	c.session = s
+	c.session, c.visitor = s, c.visitor && s != nil
 	if !c.closed {
 		m.classify(c)
 	}
@@ -94,6 +95,8 @@ func (m *Mesh) classify(c *Contact) {
 		c.role = Operator
 	case m.node.Removed(key) != nil:
 		c.role = RemovedRelay
+	case c.visitor:
+		c.role, class = Stranger, host.Visitor
 	case c.session != nil:
 		c.role, class = Stranger, host.Device
 	default:
@@ -159,6 +162,9 @@ func (m *Mesh) Heard(link host.Link, frame wire.Frame) *Contact {
 		return nil
 	}
 	c.heard, m.chores.unbilled = true, frame
+	if c.visitor {
+		m.reviewVisitor(c, frame)
+	}
 	if _, tunnel := frame.(*wire.Tunnel); c.arriving && !tunnel {
 		m.relayCalled(c)
 	}

@@ -150,7 +150,9 @@ func (m *Mesh) MeetPeers() {
 func (m *Mesh) dialPeer(p *Peer) {
 	if p.direct == nil && !m.shuns(p.listed.Key) {
 		p.redial.Stop()
-		p.direct = m.Dial(p.route())
+		route := p.route()
+		route.InnerDoor = m.node.Roster().InnerDoor
+		p.direct = m.Dial(route)
 		p.direct.peer = p
 	}
 }

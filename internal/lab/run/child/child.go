@@ -92,7 +92,11 @@ func run(path string, lines []string) error {
 		defer pprof.StopCPUProfile()
 	}
 	if job.Model > 1 {
-		modelScale(job.Model)
+		sources := 0
+		if job.Pack != nil && job.Pack.OwnSources {
+			sources = 1 << 20
+		}
+		modelScale(job.Model, sources)
 	}
 	if job.Counts != "" {
 		if err := job.keepCounts(); err != nil {

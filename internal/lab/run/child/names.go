@@ -3,8 +3,10 @@ package child
 import (
 	"context"
 	"net"
+	"strconv"
 
 	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/platform/egress"
 )
 
@@ -27,6 +29,10 @@ func namesIn(cues []plan.Cue) (names, error) {
 			all[address] = address
 			for _, ip := range ips {
 				all[net.JoinHostPort(ip, port)] = address
+				if outer, err := strconv.Atoi(port); err == nil {
+					inner := strconv.Itoa(outer + shape.InnerDoor)
+					all[net.JoinHostPort(ip, inner)] = net.JoinHostPort(host, inner)
+				}
 			}
 		}
 	}

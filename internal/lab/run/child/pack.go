@@ -36,6 +36,9 @@ type PackJob struct {
 	// Namespaces has each device's network namespace, if links carry packets.
 	Namespaces map[int]string `json:",omitempty"`
 
+	// OwnSources gives each device an address among shape.Sources.
+	OwnSources bool `json:",omitempty"`
+
 	// Posts lists the sends to this pack's devices that belong to a post.
 	Posts []PostCopy `json:",omitempty"`
 

@@ -1,11 +1,14 @@
 package child
 
 import (
-	"crypto/tls"
+	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
+	"tideline.example/driftwood/internal/lab/run/shadow"
+	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/lab/run/tally"
 	"tideline.example/driftwood/internal/protocol/probe"
 	"tideline.example/driftwood/internal/protocol/scale"
@@ -17,14 +20,21 @@ import (
 const (
 	shadowDatagramGap = 20 * time.Millisecond
 	shadowDialGap     = 36 * time.Millisecond
-	shadowDialLimit   = 4950 * time.Millisecond // as long as a device gives a visit to connect
-	shadowHelloLimit  = 8 * time.Second
 )
 
-// shadowSockets bounds the open files of one process, so the model errs on the mild side. It counts what it leaves out.
-var shadowSockets = make(chan struct{}, 4000)
+// shadowSources is how many devices have addresses of their own, if any do.
+var shadowSources int
 
-func modelScale(factor int) {
+// shadowSource is that of any device, since a shadow stands for the visit of one that the model lacks.
+func shadowSource() netip.Addr {
+	if shadowSources == 0 {
+		return netip.Addr{}
+	}
+	return shape.SourceOf(rand.IntN(shadowSources))
+}
+
+func modelScale(factor, sources int) {
+	shadowSources = sources
 	scale.Factor, scale.Asked, scale.Dialled = factor, shadowDatagrams, shadowDials
 }
 
@@ -46,7 +56,7 @@ func shadowDatagrams(relay *roster.Relay, rank uint64) {
 		request := probe.Question(relay.Key, rank)
 		for range scale.Factor - 1 {
 			time.Sleep(shadowDatagramGap)
-			shadowPort().WriteToUDP(request, to)
+			shadowPort().WriteMsgUDP(request, shape.From(shadowSource()), to)
 		}
 	}()
 }
@@ -55,35 +65,9 @@ func shadowDials(relay *roster.Relay) {
 	tally.Add(tally.Dials, scale.Factor-1)
 	for i := 1; i < scale.Factor; i++ {
 		time.AfterFunc(time.Duration(i)*shadowDialGap, func() {
-			select {
-			case shadowSockets <- struct{}{}:
-				shadowDial(relay.Addresses[0])
-				<-shadowSockets
-			default:
+			if !shadow.Call(nil, shadowSource(), relay.Addresses[0]) {
 				tally.Add(tally.ShadowsLeftOut, 1)
 			}
 		})
 	}
 }
-
-// shadowDial hangs up at the relay's first answer, so it costs less than a real one.
-func shadowDial(address string) {
-	conn, err := (&net.Dialer{Timeout: shadowDialLimit, KeepAlive: -1}).Dial("tcp", address)
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	conn.(*net.TCPConn).SetLinger(0)
-	conn.SetDeadline(time.Now().Add(shadowHelloLimit))
-	conn.Write(shadowHello())
-	conn.Read(make([]byte, 1))
-}
-
-var shadowHello = sync.OnceValue(func() []byte {
-	near, far := net.Pipe()
-	defer far.Close()
-	go tls.Client(near, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
-	hello := make([]byte, 4096)
-	n, _ := far.Read(hello)
-	return hello[:n]
-})

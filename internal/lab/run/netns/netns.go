@@ -45,7 +45,11 @@ func (n *Namespace) Do(f func() error) error {
 
 // Dial connects from the namespace, where the address must be an IP address and a port.
 func (n *Namespace) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
+	return n.DialWith(ctx, net.Dialer{KeepAlive: -1}, network, address)
+}
+
+// DialWith is Dial with a dialer's settings.
+func (n *Namespace) DialWith(ctx context.Context, dialer net.Dialer, network, address string) (net.Conn, error) {
 	if n != nil {
 		leave, err := n.enter()
 		if err != nil {
@@ -54,8 +58,12 @@ func (n *Namespace) Dial(ctx context.Context, network, address string) (net.Conn
 		leave = sync.OnceFunc(leave)
 		defer leave()
 		// Leaving as soon as the socket exists keeps a dial that hangs from holding a thread.
-		dialer.Control = func(string, string, syscall.RawConn) error {
+		control := dialer.Control
+		dialer.Control = func(network, address string, conn syscall.RawConn) error {
 			leave()
+			if control != nil {
+				return control(network, address, conn)
+			}
 			return nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/lab/run/radio"
+	"tideline.example/driftwood/internal/lab/run/shape"
 )
 
 // A LinkState is what the cues so far have done to a device's link.
@@ -47,7 +48,7 @@ func (s LinkState) blocksPackets(remote netip.AddrPort) bool {
 	if device, ok := radio.DeviceAt(remote.Addr()); ok {
 		return s.Blocks(gossipOverPackets(device))
 	}
-	return s.Blocks(remote.String())
+	return s.Blocks(shape.OuterDoor(remote.String()))
 }
 
 // For reports whether a pack's cue concerns one of its devices.

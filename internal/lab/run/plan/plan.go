@@ -14,14 +14,23 @@ import (
 
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run/netns"
+	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/lab/workload"
 )
 
-// Each host's listening ports count up from firstPort, and stay below the ephemeral range.
+// Each host's listening ports count up from firstPort, and stay below those of the inner doors.
 const (
 	firstPort = 7000
-	lastPort  = 32767
+	lastPort  = shape.FirstInnerPort - 1
 )
+
+// FirstPorts are those of a machine that has up to 64 relays.
+func FirstPorts() (ports []uint16) {
+	for i := range uint16(128) {
+		ports = append(ports, firstPort+i)
+	}
+	return ports
+}
 
 // A Plan is a workload with every reference resolved. References mean what they would if each
 // roster were published at its step's time.

@@ -30,7 +30,8 @@ type datagramConn struct {
 }
 
 func (l *Link) dialDatagrams(address string) *datagramConn {
-	return &datagramConn{link: l, address: address, exchange: sharedPorts.exchange}
+	exchange := func(address string, request []byte) []byte { return sharedPorts.exchange(l.Source, address, request) }
+	return &datagramConn{link: l, address: address, exchange: exchange}
 }
 
 func (c *datagramConn) LocalAddr() net.Addr { return new(net.UDPAddr) }

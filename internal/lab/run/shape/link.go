@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ func (c Conditions) blocks(address string) bool { return c.Blocked != nil && c.B
 type Link struct {
 	// Namespace, if set, is where the link dials from.
 	Namespace *netns.Namespace
+	// Source, if set, is the address that it dials from otherwise.
+	Source netip.Addr
 	// Meter, if set, counts the link's traffic.
 	Meter *Meter
 	// Touch, if set, is called at each dial of an address and each write to it.
@@ -80,11 +83,12 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if network == "udp" && l.Namespace == nil {
 		return l.dialDatagrams(address), nil
 	}
+	door, address := address, OuterDoor(address)
 	l.touch(address)
 	for _, gap := range synGaps {
 		c := l.current()
 		if !c.blocks(address) {
-			return l.connect(ctx, network, address, c)
+			return l.connect(ctx, network, door, c)
 		}
 		l.Meter.lostPacket()
 		if err := sleep(ctx, gap*time.Second); err != nil {
@@ -107,7 +111,7 @@ func (l *Link) connect(ctx context.Context, network, address string, c Condition
 	if err != nil {
 		return nil, err
 	}
-	return l.wrap(raw, address), nil
+	return l.wrap(raw, OuterDoor(address)), nil
 }
 
 // Listener returns a listener whose connections go over the link.

@@ -14,8 +14,9 @@ import (
 const (
 	// mostPorts is also how many datagrams may await one relay's answer. Any more are lost.
 	mostPorts = 1024
-	// mostConnecting is how many connections to one address may await its SYN-ACK. Any more wait for those.
-	mostConnecting = 32
+	// So many connections may await their SYN-ACKs: in all, and then to each address. Any more wait for those. A dial that
+	// waits here can be stuck behind others' lost packets, as no real device's is, so the first limit is the larger.
+	mostConnecting, mostConnectingToOne = 4000, 32
 
 	// answerTime is how long the lab's real network may take to answer a datagram.
 	answerTime  = 4 * time.Second
@@ -23,25 +24,27 @@ const (
 )
 
 var (
-	sharedPorts ports
-	connecting  sync.Map // a semaphore for each address
+	sharedPorts  ports
+	connecting   = make(chan struct{}, mostConnecting)
+	connectingTo sync.Map // a semaphore for each address
 )
 
 // openSocket keeps a relay that is slow to accept from using up the process's open files.
 func (l *Link) openSocket(ctx context.Context, network, address string) (net.Conn, error) {
-	connect := func() (net.Conn, error) { return l.Namespace.Dial(ctx, network, address) }
 	if l.Namespace != nil { // there the wait may be this device's own link
-		return connect()
+		return l.Namespace.Dial(ctx, network, address)
 	}
-	stored, _ := connecting.LoadOrStore(address, make(chan struct{}, mostConnecting))
+	stored, _ := connectingTo.LoadOrStore(address, make(chan struct{}, mostConnectingToOne))
 	turns := stored.(chan struct{})
 	select {
 	case turns <- struct{}{}:
-		defer func() { <-turns }()
-		return connect()
+	case connecting <- struct{}{}:
+		turns = connecting
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	defer func() { <-turns }()
+	return DialerFrom(l.Source).DialContext(ctx, network, address)
 }
 
 // ports are the UDP sockets of a process. Answers are sealed, so only its source says which datagram one belongs to.
@@ -61,7 +64,7 @@ type peer struct {
 }
 
 // exchange returns nil if no answer comes.
-func (ps *ports) exchange(address string, request []byte) []byte {
+func (ps *ports) exchange(from netip.Addr, address string, request []byte) []byte {
 	to, err := ps.peerAt(address)
 	if err != nil {
 		return nil
@@ -73,7 +76,7 @@ func (ps *ports) exchange(address string, request []byte) []byte {
 			continue
 		}
 		defer to.awaiting[i].Store(nil)
-		conn.WriteToUDPAddrPort(request, to.at)
+		conn.WriteMsgUDPAddrPort(request, From(from), to.at)
 		select {
 		case answer := <-answers:
 			return answer

@@ -2,6 +2,7 @@ package shape
 
 import (
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 )
@@ -24,7 +25,7 @@ func TestDevicesThatShareAPortGetTheirOwnAnswers(t *testing.T) {
 			})
 			asking.Go(func() {
 				request := []byte{relay, device}
-				if answer := shared.exchange(conn.LocalAddr().String(), request); string(answer) != string(request) {
+				if answer := shared.exchange(netip.Addr{}, conn.LocalAddr().String(), request); string(answer) != string(request) {
 					t.Errorf("%v was answered with %v", request, answer)
 				}
 			})

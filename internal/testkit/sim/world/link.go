@@ -207,7 +207,7 @@ func (l *link) Peer() roster.Key {
 
 func (l *link) Binding() [32]byte { return l.binding }
 
-func (l *link) Allow(class host.Class) { l.toDevice = class == host.Device }
+func (l *link) Allow(class host.Class) { l.toDevice = class == host.Device || class == host.Visitor }
 
 func (l *link) Send(f wire.Frame) {
 	if l.closed {
