@@ -20,8 +20,9 @@ type watch struct {
 	round           round
 
 	// These are not stored.
-	alarm  host.Alarm
-	asking *lookUps
+	alarm      host.Alarm
+	asking     *lookUps
+	screenFrom string // the name with which the next screening begins
 }
 
 // pacing is shared by all watches, as the link is. It is not stored, since the next run may have another link.
@@ -121,10 +122,11 @@ func (s *Set) owesLookUps(c *call) bool {
 
 // lookUps are one batch of a watch.
 type lookUps struct {
-	names    []string
-	next     string // the name after those; empty at the end of the list
-	answered int
-	took     time.Duration // until the last answer
+	names     []string
+	next      string // the name after those; empty at the end of the list
+	answered  int
+	took      time.Duration // until the last answer
+	screening int           // the bytes of that question; see screen.go
 }
 
 // nextBatch passes over names that have never had a device. Those have no phone to lose, and the outbox looks for their first.
@@ -167,7 +169,7 @@ func (s *Set) lookUp(c *call) {
 		w.from, w.round.safeDone = "", true
 		batch = s.nextBatch(c)
 	}
-	w.asking = batch
+	w.asking, batch.screening = batch, s.screen(c, batch)
 	if len(batch.names) > 0 {
 		batch.took = watchPatience + 2*s.Links.Budget().RetryTimeout()
 	}
@@ -220,14 +222,14 @@ func (s *Set) longestRest(batch *lookUps) time.Duration {
 	if batch.answered == 0 && !s.Links.Budget().Thin() {
 		return shortestPause
 	}
-	return time.Minute
+	return time.Minute + time.Minute*time.Duration(batch.screening)/time.Duration(max(len(batch.names), 1)*lookUpBytes)
 }
 
 // timeOfBytes is how long a batch kept the link busy. A wait for the round trip costs mail nothing. The link's rate may be
 // out of date or only a floor, so it counts only within what the batch's own time allows.
 func (s *Set) timeOfBytes(batch *lookUps) time.Duration {
 	link := s.Links.Budget()
-	byRate := pace.Transfer(len(batch.names)*lookUpBytes, link.DownRate())
+	byRate := pace.Transfer(len(batch.names)*lookUpBytes+batch.screening, link.DownRate())
 	busy := min(byRate, batch.took-link.RoundTrip())
 	if link.Thin() { // there even the round trip is mostly the time of bytes, and the rate is no better than a guess
 		busy = min(2*byRate, batch.took)

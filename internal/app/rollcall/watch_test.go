@@ -87,7 +87,7 @@ func (s *scene) countLookUps(each func(name string)) (bytes *int) {
 	return sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
 		if lookup, is := f.(*wire.Lookup); is && from == s.caller.Node && lookup.Name != s.caller.Identity.Name {
 			each(lookup.Name)
-			return 350
+			return 350 + len(wire.Marshal(nil, &wire.Lookup{Screened: lookup.Screened}))
 		}
 		return 0
 	})
@@ -130,6 +130,37 @@ func TestOnAThinLinkTheSafeAreCheckedFirstAndTheLinkIsLeftToMail(t *testing.T) {
 	}
 	if share := float64(*bytes) / (kbit * 1000 / 8 * span.Seconds()); share > 0.1 {
 		t.Errorf("the look-ups take %.0f%% of the link", 100*share)
+	}
+}
+
+func TestOnAThinLinkARevokedPhoneIsNotSafeForAWholeRound(t *testing.T) {
+	const kbit, span = 2, 10 * time.Minute
+	s, _ := crowdOnACable(t)
+	for _, s.her = range s.Devices {
+		if s.her != s.caller {
+			s.answer(rollcall.Safe)
+			s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+		}
+	}
+	s.restartOnRadio(kbit, time.Second)
+	s.Run(2 * time.Minute)
+	bytes := s.countLookUps(func(string) {})
+	s.Run(span)
+	if share := float64(*bytes) / (kbit * 1000 / 8 * span.Seconds()); share > 0.1 {
+		t.Errorf("the look-ups take %.0f%% of the link", 100*share)
+	}
+	// Each relay in turn hides the end.
+	for i, liar := range s.caller.Home() {
+		hides := true
+		sim.Meddle(liar, func(l host.Link, f wire.Frame) {
+			if _, isRecord := f.(*wire.Cards); !isRecord || !hides {
+				l.Send(f)
+			}
+		})
+		s.her = s.Devices[5+12*i]
+		s.PublishCards(s.her.Revoke())
+		s.Await("her row to change", 4*time.Minute, func() bool { return s.row().State == rollcall.Revoked })
+		hides = false
 	}
 }
 

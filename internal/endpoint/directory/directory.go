@@ -45,6 +45,7 @@ type Directory struct {
 	resuming  host.Alarm // once the link has room
 	searching []*search  // in the order in which they began
 	refreshes map[string]*refresh
+	screening screening
 	asker
 	prefetcher
 	finds []find // not yet in a job

@@ -60,9 +60,16 @@ func (d *Directory) askAgain(name string, r *refresh) {
 		d.endRefresh(name, r, false)
 		return
 	}
-	for _, p := range d.links.Ranked() {
+	var screened []wire.HeldKey
+	if r.routine {
+		screened, d.screening.waiting = d.screening.waiting, nil
+	}
+	for rank, p := range d.links.Ranked() {
+		if rank == screenedAt {
+			screened = nil
+		}
 		if !slices.Contains(r.answered, p.Relay().Key) {
-			p.Send(&wire.Lookup{Name: name})
+			p.Send(&wire.Lookup{Name: name, Screened: screened})
 		}
 	}
 	r.tries++

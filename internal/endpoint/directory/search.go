@@ -79,7 +79,7 @@ func (d *Directory) TakeCards(p *links.Path, f *wire.Cards) {
 	}
 	name := string(card.NameIn(f.Cards[0]))
 	s := d.searches[name]
-	if name != d.env.Identity.Name && s == nil && d.refreshes[name] == nil && !d.hooks.WritesTo(name) {
+	if name != d.env.Identity.Name && s == nil && d.refreshes[name] == nil && !d.hooks.WritesTo(name) && !d.screening.asked[name] {
 		return
 	}
 	var records []*card.Card

@@ -157,9 +157,30 @@ func (*Spliced) Code(*Coder) {}
 
 // Lookup asks for a name's newest card. Cards or Unknown answers it. Only devices with a
 // card, and enrollers, may ask.
-type Lookup struct{ Name string }
+type Lookup struct {
+	Name string
+	// Screened are other names' keys. The relay that a device asks sends it Cards for any that has ended, and nothing for the rest.
+	Screened []HeldKey
+}
 
-func (f *Lookup) Code(c *Coder) { c.Name(&f.Name) }
+// MaxScreened bounds those.
+const MaxScreened = 128
+
+// A HeldKey is a name, and the start of the id of the key that a device takes to hold it.
+type HeldKey struct {
+	Name  string
+	Start [2]byte
+}
+
+// HeldKeyOf makes one.
+func HeldKeyOf(name string, id KeyID) HeldKey { return HeldKey{name, [2]byte(id[:])} }
+
+func (f *Lookup) Code(c *Coder) {
+	c.Name(&f.Name)
+	if (c.reading && c.More()) || f.Screened != nil {
+		List(c, &f.Screened, MaxScreened, func(k *HeldKey, c *Coder) { c.Name(&k.Name); c.Fixed(k.Start[:]) })
+	}
+}
 
 // Cards carries cards: an answer, news, or an enroller's publication. The Status that answers
 // a later StatusRequest on the same link shows that they are on disk.

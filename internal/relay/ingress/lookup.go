@@ -21,6 +21,8 @@ func (in *Ingress) Lookup(c *mesh.Contact, f *wire.Lookup) {
 // hears nothing, and keeps its mail queued.
 func (s *session) enterLookup(f *wire.Lookup) {
 	in := s.in
+	s.screen(f.Screened)
+	f = &wire.Lookup{Name: f.Name}
 	cell, asks := in.node.Roster().Home(f.Name), !in.cards.Knows(f.Name)
 	// Most names that other cells keep do have a device, so those are awaited only once their owners have
 	// answered, or have left the device to ask again. The name's other keepers are then asked too.
