@@ -24,7 +24,10 @@ func (l *List) overruled(earlier *List, phone *card.Card) (missed []Miss) {
 	for _, at := range own {
 		c := l.Changes[at]
 		isFromBefore := func(taking int) bool {
-			return !earlier.Holds(l.Changes[taking].Hash()) && !slices.ContainsFunc(own, func(hers int) bool { return l.follows(taking, hers) })
+			// Another manager's change that has come ahead of its parents follows nothing yet, so only its date can tell.
+			other := l.Changes[taking]
+			mayBe := l.whole[taking] || other.Signer() == phone.Name || other.Made < l.Changes[own[0]].Made
+			return mayBe && !earlier.Holds(other.Hash()) && !slices.ContainsFunc(own, func(hers int) bool { return l.follows(taking, hers) })
 		}
 		for _, e := range c.Edits {
 			if e.Verb < Add || !l.gives[at] || !earlier.Holds(c.Hash()) || l.isSpent() || !earlier.shows(e) || l.shows(e) || (e.Verb == Add && l.Has(e.Name)) {
