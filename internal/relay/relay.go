@@ -247,6 +247,8 @@ func (r *Relay) tellers(old *roster.Roster) (place, count int) {
 // cardObserver passes the directory's news to the other parts.
 type cardObserver struct{ *Relay }
 
+func (r cardObserver) RecordsPublished() { r.stamps.RecordsStored() }
+
 func (r cardObserver) CardChanged(c *card.Card) {
 	if c.Revoked || len(holder.Ends(c)) > 0 {
 		r.stamps.RenewSoon()

@@ -312,3 +312,37 @@ func TestTwoReplacementsDoNotGoByTheOneRelayThatStays(t *testing.T) {
 	awaitServed(n, working, fresh...)
 	neverServed(n, stolen, fresh...)
 }
+
+// What a desk published meanwhile was only on the disks that go.
+func TestTheOnlyCellAsksForTheDeskWhenAllItsOldDisksComeBackUnmerged(t *testing.T) {
+	n, from, stolen := sim.Script(t, sim.Config{Cells: 1})
+	to, d := sim.Bystander(n, from, stolen), sim.OpenDesk(t, n)
+	refill := func() {
+		if warnings := n.Survey().Undelivering(); len(warnings) != 1 || !strings.Contains(warnings[0], "republish") {
+			t.Fatalf("status says %q", warnings)
+		}
+		d.Do(func(j *sim.Job) {
+			j.Desk.LastDesk = true
+			_, err := j.Desk.Republish(t.Context(), n.Bundle)
+			n.Must(err)
+		})
+	}
+	n.Run(minute)
+	stolen.Kill()
+	n.Lossy = true
+	for _, r := range n.Relays {
+		r.Unmount()
+	}
+	startAll(n.Relays)
+	n.Run(minute)
+	refill()
+	n.Must(sim.RevokeAt(t, d, stolen, sim.Online).Err)
+	for _, r := range n.Relays {
+		r.SwapBack()
+	}
+	startAll(n.Relays)
+	neverServed(n, stolen, n.Seated()...)
+	refill()
+	n.AwaitReceived(minute, from.Send(to, 100))
+	neverServed(n, stolen, n.Seated()...)
+}

@@ -30,6 +30,8 @@ type Observer interface {
 	FillingChanged()
 	// FirstCardsChanged says that there is more to offer to peers.
 	FirstCardsChanged()
+	// RecordsPublished follows the storing of records that are new to the network, unlike those of a refill.
+	RecordsPublished()
 }
 
 // A Directory is a relay's records, in memory and in its store.

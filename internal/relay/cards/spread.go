@@ -62,6 +62,9 @@ func goodOnTwoCores(records []*card.Card, r *roster.Roster) []*card.Card {
 func (d *Directory) spread(from *mesh.Contact, news []*card.Card) {
 	inCustody := from.Role() == mesh.Operator || d.sharesCellWith(from.Link().Peer())
 	news = slices.DeleteFunc(news, func(c *card.Card) bool { return !d.learn(c, inCustody) || !d.counts(c) })
+	if isRefill := !d.Complete() || !d.stock.stocked; len(news) > 0 && (from.Role() == mesh.Operator || !isRefill) {
+		d.observer.RecordsPublished()
+	}
 	if from.Role() == mesh.SeatedRelay {
 		return
 	}

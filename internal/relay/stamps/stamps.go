@@ -26,7 +26,7 @@ import (
 type Note struct {
 	Current wire.Stamp // the newest of the store that ran last
 	// Missing is the newest stamp of the store whose place that one took. If it returns, nothing is
-	// lost, unless the other was holding mail and is gone itself.
+	// lost, unless the other was holding mail or new records, and is gone itself.
 	Missing wire.Stamp
 	Holding bool
 	// Swapped says that the missing store had only taken the place of the one that runs now. Together they lack nothing.
@@ -168,6 +168,7 @@ func (w *Watch) lose() {
 func (w *Watch) Refilled(ended func()) {
 	since := w.loss.since
 	w.node.Store.Delete(lossRow)
+	w.node.Store.Delete(ownRecordsRow)
 	w.node.Store.Sync(func() {
 		if w.StoreLost() && w.loss.since.Equal(since) {
 			w.loss, w.note = loss{}, Note{Current: w.note.Current}
@@ -238,13 +239,25 @@ func (w *Watch) MailStored() {
 // LetterAdded implements mailbox.Observer.
 func (w *Watch) LetterAdded(*mailbox.Queue, mailbox.Entry) { w.MailStored() }
 
-// holding reports whether this store stands in for another, and has mail that the other may lack.
+// ownRecordsRow says that this store has taken new records while it stood in for another.
+var ownRecordsRow = []byte{node.LossTable, 'r'}
+
+// RecordsStored follows records that have just been published. The missing store lacks them, so if it came back in this one's place, it must not vouch for who is revoked.
+func (w *Watch) RecordsStored() {
+	if w.note.Missing.Number > 0 && w.node.Store.Get(ownRecordsRow) == nil {
+		w.node.Store.Put(ownRecordsRow, []byte{1})
+		w.note.Holding = true
+		w.RenewSoon() // which keeps the note
+	}
+}
+
+// holding reports whether this store stands in for another, and has mail or records that the other may lack.
 func (w *Watch) holding() bool {
 	if w.note.Missing.Number == 0 {
 		return false
 	}
 	letters, _ := w.config.Mail.Queued()
-	return letters > 0 || w.claims.HasPromised()
+	return letters > 0 || w.claims.HasPromised() || w.node.Store.Get(ownRecordsRow) != nil
 }
 
 // RenewSoon makes a stamp after a revocation, so that a copy taken before it is found out at once.

@@ -118,6 +118,7 @@ type alone struct{ *Lone }
 func (a alone) CardChanged(c *card.Card)     { a.Mail.FollowCard(c) }
 func (alone) EnrollersChanged()              {}
 func (alone) FirstCardsChanged()             {}
+func (alone) RecordsPublished()              {}
 func (alone) FillingChanged()                {}
 func (alone) Opened(host.Link)               {}
 func (alone) Received(host.Link, wire.Frame) {}
