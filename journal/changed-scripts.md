@@ -368,3 +368,8 @@ It takes that one refusal, and now also requires that every delivered message is
 
 In load 960104 a phone took four messages 0.1 s before a roster disowned every enroller. Its card was void until it was wiped 2 s later, so their acks never left, and `recover` brought them again.
 That is the threat model's lost ack, which no mark can show. The checker knew a revocation as its cause, and not a disowning. It now accepts one that is published within 1.5 s of the taking, if the folder ends before its adoption.
+
+## An order that never left its store
+
+In load 960108 an order was queued for a revoked name, and was lost with its sender's store. The next store's repeat was refused under an expired roster, and the script went on to a later order. A third store sent the first one afresh.
+The checker took its place from the send that had never left, of which neither end could know. It now goes by the first send that was seen saved, or whose id arrived anywhere.

@@ -155,6 +155,12 @@ class Strict(Traced):
             elif e["it"].get("code") == "id_reused":
                 self.broken["MAIL-8 a true repeat of an order was refused"].append(e)
         self.counts["orders"], self.counts["orders sent under two ids"] = len(sends), sum(len({e["it"].get("id") for e in made}) > 1 for made in sends.values())
+        arrived = {m.get("id") for box in self.held.values() for _, m in box.values()}
+
+        def left_its_store(e):
+            """A send that was lost with its store, unsaved and unseen, gives its repeat no place: that is a new message to everyone."""
+            return e["it"].get("id") in arrived or any(it["state"] in ("saved", "delivered") for *_, it, _ in self.seen.get((e["life"], e["it"]["pos"]), []))
+
         for life, box in self.held.items():
             latest, here = {}, {}
             for pos, (t, m) in [item for item in sorted(box.items()) if is_order(item[1][1])]:
@@ -167,7 +173,8 @@ class Strict(Traced):
                     (self.noted["an order twice in one inbox, marked"] if m.get("may_repeat") else self.broken["MAIL-8 an order twice in one inbox"]).append((life, m["tag"], here[m["tag"]], pos, t))
                 elif not m.get("late"):
                     before = latest.get(m["from"])
-                    if new and before and sends[m["tag"]] and sends[m["tag"]][0]["t"] < before["made"] and not m.get("order_unknown") and not (is_repeat and m.get("may_repeat")):
+                    counted = [e for e in sends[m["tag"]] if left_its_store(e)]
+                    if new and before and counted and counted[0]["t"] < before["made"] and not m.get("order_unknown") and not (is_repeat and m.get("may_repeat")):
                         self.broken["MAIL-1/MSG-8 an order came behind a later one, unmarked"].append((life, pos, t, m["tag"], m.get("may_repeat"), "after", before["tag"]))
                     latest[m["from"]] = o
         for tag, made in [item for item in sends.items() if item[1]]:
