@@ -182,12 +182,14 @@ func (s *survey) next() {
 // nextLook is the wait before partial lists are asked for again. Owners hold stranded mail back for half a minute, so the
 // waits grow only once that has passed.
 func (s *survey) nextLook() time.Duration {
-	const steady = 3
-	looks := s.looks
-	if s.stranded {
-		looks = max(looks-steady, 0)
+	const steady = 4
+	switch {
+	case !s.stranded:
+		return pace.Backoff(timers.Vigil, s.looks, timers.StrandedLook)
+	case s.looks < steady:
+		return timers.Vigil
 	}
-	return pace.Backoff(timers.Vigil, looks, timers.StrandedLook)
+	return pace.Backoff(steady*timers.Vigil, s.looks-steady, timers.StrandedLook)
 }
 
 func (s *survey) endRound() {
