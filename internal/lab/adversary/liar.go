@@ -96,14 +96,14 @@ type liar struct {
 
 	incarnations [3]int // of its cell, by seat, without which its receipts would count for nothing
 
-	version   wire.Version                     // what the relay inside holds
-	newest    *roster.Bundle                   // of those that the liar has seen
-	older     ring[[]byte]                     // rosters for rollback
-	forged    ring[[]byte]                     // rosters for forge
-	overheard [host.Relay + 1]ring[wire.Frame] // for replay, by the class of link that they suit
-	letters   ring[*wire.Upload]               // that it has seen, for delete and flood
-	answers   ring[wire.Answer]                // likewise
-	delayed   int                              // frames that reorder and slow are sitting on
+	version   wire.Version                       // what the relay inside holds
+	newest    *roster.Bundle                     // of those that the liar has seen
+	older     ring[[]byte]                       // rosters for rollback
+	forged    ring[[]byte]                       // rosters for forge
+	overheard [host.Visitor + 1]ring[wire.Frame] // for replay, by the class of link that they suit
+	letters   ring[*wire.Upload]                 // that it has seen, for delete and flood
+	answers   ring[wire.Answer]                  // likewise
+	delayed   int                                // frames that reorder and slow are sitting on
 }
 
 func (a *liar) has(modes mode) bool {
