@@ -96,7 +96,7 @@ func Parse(message string) (*Invitation, error) {
 	if len(message) > MaxText {
 		return nil, fmt.Errorf("this is not an invitation: it is longer than %d KiB", MaxText>>10)
 	}
-	pieces := pasted.Find(prefix, message)
+	pieces := find(message)
 	if len(pieces) == 0 {
 		return nil, fmt.Errorf("this is not an invitation: one starts with %q", prefix)
 	}
@@ -115,8 +115,10 @@ func Parse(message string) (*Invitation, error) {
 	return found, nil
 }
 
+var find = pasted.Finder(prefix)
+
 // Appears reports whether a text has the start of an invitation, however damaged the rest.
-func Appears(message string) bool { return len(pasted.Find(prefix, message)) > 0 }
+func Appears(message string) bool { return len(find(message)) > 0 }
 
 // decode reads the invitation at the start of piece.
 func decode(piece string) *Invitation {

@@ -123,3 +123,11 @@ func TestDirectNeedsItsOwnSignatureAndAlwaysFits(t *testing.T) {
 		t.Error("a deal was made direct without its enroller")
 	}
 }
+
+// An office's device reads a link for each person of the fleet.
+func TestReadingALinkIsCheap(t *testing.T) {
+	link := sealTo(must(card.NewIdentity("ana", rand.Reader)), usual, "net", enroller).Link()
+	if made := testing.AllocsPerRun(20, func() { must(deal.ParseLink(link)) }); made > 100 {
+		t.Errorf("it made %.0f allocations", made)
+	}
+}

@@ -19,8 +19,10 @@ func (s *Sealed) Code(c *wire.Coder) { c.Fixed(s[:]) }
 // Link is the deal as one word, for a message or a QR code.
 func (s *Sealed) Link() string { return pasted.Word(linkPrefix, s) }
 
+var findLinks = pasted.Finder(linkPrefix)
+
 // Appears reports whether a text has the start of a link, however damaged the rest.
-func Appears(message string) bool { return len(pasted.Find(linkPrefix, message)) > 0 }
+func Appears(message string) bool { return len(findLinks(message)) > 0 }
 
 // ParseLink finds a link in a message.
 func ParseLink(message string) (*Sealed, error) {
@@ -31,7 +33,7 @@ func ParseLink(message string) (*Sealed, error) {
 		return nil, ErrNoLink
 	}
 	var found *Sealed
-	for _, piece := range pasted.Find(linkPrefix, message) {
+	for _, piece := range findLinks(message) {
 		sealed := new(Sealed)
 		if !pasted.Read(piece, sealed) {
 			continue

@@ -10,6 +10,7 @@ import (
 	"encoding/base32"
 	"regexp"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -32,12 +33,17 @@ func Word(prefix string, v wire.Layout) string {
 	return prefix + encoding.EncodeToString(withChecksum(v))
 }
 
-// Find returns the piece of a message that follows each use of the prefix, which is words and a colon.
-func Find(prefix, message string) []string {
-	const noise = `[^\pL\pN]*?`
-	letters := strings.Split(strings.NewReplacer("-", "", ":", "").Replace(prefix), "")
-	pattern := regexp.MustCompile(strings.Join(letters, noise) + noise + `(:|%3A)`)
-	return pattern.Split(strings.ToUpper(norm.NFKC.String(message)), -1)[1:]
+// Finder returns a function that gives the piece of a message after each use of the prefix, which is words and a colon.
+// Its pattern takes milliseconds to compile, so that is done once, and not before it is needed.
+func Finder(prefix string) func(message string) []string {
+	pattern := sync.OnceValue(func() *regexp.Regexp {
+		const noise = `[^\pL\pN]*?`
+		letters := strings.Split(strings.NewReplacer("-", "", ":", "").Replace(prefix), "")
+		return regexp.MustCompile(strings.Join(letters, noise) + noise + `(:|%3A)`)
+	})
+	return func(message string) []string {
+		return pattern().Split(strings.ToUpper(norm.NFKC.String(message)), -1)[1:]
+	}
 }
 
 // Read fills v from the start of a piece, and reports whether it was whole. The value's own fields say where it ends.
