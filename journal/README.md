@@ -205,9 +205,10 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [figures-3.0.0](figures-3.0.0.md): The manual's figures for 3.0.0.
 - [cost-of-the-fixes-since-3.0.0](cost-of-the-fixes-since-3.0.0.md): What the fixes between 3.0.0 and 4.0.0 cost in one calm cell.
 - [command-times](command-times.md): Every command's time, in a small network and in a fleet.
+- [bridges-deal-was-slow](bridges-deal-was-slow.md): One pattern was compiled again for each of 40,000 links.
 - [fleet-1.0.0](fleet-1.0.0.md): Runs of 1.0.0 on many machines, with plots of [a burn](fleet-burn.svg) and of [500,000 devices](fleet-headroom.svg).
 - [fleet-3.0.0](fleet-3.0.0.md): Runs of 3.0.0's message layer with 40,000, 200,000 and a million devices. The million failed.
-- [Where the time goes](where-the-time-goes.md): 40,000 devices on many machines, phase by phase, beside the limit.
+- [where-the-time-goes](where-the-time-goes.md): 40,000 devices on many machines, phase by phase, beside the limit.
 - [blackout-on-the-model](blackout-on-the-model.md): A blackout and a burn, on a one-machine model of a million devices.
 
 ### Runs under faults
