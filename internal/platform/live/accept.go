@@ -189,10 +189,18 @@ var errSilent = errors.New("the caller said nothing")
 
 // standAs gives the connection its place among the unfinished handshakes.
 func (a *admission) standAs(from source, in *hall) {
-	d := &a.host.door
+	d, most := &a.host.door, maxHandshakes/scale.Factor
 	d.mu.Lock()
 	a.hall.handshakes.leave(a.place)
-	place, displaced := in.handshakes.join(a.socket, from, maxHandshakes/scale.Factor)
+	place, displaced := in.handshakes.join(a.socket, from, most)
+	// The halls share that bound, since each handshake holds up to 25 kB. Visitors give way, down to a tenth.
+	if visitors := d.handshakes.places.Len(); displaced == nil && visitors+d.admitted.handshakes.places.Len() > most {
+		if visitors > most/10 {
+			displaced = d.handshakes.displace()
+		} else {
+			displaced = d.admitted.handshakes.displace()
+		}
+	}
 	d.mu.Unlock()
 	a.hall, a.place = in, place
 	if displaced != nil {

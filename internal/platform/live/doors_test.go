@@ -256,3 +256,35 @@ func TestAFloodOfDatagramsCostsOnlyItsOwnAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestVisitorsCannotTakeMoreThanTheirMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDoorway(t, passes, passes)
+		h := d.server.Host
+		pipe := func() *socket { near, _ := net.Pipe(); return newSocket(near, &h.stats, new(account)) }
+		begin := func(in *hall) {
+			for range maxHandshakes {
+				(&admission{host: h, socket: pipe(), hall: in}).standAs(flooder, in)
+			}
+		}
+		for _, in := range []*hall{&h.door.hall, &h.door.admitted, &h.door.hall} {
+			begin(in)
+		}
+		if visitors, admitted := h.door.handshakes.places.Len(), h.door.admitted.handshakes.places.Len(); visitors != maxHandshakes/10 || visitors+admitted != maxHandshakes {
+			t.Errorf("%d visitors and %d others are shaking hands", visitors, admitted)
+		}
+
+		links := make([]*link, maxVisitors+2)
+		h.Do(func() {
+			for i := range links {
+				links[i] = &link{host: h, session: session{socket: pipe()}, account: new(account)}
+				if links[i].Allow(host.Visitor); i == 0 {
+					links[i].Allow(host.Device) // it has mail to move
+				}
+			}
+		})
+		if links[0].ended || !links[1].ended || links[2].ended {
+			t.Errorf("of the first three links, these were closed: %v, %v, %v", links[0].ended, links[1].ended, links[2].ended)
+		}
+	})
+}

@@ -45,6 +45,9 @@ var allStrangers = share{10, 50 * time.Millisecond}
 
 const maxStrangers = 2048
 
+// maxVisitors bounds the memory that a whole network's visits can take, at 20 kB each. A visit needs only seconds.
+const maxVisitors = 4096
+
 // A share is a fraction of time, with a burst that may be spent at once.
 type share struct {
 	percent time.Duration

@@ -51,7 +51,8 @@ type link struct {
 	dirty      bool
 	waits      [holdUps]bool
 	meter      meter
-	place      *place[*link] // among the strangers
+	place      *place[*link] // in its crowd
+	crowd      *crowd[*link] // nil if it can never be displaced
 	cancelDial context.CancelFunc
 	names      []string // its route's addresses that have host names; see watchNames
 
@@ -116,18 +117,32 @@ func (l *link) Allow(class host.Class) {
 		return
 	}
 	l.account.moveTo(&h.held[class])
-	h.strangers.leave(l.place)
-	l.place = nil
-	if class == host.Stranger {
-		var displaced *place[*link]
-		l.place, displaced = h.strangers.join(l, l.socket.source, maxStrangers)
-		if displaced != nil {
-			h.stats.shed.Add(1)
-			displaced.member.fail(errCrowded)
-		}
+	switch {
+	case class == host.Stranger:
+		l.standAmong(&h.strangers, maxStrangers)
+	case l.visitor.Load():
+		l.standAmong(&h.visitors, maxVisitors)
+	default:
+		l.standAmong(nil, 0)
 	}
 	if l.accepted {
 		h.seat(l)
+	}
+}
+
+// standAmong moves the link to the end of a crowd, or out of any.
+func (l *link) standAmong(c *crowd[*link], most int) {
+	if l.crowd != nil {
+		l.crowd.leave(l.place)
+	}
+	l.crowd, l.place = c, nil
+	if c == nil {
+		return
+	}
+	var displaced *place[*link]
+	if l.place, displaced = c.join(l, l.socket.source, most); displaced != nil {
+		l.host.stats.shed.Add(1)
+		displaced.member.fail(errCrowded)
 	}
 }
 
@@ -163,7 +178,7 @@ func (l *link) end() bool {
 	}
 	l.ended = true
 	delete(l.host.links, l)
-	l.host.strangers.leave(l.place)
+	l.standAmong(nil, 0)
 	l.setServed(false)
 	if l.cancelDial != nil {
 		l.cancelDial()

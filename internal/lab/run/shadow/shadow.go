@@ -38,12 +38,13 @@ func Call(in *netns.Namespace, source netip.Addr, address string) bool {
 	defer conn.Close()
 	conn.(*net.TCPConn).SetLinger(0)
 	conn.SetDeadline(time.Now().Add(helloLimit))
-	conn.Write(hello())
+	conn.Write(Hello())
 	conn.Read(make([]byte, 1))
 	return true
 }
 
-var hello = sync.OnceValue(func() []byte {
+// Hello is the first record of a handshake.
+var Hello = sync.OnceValue(func() []byte {
 	near, far := net.Pipe()
 	defer far.Close()
 	go tls.Client(near, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
