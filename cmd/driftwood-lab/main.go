@@ -25,6 +25,7 @@ type commands struct {
 	Prepare  prepareCmd  `cmd:"" help:"Prepare this machine for a run on several, and show what runs where."`
 	Filter   filterCmd   `cmd:"" help:"Print the nftables rules that stand for a filter upstream, in a run on several machines."`
 	Share    shareCmd    `cmd:"" help:"Run this machine's share of a workload."`
+	Counts   countsCmd   `cmd:"" help:"Show what a run's processes counted, every ten seconds, even if it failed."`
 	Merge    mergeCmd    `cmd:"" help:"Join the results of a run's shares."`
 }
 

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"tideline.example/driftwood/internal/lab/collapse"
 	"tideline.example/driftwood/internal/lab/run"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/workload"
@@ -83,6 +84,7 @@ type shareCmd struct {
 
 	Rush     time.Duration `placeholder:"DURATION" help:"Start all devices within this time, and not at an easy pace."`
 	RushFrom time.Duration `placeholder:"DURATION" default:"90s" help:"How long before t = 0 the rush begins."`
+	Salvage  bool          `help:"Start nothing, and write the history of this share from what it had recorded when it was killed."`
 }
 
 func (shareCmd) Help() string {
@@ -96,11 +98,15 @@ func (shareCmd) Help() string {
 		cli.Example("driftwood-lab share w.jsonl --hosts hosts.txt --host a.example.org --seed 4711 --start 1799150400 --out result")
 }
 
-func (c *shareCmd) Run(ctx context.Context) error {
-	start, err := time.Parse(time.RFC3339, c.Start)
-	if seconds, notNumber := strconv.ParseInt(c.Start, 10, 64); notNumber == nil {
-		start, err = time.Unix(seconds, 0), nil
+func parseStart(typed string) (time.Time, error) {
+	if seconds, notNumber := strconv.ParseInt(typed, 10, 64); notNumber == nil {
+		return time.Unix(seconds, 0), nil
 	}
+	return time.Parse(time.RFC3339, typed)
+}
+
+func (c *shareCmd) Run(ctx context.Context) error {
+	start, err := parseStart(c.Start)
 	if err != nil || time.Until(start).Abs() > farthestStart {
 		return cli.Usagef("--start must be within a day of now, in Unix seconds (now: %d) or RFC 3339", time.Now().Unix())
 	}
@@ -108,9 +114,29 @@ func (c *shareCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Salvage {
+		return run.Salvage(w, options)
+	}
 	options.Share.Rush = run.Rush{Before: c.RushFrom, Span: c.Rush}
 	_, err = run.Run(interruptible(ctx), w, options)
 	return err
+}
+
+type countsCmd struct {
+	Shares []string `arg:"" help:"The output folders of shares that ran with --counts."`
+	Start  string   `required:"" placeholder:"TIME" help:"The run's --start."`
+}
+
+func (countsCmd) Help() string {
+	return cli.Example("driftwood-lab counts fetched/* --start 1799150400")
+}
+
+func (c *countsCmd) Run() error {
+	start, err := parseStart(c.Start)
+	if err != nil {
+		return cli.Usagef("--start must be in Unix seconds or RFC 3339")
+	}
+	return collapse.PrintCounts(os.Stdout, c.Shares, start)
 }
 
 type mergeCmd struct {

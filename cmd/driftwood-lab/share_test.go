@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/lab/history"
+	"tideline.example/driftwood/internal/lab/run"
 	"tideline.example/driftwood/internal/lab/run/radio"
 	"tideline.example/driftwood/internal/testkit/loopback"
 )
@@ -49,7 +51,7 @@ func runShares(t *testing.T, flags ...string) {
 	}
 	hosts := writeLines(t, "hosts", lines...)
 	command := func(name string, n int, more ...string) *call {
-		return start(t, append([]string{name, path, "--hosts", hosts, "--host", fmt.Sprint(network, n+1), "--seed", "7", "--out", outs[n], "--devices-per-process", "3"}, slices.Concat(flags, more)...)...)
+		return start(t, append([]string{name, path, "--hosts", hosts, "--host", fmt.Sprint(network, n+1), "--seed", "7", "--out", outs[n], "--devices-per-process", "3", "--counts"}, slices.Concat(flags, more)...)...)
 	}
 	if table := command("prepare", 1).expect(t, 0); !strings.Contains(table, network+"5  c00-a2") {
 		t.Errorf("prepare does not put the replacement on the spare machine:\n%s", table)
@@ -94,6 +96,11 @@ func runShares(t *testing.T, flags ...string) {
 		cutPower(n)
 		shares[n].expect(t, -1)
 	}
+	command("share", 5, "--salvage", "--start", fmt.Sprint(time.Now().Unix()+60)).expect(t, 1) // which must delete nothing
+	command("share", 5, "--salvage", "--start", zero).expect(t, 0)
+	if salvaged, err := os.Stat(filepath.Join(outs[5], run.ShareHistoryFile)); err != nil || salvaged.Size() < 200 {
+		t.Errorf("the salvaged history is %v, %v", salvaged, err)
+	}
 	for _, n := range []int{0, 2, 5} {
 		shares[n] = command("share", n, "--start", zero)
 	}
@@ -101,6 +108,9 @@ func runShares(t *testing.T, flags ...string) {
 		share.expect(t, 0)
 	}
 
+	if table := start(t, append([]string{"counts", "--start", zero}, outs...)...).expect(t, 0); !strings.Contains(table, "\n   0 ") {
+		t.Errorf("the counts have no line for t = 0:\n%s", table)
+	}
 	merged := t.TempDir()
 	start(t, append([]string{"merge", "--out", merged}, outs...)...).expect(t, 0)
 	r := resultIn(t, merged)

@@ -55,6 +55,10 @@ func (s *Series) percent(t int, name string) float64 {
 
 func (s *Series) printHeading(w io.Writer) {
 	fmt.Fprintf(w, "%d devices on %d relays stand for %d on %d. Packets are given for a machine of the full size.\n", s.devices(), 3*s.Cells, s.Fleet, 3*fullCells)
+	s.printColumns(w)
+}
+
+func (s *Series) printColumns(w io.Writer) {
 	fmt.Fprintln(w, "     % of devices:                 k packets/s:     a device, a minute:                  texts/s:            cores:")
 	fmt.Fprintln(w, "   t   link  three cut off roster  busiest dropped proofs rolls checks datagr.  dials  sent in 2 s   owed relays devices")
 }

@@ -148,7 +148,19 @@ func Prepare(ctx context.Context, w *workload.Workload, o Options) (*plan.Plan, 
 	return s.plan, nil
 }
 
-func newShare(ctx context.Context, w *workload.Workload, o Options) (s *share, err error) {
+func newShare(ctx context.Context, w *workload.Workload, o Options) (*share, error) {
+	s, err := openShare(w, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.prepare(ctx); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func openShare(w *workload.Workload, o Options) (s *share, err error) {
 	if err := o.Check(w); err != nil {
 		return nil, err
 	}
@@ -177,10 +189,6 @@ func newShare(ctx context.Context, w *workload.Workload, o Options) (s *share, e
 	s.service = newDriftwood(s)
 	if o.System == NATS {
 		s.service = newPeer(s)
-	}
-	if err := s.prepare(ctx); err != nil {
-		s.close()
-		return nil, err
 	}
 	return s, nil
 }

@@ -49,6 +49,7 @@ func countDials(dial live.DialFunc) live.DialFunc {
 }
 
 func countStatus(before, now history.Event) {
+	tally.Add(tally.Started, one(before.Kind == ""))
 	tally.Add(tally.Linked, one(now.Connected > 0)-one(before.Connected > 0))
 	tally.Add(tally.ThreeLinks, one(now.Connected >= workload.Seats)-one(before.Connected >= workload.Seats))
 	tally.Add(tally.CutOff, one(now.CutOff)-one(before.CutOff))

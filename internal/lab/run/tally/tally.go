@@ -4,8 +4,10 @@ package tally
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -18,6 +20,7 @@ const Suffix = ".counts"
 
 // The counts that have a fixed name. A relay also counts each frame that it receives, under the name of its type.
 const (
+	Started        = "devices started"
 	Linked         = "devices with a link"
 	ThreeLinks     = "devices with three links"
 	CutOff         = "devices cut off"
@@ -96,6 +99,43 @@ func Latest(folders string) (Counts, error) {
 		}
 	}
 	return total, nil
+}
+
+// All adds up the files of counts in some folders for each second, from the Unix time of the first line on.
+func All(folders []string) (first int64, totals []Counts, err error) {
+	changes, last := map[int64]Counts{}, int64(0)
+	for _, folder := range folders {
+		paths, _ := filepath.Glob(filepath.Join(folder, "*"+Suffix))
+		for _, path := range paths {
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return 0, nil, err
+			}
+			var before Counts
+			for text := range bytes.Lines(data) {
+				var line Counts
+				if json.Unmarshal(text, &line) != nil {
+					break // a kill has cut it short
+				}
+				at := line["at"]
+				if changes[at] == nil {
+					changes[at] = Counts{}
+				}
+				for name, n := range line {
+					changes[at][name] += n - before[name]
+				}
+				before, first, last = line, min(cmp.Or(first, at), at), max(last, at)
+			}
+		}
+	}
+	for at, total := first, (Counts{}); at <= last && last != 0; at++ {
+		for name, n := range changes[at] {
+			total[name] += n
+		}
+		delete(total, "at")
+		totals = append(totals, maps.Clone(total))
+	}
+	return first, totals, nil
 }
 
 func lastLine(path string) (line Counts, err error) {
