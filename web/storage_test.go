@@ -4,6 +4,7 @@ package web_test
 
 import (
 	"bytes"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,6 +66,40 @@ func TestNothingIsAcknowledgedAfterAnEviction(t *testing.T) {
 	p.phone.Shows("#evicted button", "Restore a backup")
 	p.phone.Look("evicted")
 	p.phone.Join(p.net.Link("farah", "--replace", "--yes")).Shows("#conversations", "After the eviction")
+}
+
+// Chromium never syncs the logs of its LevelDBs, so a power cut can leave them empty. bench/web cuts a real disk's power.
+func TestAJoinOutlastsAllThatTheBrowserHasNotSynced(t *testing.T) {
+	p := startPair(t)
+	p.tell("At once", device.Delivered)
+	p.phone.Kill()
+	dt.Check(filepath.WalkDir(p.phone.Profile, func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) == ".log" {
+			return os.Truncate(path, 0)
+		}
+		return err
+	}))
+	p.phone = p.phone.Tab()
+	p.phone.Go(p.net.Site)
+	p.phone.Until(`find("#unlocking, #welcome, #evicted")`)
+	if !webtest.Get[bool](p.phone, `!!find("#unlocking")`) {
+		t.Fatal("the device is lost")
+	}
+	p.phone.Unlock().Shows("#conversations", "At once")
+}
+
+func TestAVolumeFromBeforeTheBrowserHadBucketsIsStillFound(t *testing.T) {
+	p := startPair(t)
+	p.tell("Before", device.Delivered)
+	p.phone.Go(p.net.Site + "/icon.svg")
+	p.phone.Until(`location.pathname === "/icon.svg"`)
+	p.phone.Run(`(async () => {
+		const moved = await (await navigator.storage.getDirectory()).getFileHandle("volume", {create: true});
+		await (await ` + volume + `.getFile()).stream().pipeTo(await moved.createWritable());
+		await navigator.storageBuckets.delete("device");
+	})()`)
+	p.phone.Go(p.net.Site)
+	p.phone.Unlock().Shows("#conversations", "Before")
 }
 
 func TestABackupRestoresTheDeviceInAnotherBrowser(t *testing.T) {
@@ -173,7 +208,7 @@ func TestAFlushThatFindsTheDiskFullConfirmsNothingAndSaysWhy(t *testing.T) {
 	}
 }
 
-const volume = `(await (await navigator.storage.getDirectory()).values().next()).value`
+const volume = `(await import("/folder.js").then(async ({findVolume, openFolder}) => findVolume(await openFolder())))`
 
 // isBlank reports whether the volume holds nothing but its table.
 const isBlank = `new Uint8Array(await (await ` + volume + `.getFile()).arrayBuffer())

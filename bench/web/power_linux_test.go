@@ -69,7 +69,7 @@ func (d *disk) cutPower(browser *webtest.Browser) {
 }
 
 // BenchmarkPowerCutsAndKills stops the browser at a random moment while texts of three sizes pass both ways.
-// Four stops in five are power cuts. A text that the app has acknowledged never comes again, so a loss shows at the end.
+// Four stops in five are power cuts, and the first follows the join at once. A text that the app has acknowledged never comes again, so a loss shows at the end.
 func BenchmarkPowerCutsAndKills(b *testing.B) {
 	for name, newBrowser := range map[string]func(testing.TB) *webtest.Browser{"chromium": webtest.Chromium, "firefox": webtest.Firefox} {
 		b.Run(name, func(b *testing.B) {
@@ -77,7 +77,6 @@ func BenchmarkPowerCutsAndKills(b *testing.B) {
 			net, disk, browser := webtest.Start(b), newDisk(b), newBrowser(b)
 			browser.Profile = disk.dir
 			phone, bilal := browser.Tab().Join(net.Link("farah")), net.Colleague("bilal")
-			disk.run("sync", "-f", disk.dir) // in place of the minute that the app waits before it joins
 
 			var inbound, confirmed []string
 			for stop := range stops {

@@ -1,5 +1,7 @@
 // The device's one file in the browser's private file system (OPFS), and the file system that Go sees inside it.
 
+import { findVolume, openFolder } from "./folder.js";
+
 /** @import {Ending} from "./endings.js" */
 /** @typedef {{getSize(): number, close(): void}} Handle a FileSystemSyncAccessHandle, whose other calls are Go's */
 /** @typedef {{handle: Handle, quotaLeft: () => number, isThere: () => Promise<boolean>}} Volume */
@@ -12,17 +14,6 @@ const [retryMs, retries] = [100, 100];
 
 /** @param {unknown} error */
 const nameOf = (error) => (error instanceof DOMException ? error.name : "");
-
-/**
- * Returns the folder's one file. If two windows have each made one at the same moment, the one in use has grown.
- * @param {FileSystemDirectoryHandle} folder
- */
-export async function findVolume(folder) {
-  const files = /** @type {FileSystemFileHandle[]} */ (await Array.fromAsync(folder.values()));
-  if (files.length < 2) return files.at(0);
-  const sizes = await Promise.all(files.map(async (file) => (await file.getFile()).size));
-  return files[sizes.indexOf(Math.max(...sizes))];
-}
 
 /** @param {any} file a FileSystemFileHandle, as a worker has it */
 async function takeFile(file) {
@@ -52,7 +43,7 @@ export async function openVolume(end) {
   /** @type {FileSystemFileHandle} */
   let file;
   try {
-    folder = await navigator.storage.getDirectory();
+    folder = await openFolder();
     // Each volume has a name of its own, since Chromium keeps that of an evicted one locked.
     file = (await findVolume(folder)) ?? (await folder.getFileHandle(`volume-${crypto.randomUUID()}`, { create: true }));
     handle = await takeFile(file);

@@ -1,6 +1,7 @@
 // Has the app installed before it holds a device.
 
 import { button, element } from "./dom.js";
+import { openFolder } from "./folder.js";
 import { isKept, keepAsTrial, standalone } from "./keeping.js";
 import { offer } from "./offer.js";
 import { phrases } from "./phrases.js";
@@ -18,7 +19,7 @@ const isTrial = location.protocol === "http:";
  * @returns {Promise<void>}
  */
 export async function untilKept(invitation) {
-  if (standalone.matches) navigator.storage.persist?.();
+  if (standalone.matches) navigator.storage.persist?.().then(openFolder);
   if (await isKept()) return;
   return new Promise((resolve) => {
     const outcome = element("p", { className: "problem", role: "alert" });

@@ -1,11 +1,11 @@
 // Whether the browser will keep the device's files, and whether it has lost them.
 
-import { findVolume } from "./files.js";
+import { findVolume, openFolder, syncNames } from "./folder.js";
 import { sleep } from "./pace.js";
 
 /**
- * A new file's name reaches the disk only when the system writes back by itself, which no call can hasten or show.
- * Linux and Android take up to 35 s. Until then a power cut would lose the whole volume, with all that it had confirmed.
+ * A power cut would lose the whole volume, with all that it had confirmed, until its name is on disk. No standard says when that is.
+ * So in case a browser differs from those that syncNames knows, the system also gets time to write back. Linux takes up to 35 s.
  */
 const settleMs = 60_000;
 const madeKey = "volume-made";
@@ -16,7 +16,7 @@ const now = () => loadedAt + Math.round(performance.now());
 
 let isTrial = false;
 
-/** A trial's network is deleted when it ends, so its device need be neither installed nor durable. */
+/** A trial's network is deleted when it ends, so its device need neither be installed nor wait. */
 export function keepAsTrial() {
   isTrial = true;
 }
@@ -28,6 +28,7 @@ export function noteVolume(isNew) {
 
 /** @param {(seconds: number) => void} waiting is told how long is left */
 export async function untilVolumeIsDurable(waiting) {
+  await syncNames();
   while (!isTrial) {
     const age = now() - Number(localStorage.getItem(madeKey) ?? Infinity);
     if (age >= settleMs) return;
@@ -66,7 +67,7 @@ export function forgetDevice() {
 
 /** Is for a volume that the device cannot open. */
 export async function removeVolume() {
-  const folder = await navigator.storage.getDirectory();
+  const folder = await openFolder();
   const file = await findVolume(folder);
   if (file) await folder.removeEntry(file.name);
   forgetDevice();

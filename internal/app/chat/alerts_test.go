@@ -10,6 +10,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/protocol/card"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -78,6 +80,29 @@ func TestUrgentMailAlwaysAlerts(t *testing.T) {
 	}
 	p.run(`goOn()`)
 	p.alerted(1, "bilal: Someone has called for help")
+}
+
+func TestACallForHelpThatStandsAgainAlertsAnUnlockedPage(t *testing.T) {
+	n, amina, _, p := pair(t)
+	dir := t.TempDir()
+	pass := n.Enrol(dt.Must(card.ParseRequest(dt.Must(device.Init(dir, "chidi")))))[0]
+	dt.Check(device.Join(dir, pass.Bytes(), n.Bundle.Fingerprint()))
+	chidi := dt.Open(t, dir, device.Options{})
+	p.awaitEvents(amina)
+	p.recordAlerts()
+	id := ask(t, amina, device.Question{Text: "Fire", To: []string{"chidi"}})
+	answer(t, chidi, id, device.Help, "")
+	p.alerted(1, "chidi: Someone has called for help")
+	answer(t, chidi, id, device.Safe, "")
+	eventually(t, "her second answer", func() bool { return dt.Must(amina.RollCalls().Find(id)).Counts[device.Safe] == 1 })
+	say(t, chidi, "amina", "All is well")
+	p.until(`alerts.some((each) => each.includes("unread"))`)
+	p.run(`alerts.length = 0`)
+
+	revocation := card.Revoke(n.Bundle.Roster.Network, n.Enroller, pass.Card, 2)
+	dt.Check(ops.Client{Key: n.Enroller, Patience: dt.Patience}.PublishCards(dt.Context(t), n.Bundle, []*card.Card{revocation}))
+	amina.Send(dt.Context(t), "chidi", []byte("Is that you?"), "") // by which she hears of it at once
+	p.alerted(1, "Driftwood: Someone has called for help")
 }
 
 func TestALockedPageAlertsToo(t *testing.T) {

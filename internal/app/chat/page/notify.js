@@ -22,6 +22,9 @@ const arrived = new Set();
 /** @type {Map<string, Incoming>} the latest urgent message of each roll call, by the tag of its notification */
 const urgent = new Map();
 let leading = false;
+/** How many urgent messages have come since the device was last asked what waits. */
+let urgentSince = 0;
+let watch = urgencyWatch();
 
 /** Some phones' browsers have no notifications. */
 export const permission = () => window.Notification?.permission ?? "denied";
@@ -52,17 +55,21 @@ function alertUser(title, options, id) {
 
 /**
  * Returns a function that asks the device what is urgent, and says so in words. It alerts whenever there is news of that.
- * It works while the page is locked, and needs no events.
+ * It works while the page is locked, and needs no events. A page that has those says how many messages it has announced.
+ * Any further alert is of a call for help that stands again, which no message brings.
  */
 export function urgencyWatch() {
   let known = { owed: 0, help: 0, ended: Infinity, alerts: 0 };
   let hasEnded = false;
-  return async () => {
+  return async (/** @type {number | undefined} */ announced = undefined) => {
     const [before, [now]] = [known, await call("waiting").catch(() => [known])];
     known = now;
     hasEnded ||= now.ended > before.ended;
     const body = [now.owed && words.rollCallWaits, now.help && words.helpWaits, hasEnded && words.rollCallOver].filter(Boolean).join(" ");
-    if (body && (now.alerts > before.alerts || now.owed > before.owed || now.help > before.help)) alertUser("Driftwood", { body, tag: "roll calls", requireInteraction: true });
+    const isNews = announced === undefined
+      ? now.alerts > before.alerts || now.owed > before.owed || now.help > before.help
+      : now.help && now.alerts > before.alerts + announced;
+    if (body && isNews) alertUser("Driftwood", { body, tag: "roll calls", requireInteraction: true });
     return body;
   };
 }
@@ -96,6 +103,13 @@ const announce = paced(async () => {
   }
 });
 
+const announceRevived = paced(async () => {
+  await sleep(graceMs);
+  const announced = urgentSince;
+  urgentSince = 0;
+  await watch(announced);
+});
+
 /**
  * @param {import("./feed.js").News} news
  * @param {boolean} forAllTabs whether this tab is the one that notifies the system
@@ -104,6 +118,8 @@ export function notify(news, forAllTabs) {
   leading = forAllTabs;
   for (const id of news.arrived) arrived.add(id);
   if (leading) for (const incoming of news.urgent) urgent.set(`roll call ${incoming.rollcall?.id}`, incoming);
-  if (leading && news.fresh) urgencyWatch()();
+  if (leading) urgentSince += news.urgent.length;
+  if (leading && news.fresh) (watch = urgencyWatch())();
+  if (leading && news.rollCalls) announceRevived();
   if (news.arrived.size) announce();
 }
