@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"tideline.example/driftwood/internal/app/chat"
+	"tideline.example/driftwood/web/relink"
 	"tideline.example/driftwood/web/site"
 )
 
@@ -45,10 +46,33 @@ func Build(ctx context.Context, dir string) error {
 	if err := os.WriteFile(filepath.Join(dir, "wasm_exec.js"), runtime, 0o644); err != nil {
 		return err
 	}
-	// Without inlining the download is a sixth smaller. See journal/the-web-apps-download.md.
-	_, err = runGo(ctx, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-gcflags=all=-l", "-tags=nethttpomithttp2",
-		"-o", filepath.Join(dir, site.Program), "tideline.example/driftwood/web/device")
-	return err
+	return buildProgram(ctx, dir)
+}
+
+// inlined lists the code that is worth inlining. Doing so everywhere makes the download a sixth larger. See journal/the-web-apps-download.md.
+var inlined = []string{
+	"runtime", "internal/runtime/...", "math/bits", "encoding/binary", "crypto/internal/fips140/edwards25519/...", "crypto/internal/fips140/sha256", "crypto/internal/fips140/sha512",
+	"golang.org/x/crypto/...", "github.com/oasisprotocol/...", "github.com/cloudflare/circl/...", "github.com/ncruces/go-sqlite3-wasm/...",
+}
+
+func buildProgram(ctx context.Context, dir string) error {
+	program := filepath.Join(dir, site.Program)
+	args := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-tags=nethttpomithttp2", "-o", program, "-gcflags=all=-l"}
+	for _, pattern := range inlined {
+		args = append(args, "-gcflags="+pattern+"=")
+	}
+	if _, err := runGo(ctx, append(args, "tideline.example/driftwood/web/device")...); err != nil {
+		return err
+	}
+	linked, err := os.ReadFile(program)
+	if err != nil {
+		return err
+	}
+	code, data, err := relink.Program(linked)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(program, code, 0o644), os.WriteFile(filepath.Join(dir, "device.data"), data, 0o644))
 }
 
 func runGo(ctx context.Context, args ...string) (string, error) {

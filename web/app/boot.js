@@ -5,7 +5,8 @@ import { showEnd } from "./endings.js";
 
 const needs = [
   () => isSecureContext,
-  () => WebAssembly.instantiateStreaming,
+  () => WebAssembly.compile,
+  () => ArrayBuffer.prototype.transfer,
   () => Worker,
   () => navigator.locks,
   () => navigator.storage.getDirectory,

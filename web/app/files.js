@@ -3,7 +3,8 @@
 import { findVolume, openFolder } from "./folder.js";
 
 /** @import {Ending} from "./endings.js" */
-/** @typedef {{getSize(): number, close(): void}} Handle a FileSystemSyncAccessHandle, whose other calls are Go's */
+/** @typedef {(bytes: Uint8Array, where: {at: number}) => number} Transfer */
+/** @typedef {{getSize(): number, read: Transfer, write: Transfer, truncate(size: number): void, flush(): void}} Handle a FileSystemSyncAccessHandle */
 /** @typedef {{handle: Handle, quotaLeft: () => number, isThere: () => Promise<boolean>}} Volume */
 /** @typedef {(call: string, ...args: unknown[]) => [string | null, any]} Serve returns an errno's name, and a result */
 
@@ -65,6 +66,34 @@ export async function openVolume(end) {
   await askQuota();
   setInterval(() => [isThere(), askQuota()], lookMs);
   return { handle, isThere, quotaLeft: () => left };
+}
+
+/**
+ * Makes the calls that web/device/medium.go imports.
+ * @param {Volume} volume
+ * @param {() => ArrayBuffer} memory the program's, which is another after it has grown
+ */
+export function mediumCalls({ handle, quotaLeft }, memory) {
+  const [quotaExceeded, otherFailure] = [-1, -2];
+  let failure = "";
+  const guard = (/** @type {(...args: number[]) => number | void} */ call) => (/** @type {number[]} */ ...args) => {
+    try {
+      return call(...args) ?? 0;
+    } catch (error) {
+      failure = String(error);
+      return nameOf(error) === "QuotaExceededError" ? quotaExceeded : otherFailure;
+    }
+  };
+  const view = (/** @type {number} */ address, /** @type {number} */ length) => new Uint8Array(memory(), address >>> 0, length);
+  const medium = {
+    size: guard(() => handle.getSize()),
+    read: guard((address, length, at) => handle.read(view(address, length), { at })),
+    write: guard((address, length, at) => handle.write(view(address, length), { at })),
+    truncate: guard((size) => handle.truncate(size)),
+    flush: guard(() => handle.flush()),
+    quotaLeft,
+  };
+  return { medium, lastFailure: () => failure };
 }
 
 /** @param {[number, number, boolean]} info */

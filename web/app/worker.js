@@ -1,6 +1,6 @@
 // Runs the device (web/device), and gives it what it needs of the browser.
 
-import { fileSystem, openVolume } from "./files.js";
+import { fileSystem, mediumCalls, openVolume } from "./files.js";
 
 /** @import {Ending} from "./endings.js" */
 /** @import {Call, Part, Report} from "./engine.js" */
@@ -81,24 +81,54 @@ function takeCalls(serveCall) {
   };
 }
 
+/** @param {string} name of one of the app's files */
+async function fetchOwn(name) {
+  const response = await fetch(name);
+  if (!response.ok) throw new Error(`${name} is missing`);
+  return response;
+}
+
+/** Chromium would keep two copies of a program that it has compiled as a stream. */
+async function compile() {
+  const code = await (await fetchOwn("device.wasm")).arrayBuffer();
+  const compiling = WebAssembly.compile(code);
+  code.transfer(0); // frees it at once
+  return compiling;
+}
+
+/**
+ * The program's data comes apart from its code (see web/relink), and goes into its memory with no other whole copy.
+ * @param {ArrayBuffer} memory
+ * @param {Response} data
+ */
+async function fillMemory(memory, { body }) {
+  const [reader, bytes] = [body?.getReader(), new Uint8Array(memory)];
+  for (let at = 0, part; (part = (await reader?.read())?.value); at += part.length) bytes.set(part, at);
+}
+
 async function run() {
-  const compiling = WebAssembly.compileStreaming(fetch("device.wasm"));
+  const [compiling, data, runtime] = [compile(), fetchOwn("device.data"), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
   const volume = await openVolume(end);
   if (!volume) return;
   const isNew = volume.handle.getSize() === 0;
   const files = fileSystem(volume);
-  scope.fs = files.fs;
+  const memory = () => /** @type {WebAssembly.Memory} */ (instance.exports.mem).buffer;
+  const { medium, lastFailure } = mediumCalls(volume, memory);
   scope.browser = {
-    volume: volume.handle, quotaLeft: volume.quotaLeft, end, openSocket, closeSocket, fetchFile, readBlob,
+    lastFailure, end, openSocket, closeSocket, fetchFile, readBlob,
+    whenThere: (/** @type {() => void} */ tell) => void volume.isThere().then((is) => is && tell()),
     ready(/** @type {Serve} */ serveFiles, /** @type {Parameters<typeof takeCalls>[0]} */ serveCall) {
       files.connect(serveFiles);
       takeCalls(serveCall);
       report({ isNew });
     },
   };
-  await import(String("./wasm_exec.js")); // Go's own, which the build adds
+  await runtime;
+  scope.fs = files.fs;
   const go = new scope.Go();
-  await go.run(await WebAssembly.instantiate(await compiling, go.importObject));
+  const instance = await WebAssembly.instantiate(await compiling, { ...go.importObject, medium });
+  await fillMemory(memory(), await data);
+  await go.run(instance);
   throw new Error(files.lastWords() || "the device's program has ended");
 }
 

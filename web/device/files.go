@@ -30,18 +30,12 @@ type descriptor struct {
 	appends bool
 }
 
-func mount(handle js.Value) (*files, error) {
-	v, err := volume.Mount(medium{handle})
+func mount() (*files, error) {
+	v, err := volume.Mount(medium{})
 	if err != nil {
 		return nil, err
 	}
-	durable.VolumeFree = func() int64 {
-		room, limited := v.Room()
-		if limited {
-			return room
-		}
-		return max(room, int64(browser.Call("quotaLeft").Float()))
-	}
+	durable.Volume = direct{v}
 	go func() {
 		time.Sleep(time.Second) // the start comes first
 		if err := v.Scrub(func() { time.Sleep(time.Millisecond) }); errors.Is(err, volume.ErrFailed) {

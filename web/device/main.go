@@ -21,7 +21,7 @@ import (
 var browser = js.Global().Get("browser")
 
 func main() {
-	files, err := mount(browser.Get("volume"))
+	files, err := mount()
 	if err != nil {
 		end(err)
 		return

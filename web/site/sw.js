@@ -236,8 +236,8 @@ async function serve({ request, resultingClientId }, url) {
   const file = serving?.files.find(({ name }) => name === (url.pathname.slice(1) || "index.html"));
   const found = file && (await cached(file));
   if (!found) return new Response("The app has no such file.", { status: 404 });
-  // A browser keeps a program's compiled form only with the very response that its cache gave.
-  return ending(file) === ".wasm" ? found : new Response(found.body, { headers: { ...guards, "Content-Type": found.headers.get("Content-Type") ?? "" } });
+  // The program needs no guards, and is quicker to come straight from the cache.
+  return [".wasm", ".data"].includes(ending(file)) ? found : new Response(found.body, { headers: { ...guards, "Content-Type": found.headers.get("Content-Type") ?? "" } });
 }
 
 /** Answers release.js. @param {ExtendableMessageEvent} event */

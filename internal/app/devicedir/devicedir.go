@@ -65,7 +65,7 @@ func (f Folder) exists(name string) (bool, error) {
 
 // has is true also if the folder may have the file.
 func (f Folder) has(name string) bool {
-	_, err := os.Lstat(f.path(name))
+	_, err := durable.Lstat(f.path(name))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

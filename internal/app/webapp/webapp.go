@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -135,6 +136,7 @@ func (a *app) unlock(r *http.Request) error {
 
 func (a *app) start(passphrase string) error {
 	d, err := device.OpenWith(a.Dir, a.under(passphrase), a.Seams)
+	runtime.GC() // or the heap would grow to twice what checking the passphrase has taken, and a browser's never shrinks
 	if err == nil {
 		a.running.Store(&running{d, chat.Handler(d)})
 	}

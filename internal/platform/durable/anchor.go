@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 )
 
 // ErrGone reports an open file that has lost its name. Writes to it still succeed, and no later
@@ -19,7 +18,7 @@ type Anchor struct {
 
 // NewAnchor is for a file that the caller has open, so that no other can take its number.
 func NewAnchor(path string) (Anchor, error) {
-	info, err := os.Stat(path)
+	info, err := Stat(path)
 	return Anchor{path, info}, err
 }
 
@@ -28,8 +27,8 @@ func (a Anchor) Check() error {
 	if a.file == nil {
 		return nil
 	}
-	info, err := os.Stat(a.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(a.file, info) {
+	info, err := Stat(a.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !sameFile(a.file, info) {
 		return fmt.Errorf("%s: %w", a.path, ErrGone)
 	}
 	return err

@@ -35,13 +35,7 @@ type File interface {
 type System struct{}
 
 // Open implements Disk.
-func (System) Open(path string, flag int) (File, error) {
-	file, err := os.OpenFile(path, flag, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return file, nil
-}
+func (System) Open(path string, flag int) (File, error) { return open(path, flag) }
 
 // Mkdir implements Disk.
 func (System) Mkdir(path string) error { return os.Mkdir(path, 0o700) }

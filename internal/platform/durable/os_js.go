@@ -15,11 +15,6 @@ import (
 // ErrOtherVolume is how a rename between two volumes fails.
 const ErrOtherVolume = syscall.EXDEV
 
-// VolumeFree says about how many more bytes can be written. The program sets it when it mounts the volume.
-var VolumeFree func() int64
-
-func freeSpace(string) (free int64, known bool) { return VolumeFree(), true }
-
 // locked has the paths that this program holds. The browser lets only one program at a time open the volume.
 var locked sync.Map
 

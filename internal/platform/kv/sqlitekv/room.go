@@ -39,7 +39,7 @@ type reserve struct {
 func (db *DB) dir() string { return filepath.Dir(db.path) }
 
 func (db *DB) reserveOnDisk() int64 {
-	info, err := os.Stat(db.ReservePath)
+	info, err := durable.Stat(db.ReservePath)
 	if err != nil {
 		return 0
 	}
@@ -89,7 +89,7 @@ func (db *DB) Cost(w kv.Write) int64 {
 
 // Hold implements kv.Holder.
 func (db *DB) Hold(bytes int64) bool {
-	if _, gone := os.Stat(db.path); gone != nil || !db.hasReserve() {
+	if _, gone := durable.Stat(db.path); gone != nil || !db.hasReserve() {
 		return true // the commit finds out, where a refusal would pass for a full disk
 	}
 	db.reserve.mu.Lock()
@@ -115,7 +115,7 @@ func (db *DB) resizeReserve(size int64) {
 	if size = min(size, have+db.Disk.Free(db.dir())); size == have {
 		return
 	}
-	if _, err := os.Stat(db.path); err != nil {
+	if _, err := durable.Stat(db.path); err != nil {
 		return // the folder has been wiped
 	}
 	file, err := db.Disk.Open(db.ReservePath, os.O_WRONLY|os.O_CREATE)
@@ -176,6 +176,9 @@ func (db *DB) logToKeep() int64 {
 	}
 	if db.pinned.Load() {
 		return reserveSize
+	}
+	if durable.GrowingIsDear {
+		return max(db.takeBack(), workingRoom)
 	}
 	return db.takeBack()
 }
