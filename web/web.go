@@ -35,6 +35,9 @@ func Build(ctx context.Context, dir string) error {
 	if err := errors.Join(os.CopyFS(dir, chat.Page()), os.Remove(filepath.Join(dir, "index.html")), os.CopyFS(dir, screens)); err != nil {
 		return err
 	}
+	if err := preloadScripts(dir); err != nil {
+		return err
+	}
 	root, err := runGo(ctx, "env", "GOROOT")
 	if err != nil {
 		return err
@@ -49,10 +52,26 @@ func Build(ctx context.Context, dir string) error {
 	return buildProgram(ctx, dir)
 }
 
+// preloadScripts lists all scripts in the page, since a browser would otherwise find them one level of imports at a time.
+func preloadScripts(dir string) error {
+	scripts, _ := fs.Glob(os.DirFS(dir), "*.js")
+	languages, _ := fs.Glob(os.DirFS(dir), "languages/*.js")
+	var links strings.Builder
+	for _, script := range append(languages, scripts...) {
+		fmt.Fprintf(&links, "<link rel=\"modulepreload\" href=\"%s\">\n", script)
+	}
+	path := filepath.Join(dir, "index.html")
+	page, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte(strings.Replace(string(page), "</head>", links.String()+"</head>", 1)), 0o644)
+}
+
 // inlined lists the code that is worth inlining. Doing so everywhere makes the download a sixth larger. See journal/the-web-apps-download.md.
 var inlined = []string{
 	"runtime", "internal/runtime/...", "math/bits", "encoding/binary", "crypto/internal/fips140/edwards25519/...", "crypto/internal/fips140/sha256", "crypto/internal/fips140/sha512",
-	"golang.org/x/crypto/...", "github.com/oasisprotocol/...", "github.com/cloudflare/circl/...", "github.com/ncruces/go-sqlite3-wasm/...",
+	"golang.org/x/crypto/...", "github.com/oasisprotocol/...", "github.com/cloudflare/circl/...",
 }
 
 func buildProgram(ctx context.Context, dir string) error {

@@ -1,12 +1,12 @@
 // The page's side of the worker that runs the device. It carries the local API's calls there, as fetch would to a program.
 
 /** @import {Ending} from "./endings.js" */
-/** @typedef {{method: string, path: string, headers: [string, string][], body: Blob}} Call */
+/** @typedef {{method: string, path: string, headers: [string, string][], body: Blob | Uint8Array}} Call */
 /** @typedef {{status?: number, headers?: Record<string, string>, data: Uint8Array, last: boolean, broken?: boolean}} Part of an answer */
 /** @typedef {{id: number} & Part | {isNew: boolean} | {ending: Ending, cause: string}} Report from the worker */
 
 export class Engine {
-  #worker = new Worker("worker.js", { type: "module" });
+  #worker = /** @type {Worker} */ (/** @type {any} */ (globalThis).deviceWorker);
   /** @type {Map<number, (part: Part) => void>} */
   #waiting = new Map();
   #lastID = 0;
@@ -22,6 +22,8 @@ export class Engine {
       };
     });
     this.#worker.onerror = ({ message }) => ended("failed", message ?? "the worker could not be loaded");
+    if ("hasFailed" in this.#worker) ended("failed", "the worker could not be loaded");
+    this.#worker.postMessage("start");
   }
 
   /** Stops the device as a power cut would. No call is answered from then on, so the chat page draws nothing more. */
@@ -37,7 +39,8 @@ export class Engine {
    */
   async fetch(url, init) {
     const request = new Request(url, init);
-    const body = init?.body instanceof Blob ? init.body : await request.blob();
+    // A Blob may be of any size, but making one takes a call to another of the browser's processes.
+    const body = init?.body instanceof Blob ? init.body : new Uint8Array(await request.arrayBuffer());
     const { pathname, search } = new URL(request.url);
     const [id, signal] = [++this.#lastID, init?.signal];
     signal?.throwIfAborted();

@@ -107,7 +107,9 @@ async function fillMemory(memory, { body }) {
 }
 
 async function run() {
+  const turn = new Promise((resolve) => (onmessage = resolve)); // until then another window may have the device
   const [compiling, data, runtime] = [compile(), fetchOwn("device.data"), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
+  await turn;
   const volume = await openVolume(end);
   if (!volume) return;
   const isNew = volume.handle.getSize() === 0;

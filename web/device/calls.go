@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -49,8 +50,13 @@ func readRequest(ctx context.Context, request js.Value) (*http.Request, error) {
 		r.Header.Add(headers.Index(i).Index(0).String(), headers.Index(i).Index(1).String())
 	}
 	body := request.Get("body")
-	r.ContentLength = int64(body.Get("size").Float())
-	r.Body = blobBody{io.NewSectionReader(&blob{value: body}, 0, r.ContentLength)}
+	var source io.ReaderAt
+	if body.InstanceOf(uint8Array) {
+		source, r.ContentLength = bytes.NewReader(toGo(body)), int64(body.Length())
+	} else {
+		source, r.ContentLength = &blob{value: body}, int64(body.Get("size").Float())
+	}
+	r.Body = blobBody{io.NewSectionReader(source, 0, r.ContentLength)}
 	return r, nil
 }
 

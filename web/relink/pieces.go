@@ -13,7 +13,7 @@ const firstPlace = 2
 const pieceLength = 4000
 
 // cuts returns the number of each piece's first part, and then that of all parts.
-func (f *function) cuts() []int {
+func (f *function) cuts(pieceLength int) []int {
 	cuts, length := []int{0}, 0
 	for number, p := range f.parts {
 		if length > pieceLength {
@@ -21,7 +21,7 @@ func (f *function) cuts() []int {
 		}
 		length += len(p.code)
 	}
-	if len(cuts) < 3 {
+	if len(cuts) < 3 { // two pieces would gain little
 		cuts = cuts[:1]
 	}
 	return append(cuts, len(f.parts))

@@ -30,7 +30,9 @@ func (v vector) bytes() []byte { return append(appendNumber(nil, v.count), v.ite
 
 // Program returns the module without its data, and the first contents of its memory, which the caller must put there.
 // A browser keeps all of a module's bytes for as long as it runs, and Go's data is a third of them.
-func Program(module []byte) (code, memory []byte, err error) {
+func Program(module []byte) (code, memory []byte, err error) { return relink(module, pieceLength) }
+
+func relink(module []byte, pieceLength int) (code, memory []byte, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			code, memory, err = nil, nil, fmt.Errorf("the program is not laid out as Go's linker used to do: %v", cause)
@@ -45,7 +47,7 @@ func Program(module []byte) (code, memory []byte, err error) {
 	}
 	section := func(id byte) *[]byte { return &bodies[bytes.IndexByte(ids, id)] }
 
-	l := linker{imported: vectorOf(*section(importSection)).count, types: vectorOf(*section(functionSection)), globals: vectorOf(*section(globalSection))}
+	l := linker{pieceLength: pieceLength, imported: vectorOf(*section(importSection)).count, types: vectorOf(*section(functionSection)), globals: vectorOf(*section(globalSection))}
 	*section(codeSection) = l.rewrite(vectorOf(*section(codeSection))).bytes()
 	*section(functionSection), *section(globalSection) = l.types.bytes(), l.globals.bytes()
 	memory, *section(dataSection) = layOut(vectorOf(*section(dataSection))), vector{}.bytes()
@@ -70,6 +72,7 @@ func layOut(segments vector) (memory []byte) {
 
 // A linker adds functions and globals after Go's own, whose numbers therefore stay.
 type linker struct {
+	pieceLength    int
 	imported       int // Go imports nothing but functions
 	types, globals vector
 	carriers       map[byte][]int // by their type, the globals that carry locals between pieces
@@ -92,7 +95,7 @@ func (l *linker) rewrite(functions vector) (out vector) {
 		code := decode(r)
 		if f := parse(code); f == nil {
 			out.add(finish(code)...)
-		} else if cuts := f.cuts(); len(cuts) == 2 {
+		} else if cuts := f.cuts(l.pieceLength); len(cuts) == 2 {
 			out.add(finish(f.whole())...)
 		} else {
 			out.add(finish(f.caller(cuts, l.imported+l.types.count))...)

@@ -21,8 +21,14 @@ func Page() fs.FS {
 
 // Handler serves the page and, while that is not locked, the local API.
 func Handler(d *device.Device) http.Handler {
-	mux := http.NewServeMux()
+	mux := Calls(d)
 	mux.Handle("/", http.FileServerFS(Page()))
+	return mux
+}
+
+// Calls is Handler for a host that has the page's files already.
+func Calls(d *device.Device) *http.ServeMux {
+	mux := http.NewServeMux()
 	gate := newLock(d)
 	mux.Handle("/v1/", gate.guard(localapi.Handler(d)))
 	mux.Handle("GET /keys", gate.guard(keys(d)))

@@ -138,7 +138,7 @@ func (a *app) start(passphrase string) error {
 	d, err := device.OpenWith(a.Dir, a.under(passphrase), a.Seams)
 	runtime.GC() // or the heap would grow to twice what checking the passphrase has taken, and a browser's never shrinks
 	if err == nil {
-		a.running.Store(&running{d, chat.Handler(d)})
+		a.running.Store(&running{d, chat.Calls(d)})
 	}
 	return err
 }

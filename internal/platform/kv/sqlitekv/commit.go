@@ -197,6 +197,7 @@ func (db *DB) apply(rows []row, leaving int64) (unnamed [][]byte, err error) {
 // set writes or deletes a row and its spare, and returns the file that it named before.
 func (db *DB) set(r row) (oldFile []byte, err error) {
 	var id int64
+	db.conn.recent.forget(r.key)
 	value := stored(r, db.format)
 	err = db.conn.query("SELECT id, file FROM rows WHERE key = ?", func(old *sqlite3.Stmt) bool {
 		id, oldFile = old.ColumnInt64(0), old.ColumnBlob(1, nil)

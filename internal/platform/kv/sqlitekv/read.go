@@ -27,13 +27,20 @@ func (db *DB) get(key []byte) ([]byte, error) {
 	if behind {
 		return value, nil
 	}
+	if value, known := db.conn.recent.get(key); known {
+		return value, nil
+	}
+	inPages := true // a file may go away, or come back
 	err := db.find(key, func(r row) (err error) {
-		if r.file == nil {
+		if inPages = r.file == nil; inPages {
 			r.value = bytes.Clone(r.value)
 		}
 		value, err = db.valueOf(r)
 		return err
 	})
+	if err == nil && inPages {
+		db.conn.recent.keep(key, value)
+	}
 	return value, err
 }
 

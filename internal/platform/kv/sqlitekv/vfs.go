@@ -19,6 +19,7 @@ type connection struct {
 	sql        *sqlite3.Conn
 	name       string
 	statements map[string]*sqlite3.Stmt
+	recent     recent
 
 	pages   pages
 	log     *logFile // nil for none
@@ -26,7 +27,7 @@ type connection struct {
 }
 
 func connect(pages pages, log *logFile, setUp string) (_ *connection, err error) {
-	c := &connection{name: rand.Text(), statements: make(map[string]*sqlite3.Stmt), pages: pages, log: log}
+	c := &connection{name: rand.Text(), statements: make(map[string]*sqlite3.Stmt), recent: make(recent), pages: pages, log: log}
 	vfs.Register(c.name, c)
 	if c.sql, err = sqlite3.Open("file:store?vfs=" + c.name); err == nil {
 		_, err = c.sql.Config(sqlite3.DBCONFIG_NO_CKPT_ON_CLOSE, true)
