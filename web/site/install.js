@@ -60,6 +60,13 @@ async function isFit() {
   }
 }
 
+/** After a power cut Chromium may find its list of service workers damaged. It starts a new one, and aborts what was under way. */
+function mayReload() {
+  const reloads = Number(sessionStorage.getItem("reloads"));
+  sessionStorage.setItem("reloads", String(reloads + 1));
+  return reloads < 3;
+}
+
 async function run() {
   if (!(await isFit())) return show("unfit");
   show("working");
@@ -67,7 +74,8 @@ async function run() {
     await navigator.serviceWorker.register("/sw.js", { updateViaCache: "none" });
     await install((share) => part("progress").setAttribute("value", String(share)));
   } catch (error) {
-    const { refused, message } = /** @type {Error & {refused?: boolean}} */ (error);
+    const { refused, name, message } = /** @type {Error & {refused?: boolean}} */ (error);
+    if (name === "AbortError" && mayReload()) return setTimeout(() => location.reload(), 1000);
     return show(refused ? "refused" : "failed", message);
   }
   // After a reload, Chromium would keep this page and bring it back at the app's first Back. A replaced one is dropped.
