@@ -119,7 +119,9 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [web-device](web-device.md): The unchanged device runs in a browser as WebAssembly, on a volume that is written in Go.
 - [trusting-the-web-app](trusting-the-web-app.md): A signed note says which release is right. A seized site can still run its own code, so its files are watched.
 - [relays-certificates](relays-certificates.md): A line in the roster has relays order the certificates that browsers need.
-- [the-web-apps-download](the-web-apps-download.md): The app is compiled without inlining, to fit in 6 MB.
+- [a-durable-join](a-durable-join.md): The app has the browser sync its volume's name before it joins, by what the browsers' source and system calls show.
+- [the-web-apps-speed](the-web-apps-speed.md): The browser's compiler made the peak of memory, so the program is relinked into short functions.
+- [the-web-apps-download](the-web-apps-download.md): The app is compiled with little inlining, to fit in 6 MB.
 
 ## Operators
 

@@ -56,7 +56,6 @@ The change to 2 kbit/s met a batch of 16 after the fix, and by luck one of a sin
 ## Left as it is
 
 - The browser's history keeps the link that invited a web device, which holds her name and some relays' addresses. No page can erase that.
-- An unlocked page gives no notification when a revocation makes an old call for help stand again. Its row and count turn red.
 - Two calls for help in one roll call within half a second give one notification, with the second name.
 - No desktop's or phone's own notifications were watched.
 
