@@ -38,7 +38,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/probe"
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/admit"
@@ -111,7 +110,7 @@ func New(config Config) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := record.Claim(config.Store, node.StoreFormat); err != nil {
+	if err := node.Claim(config.Store); err != nil {
 		return nil, err
 	}
 	r.node = node.New(node.Services{
@@ -133,7 +132,7 @@ func New(config Config) (*Relay, error) {
 	}
 	r.mail = mailbox.New(mailbox.Config{
 		Node: r.node, Cards: r.cards, Limits: config.Limits, Ready: func() bool { return r.replicator.Ready() },
-		Stranding: func(name string) { r.ingress.TellOfStranded(name) },
+		Stranding: func(name string) { r.ingress.TellOfStranded(name) }, Audited: func() { r.replicator.MailAudited() },
 	})
 	r.stamps = stamps.Open(stamps.Config{
 		Node: r.node, Mesh: r.mesh, Mail: r.mail, Key: config.Key, Note: config.Note, KeepNote: config.KeepNote,

@@ -53,7 +53,7 @@ func Convert(into, from host.Store, note stamps.Note) (*merge.Merge, error) {
 		merge.Pass{Prefix: []byte{headerTable}, Take: c.takeSegment},
 		merge.Pass{Prefix: []byte{claimTable}, Take: c.takeClaim},
 	)
-	return m, record.Claim(into, node.StoreFormat)
+	return m, node.Claim(into)
 }
 
 func isEmpty(store host.Store, table byte) bool {

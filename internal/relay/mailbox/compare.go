@@ -23,6 +23,7 @@ func (m *Mailbox) Shared() bool { return m.shared }
 func (q *Queue) changed() {
 	q.digest, q.hashing = wire.Digest{}, nil
 	q.to.store.tree.Touch(q.to)
+	q.unsum()
 }
 
 // hashedATurn is how many letters one call of Hash reads at most, which takes about 2 ms.
@@ -68,10 +69,10 @@ func (q *Queue) hasProvenLetters() bool {
 func (q *Queue) hashSome(most int) (read int) {
 	if q.hashing == nil {
 		q.hashing = new(hasher)
-		q.hashing.begin(q)
+		q.hashing.begin(&q.prefix)
 	}
 	h, ended := q.hashing, true
-	q.Each(h.next, func(e Entry) bool {
+	q.to.store.EachOf([]Span{{q, h.next, q.last.Date}}, func(_ int, e Entry) bool {
 		if read == most {
 			h.next, ended = e.Ref, false
 			return false
@@ -93,12 +94,12 @@ type hasher struct {
 	text [wire.RefSize]byte
 }
 
-func (h *hasher) begin(q *Queue) {
+func (h *hasher) begin(prefix *queuePrefix) {
 	if h.sum == nil {
 		h.sum = sha256.New()
 	}
 	h.sum.Reset()
-	h.sum.Write(q.prefix[:])
+	h.sum.Write(prefix[:])
 }
 
 func (h *hasher) add(e Entry) {

@@ -14,14 +14,6 @@ func (e Entry) isConverted() bool { return e.Ref.Date <= legacy.LastDate && !e.m
 // misdated reports whether a letter only has the date of a converted one. A sender may give a letter any date.
 func misdated(l *wire.Letter) bool { return l.Date <= legacy.LastDate && l.Form != wire.Converted }
 
-// convertedSize is zero for any other letter.
-func (e Entry) convertedSize() tally {
-	if !e.isConverted() {
-		return tally{}
-	}
-	return tally{1, int64(e.Size)}
-}
-
 // standsForConverted reports whether a new letter is one of a set that repeats all of a share's converted ones. That takes a
 // sender who has lost none of its mail. The share may be nil.
 func (s *share) standsForConverted(l *wire.Letter, ref wire.Ref) bool {
@@ -30,23 +22,6 @@ func (s *share) standsForConverted(l *wire.Letter, ref wire.Ref) bool {
 
 // repeated is how many of the share's letters are no further messages.
 func (s *share) repeated() int64 { return min(s.converted.letters, s.standIns) }
-
-// countConverted is the part of Queue.charge that follows from those two kinds of letter.
-func (q *Queue) countConverted(own *share, e Entry, sign int64) {
-	m, size, before := q.to, e.convertedSize(), own.repeated()
-	own.converted.add(size, sign)
-	m.account(e.from).converted += sign * size.bytes
-	if e.standsIn {
-		own.standIns += sign
-	}
-	if q.refused {
-		return
-	}
-	if !e.from.ended {
-		m.converted += sign * size.bytes
-	}
-	m.countMail(tally{letters: own.repeated() - before}, -1)
-}
 
 // counted leaves converted mail out of the bytes that stand in an upload's way. For a hand-off it counts, or it would have no bound.
 func (a Allowance) counted(bytes, converted int64) int64 {

@@ -1,5 +1,10 @@
 package mailbox
 
+import (
+	"fmt"
+	"slices"
+)
+
 const (
 	CardDoubts  = int(cardDoubts)
 	PurgedATurn = purgedATurn
@@ -28,3 +33,18 @@ func (s *Store) Memory() (count Memory) {
 }
 
 func (s *Store) SetIdleSenders(most int) { s.limits.idleSenders = most }
+
+// Counts describes every total that the store keeps.
+func (s *Store) Counts() []string {
+	counts := []string{fmt.Sprint(s.waiting)}
+	for m := range s.tree.All {
+		counts = append(counts, fmt.Sprint(m.address, m.tally, m.mail, m.ended, m.converted))
+		for q := range m.allQueues {
+			for _, own := range q.shares {
+				counts = append(counts, fmt.Sprint(m.address, q.from, q.refused, q.tally, own.from.id, own.amount, own.from.waiting, own.from.aside))
+			}
+		}
+	}
+	slices.Sort(counts)
+	return counts
+}

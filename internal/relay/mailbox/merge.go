@@ -8,7 +8,7 @@ import (
 )
 
 // Tables lists the tables whose rows only MergeRow may copy.
-var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.RefusedTable, node.LetterBodyTable, node.AsideTable}
+var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.RefusedTable, node.LetterBodyTable, node.AsideTable, node.SummaryTable}
 
 // MergeRow adds a row of one store to another store of the same relay. Neither is loaded. The senders' cards must
 // be copied first, and then the Tables in their order. The result has every letter and answer that either had. The
@@ -21,7 +21,7 @@ func MergeRow(into, from host.Store, key, value []byte) {
 	switch table := key[0]; {
 	case table == node.IndexTable || table == node.RefusedTable:
 		mergeLetter(into, from, key, value)
-	case table == node.LetterBodyTable || table == node.AsideTable:
+	case table == node.LetterBodyTable || table == node.AsideTable || table == node.SummaryTable:
 		// These go with the index.
 	case ours == nil:
 		into.Put(key, value)
@@ -69,6 +69,7 @@ func mergeLetter(into, from host.Store, key, index []byte) {
 	}
 	into.Put(key, index)
 	into.Put(bodyKey, body)
+	markChanged(into, queuePrefix(key[1:]))
 	if into.Get(inTable(node.IndexTable, key)) != nil {
 		into.Delete(inTable(node.RefusedTable, key)) // a letter is in one queue only
 	}

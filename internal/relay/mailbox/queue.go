@@ -54,6 +54,10 @@ type Queue struct {
 
 	cache
 
+	listing   listing // see summaries.go
+	stirred   bool    // it has changed since it was put in line for its summary
+	unaudited bool
+
 	// Progress belongs to the mailbox's Reader, which must clear it when it closes.
 	Progress any
 }
@@ -239,12 +243,17 @@ func (s *Store) coolQueues() {
 			q.used = false
 			return false
 		}
-		if len(q.front) > 0 {
-			q.unread = q.front[0].Ref
-		}
-		q.front, q.listed = nil, false
+		q.cool()
+		q.listed = false
 		return true
 	}))
+}
+
+func (q *Queue) cool() {
+	if len(q.front) > 0 {
+		q.unread = q.front[0].Ref
+	}
+	q.front = nil
 }
 
 // countStored counts a letter that was found at the start. They come in order.

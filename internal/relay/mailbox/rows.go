@@ -18,11 +18,12 @@ import (
 //	index   mailbox 8, queue 12, ref 39          the letter's route, size and after
 //	refused the same                             the same for a refused letter, and its refusal's serial and day
 //	letter  the same                             the letter
+//	summary mailbox 8, queue 12                  the queue's size and digest, or a mark (summaries.go)
 //	answer  day 2, name 8, id 16, key id 8       the rest of the answer, and whether it counts
 //	serial  name 8, key id 8, stretch 8          the last answer in that stretch of serials (serials.go)
 //	ledger  name 8                               the name, and what bounds its answers (flood.go)
 //
-// A refusal's key goes on with its whole ref. The index lets a relay start, list and compare without reading letters.
+// A refusal's key goes on with its whole ref. The index lets a relay list and compare without reading letters.
 // Answers begin with their day, so that the store compacts only today's, and a day ends as one range.
 
 // A nameHash stands for a recipient's name in keys.
@@ -111,6 +112,7 @@ func Import(store host.Store, l *wire.Letter) {
 	index := indexRow{Route: l.Route, size: SizeOf(l), after: l.After}
 	store.Put(prefix.key(node.IndexTable, ref), index.value())
 	store.Put(prefix.key(node.LetterBodyTable, ref), letterRow(l))
+	markChanged(store, prefix)
 }
 
 func dayRows(day wire.Day) []byte {

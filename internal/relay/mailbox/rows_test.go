@@ -10,7 +10,7 @@ import (
 func FuzzRows(f *testing.F) {
 	wiretest.Fuzz(f, func() []wire.Layout {
 		return []wire.Layout{
-			new(witnesses), new(floodMark), new(ledger), new(aside), new(indexRow), new(answerRow), new(wire.Letter), new(wire.Sighting),
+			new(witnesses), new(floodMark), new(ledger), new(aside), new(indexRow), new(summary), new(answerRow), new(wire.Letter), new(wire.Sighting),
 		}
 	})
 }

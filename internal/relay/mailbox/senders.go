@@ -94,7 +94,7 @@ func (s *Store) saveSender(from *sender) { s.node.Store.Put(from.row(), from.car
 // forgetIdleSenders keeps memory from growing with all who have ever written to the cell. It waits until there are many,
 // since most write again.
 func (s *Store) forgetIdleSenders() {
-	if len(s.senders) <= s.busySenders+s.limits.idleSenders {
+	if len(s.senders) <= s.busySenders+s.limits.idleSenders || !s.Audited() {
 		return
 	}
 	busy := make(map[string][]*sender)

@@ -10,12 +10,39 @@ import (
 // A share is one key's part of a queue.
 type share struct {
 	from *sender
+	amount
+	place   int            // of the queue in the sender's list
+	origins [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
+	shelf   *Shelf         // nil until it is asked for
+}
+
+// An amount is what some of one key's letters count for.
+type amount struct {
 	tally
-	converted tally // see converted.go
-	standIns  int64
-	place     int            // of the queue in the sender's list
-	origins   [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
-	shelf     *Shelf         // nil until it is asked for
+	keyLetters tally // the asks and grants among them
+	converted  tally // see converted.go
+	standIns   int64
+}
+
+func (a *amount) add(other amount, sign int64) {
+	a.tally.add(other.tally, sign)
+	a.keyLetters.add(other.keyLetters, sign)
+	a.converted.add(other.converted, sign)
+	a.standIns += sign * other.standIns
+}
+
+func (e Entry) amount() amount {
+	a := amount{tally: tally{1, int64(e.Size)}}
+	if e.Ref.IsKeyLetter() {
+		a.keyLetters = a.tally
+	}
+	if e.isConverted() {
+		a.converted = a.tally
+	}
+	if e.standsIn {
+		a.standIns = 1
+	}
+	return a
 }
 
 // A Shelf is a Reader's note of one key's letters that its device has postponed. It outlasts the Reader, and the store never reads it.
@@ -79,34 +106,36 @@ func (m *Mailbox) account(from *sender) *usage {
 }
 
 // charge counts a letter, or with a sign of -1 takes it off.
-func (q *Queue) charge(e Entry, sign int64) {
-	m, from, letter := q.to, e.from, tally{1, int64(e.Size)}
+func (q *Queue) charge(e Entry, sign int64) { q.chargeAmount(e.from, e.amount(), sign) }
+
+func (q *Queue) chargeAmount(from *sender, a amount, sign int64) {
+	m := q.to
 	if q.shareOf(from) == nil {
 		q.shares, from.queues = append(q.shares, share{from: from, place: len(from.queues)}), append(from.queues, q)
 		m.account(from).queues++
 	}
 	own := q.shareOf(from)
-	own.add(letter, sign)
-	q.countConverted(own, e, sign)
-	m.account(from).bytes += sign * letter.bytes
-	q.tally.add(letter, sign)
+	repeated := own.repeated()
+	own.add(a, sign)
+	m.account(from).add(usage{bytes: a.bytes, converted: a.converted.bytes}, sign)
+	q.tally.add(a.tally, sign)
 	if !q.refused {
-		m.countWaiting(e, sign)
+		m.countWaiting(from, a, sign)
+		m.countMail(tally{letters: own.repeated() - repeated}, -1)
 	}
 	if own.letters == 0 {
 		q.endShare(from, own.place)
 	}
 }
 
-func (m *Mailbox) countWaiting(e Entry, sign int64) {
-	letter := tally{1, int64(e.Size)}
-	m.tally.add(letter, sign)
-	if e.from.ended {
-		m.ended += sign * letter.bytes
+func (m *Mailbox) countWaiting(from *sender, a amount, sign int64) {
+	m.tally.add(a.tally, sign)
+	if from.ended {
+		m.ended += sign * a.bytes
+	} else {
+		m.converted += sign * a.converted.bytes
 	}
-	if !e.Ref.IsKeyLetter() {
-		m.countMail(letter, sign)
-	}
+	m.countMail(tally{a.letters - a.keyLetters.letters, a.bytes - a.keyLetters.bytes}, sign)
 }
 
 // countMail changes what operators are told of.

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/hashtree"
@@ -56,6 +55,8 @@ type Config struct {
 	Ready func() bool
 	// Stranding, if it is set, is told that Stranded may now list more for a name.
 	Stranding func(name string)
+	// Audited, if it is set, is told when Store.Audited becomes true.
+	Audited func()
 }
 
 // A Store is a set of mailboxes. Its methods run on the loop, unless they say otherwise.
@@ -65,6 +66,7 @@ type Store struct {
 	limits    Limits
 	ready     func() bool
 	stranding func(name string)
+	audited   func()
 	observers []Observer
 	pins      Pins
 
@@ -77,6 +79,8 @@ type Store struct {
 	busySenders int        // names that forgetIdleSenders last left
 	purgeMarks  []wire.Ref // see purgeStretch
 
+	summing  summing
+	audit    audit
 	notes    notebook
 	refusals refusals
 	matching matching
@@ -100,7 +104,7 @@ func (t *tally) add(other tally, sign int64) {
 // New returns an empty store. Call Load before anything but Observe.
 func New(c Config) *Store {
 	return &Store{
-		node: c.Node, cards: c.Cards, limits: c.Limits.withDefaults(), ready: c.Ready, stranding: c.Stranding, pins: noPins{},
+		node: c.Node, cards: c.Cards, limits: c.Limits.withDefaults(), ready: c.Ready, stranding: c.Stranding, audited: c.Audited, pins: noPins{},
 		mailboxes: make(map[string][]*Mailbox),
 		senders:   make(map[string][]*sender),
 		ledgers:   make(map[nameHash]*ledger),
@@ -116,7 +120,7 @@ func (s *Store) Observe(o Observer) { s.observers = append(s.observers, o) }
 // ErrNoSender reports a store that has lost a commit from the middle of its history.
 var ErrNoSender = errors.New("it has mail without its sender's card")
 
-// Load counts the stored mail. It reads the index, and no letter.
+// Load counts the stored mail. It reads the summaries, the index of what has lately changed, and no letter.
 func (s *Store) Load() error {
 	if err := s.loadSenders(); err != nil {
 		return err
@@ -126,46 +130,10 @@ func (s *Store) Load() error {
 	s.loadDays()
 	s.recent.begin(s.today())
 	s.node.Host.After(0, s.finishMerge) // once the claims have retained their mailboxes
-	if err := s.loadIndex(node.IndexTable); err != nil {
+	if err := s.loadWaiting(); err != nil {
 		return err
 	}
-	return s.loadIndex(node.RefusedTable)
-}
-
-// loadIndex also hashes each queue as it passes. The first comparison would otherwise search the disk once for each.
-func (s *Store) loadIndex(table byte) (failure error) {
-	var q *Queue
-	var h hasher
-	finishQueue := func() {
-		if q != nil {
-			q.digest = h.finish()
-		}
-	}
-	s.node.Store.Scan([]byte{table}, nil, func(key, value []byte) bool {
-		var row refusedRow
-		if table == node.RefusedTable {
-			record.Read(value, &row)
-			s.refusals.noteDay(row.day)
-		} else {
-			record.Read(value, &row.indexRow)
-		}
-		from := s.sender(row.From, row.FromKey)
-		if from == nil {
-			failure = ErrNoSender
-			return false
-		}
-		if q == nil || queuePrefix(key[1:]) != q.prefix {
-			finishQueue()
-			q = s.mailboxAt(Address{row.To, row.ToKey}).queueFrom(row.From, table == node.RefusedTable)
-			h.begin(q)
-		}
-		e := row.entry(key, from)
-		q.countStored(e)
-		h.add(e)
-		return true
-	})
-	finishQueue()
-	return failure
+	return s.loadIndex([]byte{node.RefusedTable}, nil, func(queuePrefix) bool { return true }, func(*Queue) {})
 }
 
 // Housekeep must be called once in each timers.Housekeeping.

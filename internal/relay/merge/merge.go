@@ -49,11 +49,14 @@ const (
 
 // New refuses disks of two networks or formats, and merges the files. The note is the relay's last.
 func New(into, from Disk, note stamps.Note) (*Merge, error) {
-	if differ(into, from, formatRow) {
+	if !node.CanRead(into.Store) || !node.CanRead(from.Store) {
 		return nil, errors.New("the two stores have different formats: use a newer Driftwood")
 	}
 	m, err := Converting(into, from, note)
 	if err != nil {
+		return nil, err
+	}
+	if err := node.Claim(into.Store); err != nil {
 		return nil, err
 	}
 	// A letter needs its sender's card, and a claim its letter.
@@ -114,7 +117,7 @@ const formatRow = 0
 
 // ownRules lists the tables in which one row cannot just replace another. Staged blobs are
 // promised to nobody, and are left behind.
-var ownRules = append([]byte{node.ClaimTable, node.StageTable, node.StartTable, node.LossTable, node.FillingTable}, mailbox.Tables...)
+var ownRules = append([]byte{formatRow, node.ClaimTable, node.StageTable, node.StartTable, node.LossTable, node.FillingTable}, mailbox.Tables...)
 
 // TakePlainRow copies a row unless its table has rules of its own. The later store's row wins.
 func (m *Merge) TakePlainRow(key, value []byte) {

@@ -1,7 +1,29 @@
 package node
 
-// StoreFormat is the version of the store's layout.
-const StoreFormat = 2
+import (
+	"bytes"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+)
+
+// StoreFormat is the version of the store's layout. Format 3 only adds tables to format 2, which releases 3.0.0 and 4.0.0
+// wrote. Those releases must refuse it, since they would change the mail and not the summaries.
+const StoreFormat = 3
+
+// CanRead reports whether a store's format, if it has one yet, needs no conversion.
+func CanRead(store host.Store) bool {
+	found := store.Get(record.FormatKey)
+	return found == nil || found[0] == 2 || found[0] == StoreFormat
+}
+
+// Claim gives a store today's format, and refuses one that it cannot read.
+func Claim(store host.Store) error {
+	if bytes.Equal(store.Get(record.FormatKey), []byte{2}) {
+		store.Put(record.FormatKey, []byte{StoreFormat})
+	}
+	return record.Claim(store, StoreFormat)
+}
 
 // The store's tables. Each comment gives the part that owns the table, and what names a row.
 const (
@@ -38,6 +60,7 @@ const (
 	RefusedTable    = 0x88
 	UnmatchedTable  = 0x89 // a pair that may have letters whose acks are here
 	NoteTable       = 0x8a // a name, and a note of its lost phone's mail
+	SummaryTable    = 0x8b
 )
 
 // Releases 3.0.0 and 4.0.0 kept the acks of earlier ones in tables 0xa0 and 0xa1. Nothing reads those rows now.

@@ -57,6 +57,9 @@ func (r *Replicator) ChangeCell() {
 // HandOffsChanged implements mailbox.Observer.
 func (r *Replicator) HandOffsChanged() { r.restartCustody() }
 
+// MailAudited follows the check of the store's summaries after a start.
+func (r *Replicator) MailAudited() { r.checkSettled() }
+
 // restartCustody notes the cells for which this relay holds mail, and offers everything anew.
 // The relay takes no new mail for other cells, so that list only shrinks until the next roster.
 func (r *Replicator) restartCustody() {
@@ -113,7 +116,7 @@ func (r *Replicator) checkSettled() {
 			continue
 		}
 		r.recount(cell)
-		if len(r.unconfirmed(cell)) <= 1 && !r.onlyOnLostStores(cell) && !r.blobs.ShortFor(cell) {
+		if len(r.unconfirmed(cell)) <= 1 && !r.onlyOnLostStores(cell) && !r.blobs.ShortFor(cell) && r.mail.Audited() {
 			r.handOffs[cell] = false
 			r.mail.HandedOff(cell)
 		}
@@ -126,7 +129,7 @@ func (r *Replicator) checkSettled() {
 	if r.phase == settled {
 		r.checkMended()
 	}
-	if _, stamped := r.stamps.Current(); !stamped || r.phase != unsettled || len(r.WaitingFor()) > 0 {
+	if _, stamped := r.stamps.Current(); !stamped || !r.mail.Audited() || r.phase != unsettled || len(r.WaitingFor()) > 0 {
 		return
 	}
 	r.phase = settled

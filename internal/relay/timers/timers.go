@@ -69,6 +69,8 @@ const (
 	AckLife = 30 * 24 * time.Hour
 	// PinnedAnswers is how often a relay looks whether the answers that have outlived their day are still needed.
 	PinnedAnswers = time.Hour
+	// QueueRest is how long a queue stays as it is before its summary is stored, and SummingPause follows each turn of that work.
+	QueueRest, SummingPause = 3 * time.Second, 8 * time.Millisecond
 	// CardDoubt is how long a relay keeps custody of mail for a key that it has seen on no card.
 	// The card that it holds may be the older one.
 	CardDoubt = 10 * time.Minute

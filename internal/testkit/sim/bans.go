@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -19,7 +20,8 @@ func (w banWatch) Enabled(ctx context.Context, level slog.Level) bool {
 	return level >= slog.LevelWarn || w.Handler.Enabled(ctx, level)
 }
 
-// Handle fails if a device bans a relay that runs the real code, unchanged.
+// Handle fails if a device bans a relay that runs the real code, unchanged. It also fails if a relay has had to mend its
+// summaries, which would otherwise hide the fault that spoilt them.
 func (w banWatch) Handle(ctx context.Context, line slog.Record) error {
 	err := w.Handler.Handle(ctx, line)
 	if !w.net.Garbling && line.Message == "a relay sends far more than it was asked for" {
@@ -29,6 +31,9 @@ func (w banWatch) Handle(ctx context.Context, line slog.Record) error {
 			}
 			return false
 		})
+	}
+	if strings.HasPrefix(line.Message, "the summaries of some queues were wrong") {
+		w.net.Failf("%s says that %s", w.node, line.Message)
 	}
 	return err
 }
