@@ -1,6 +1,7 @@
 package deliver
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -33,12 +34,20 @@ func (f *Feed) copyDelay() time.Duration { return f.prefer.CopyDelay }
 
 // planCopy reports whether a letter that has just arrived may be copied.
 func (f *Feed) planCopy(st *stream, e mailbox.Entry) bool {
+	return f.mayCopy(e) && f.planCopyAt(st, e, f.host.Now()+f.copyDelay())
+}
+
+// planCopyAt puts the copy of a letter that has aged before those that are due later.
+func (f *Feed) planCopyAt(st *stream, e mailbox.Entry, due time.Duration) bool {
 	c := &f.copier
-	if !f.mayCopy(e) || len(c.pending) == mostPendingCopies {
+	if len(c.pending) == mostPendingCopies {
 		return false
 	}
-	due := f.host.Now() + f.copyDelay()
-	c.pending = append(c.pending, pendingCopy{st, e, due})
+	at := len(c.pending)
+	for at > 0 && c.pending[at-1].due > due && c.pending[at-1].stream != st {
+		at--
+	}
+	c.pending = slices.Insert(c.pending, at, pendingCopy{st, e, due})
 	c.alarm.NoLater(f.host, due, f.pushCopies)
 	return true
 }
@@ -46,12 +55,16 @@ func (f *Feed) planCopy(st *stream, e mailbox.Entry) bool {
 // mayCopy reports whether a copy fits into time in which the downlink would be idle. Whatever else
 // waits in the mailbox is probably on its way from the lead.
 func (f *Feed) mayCopy(e mailbox.Entry) bool {
+	return f.mayCopyBehind(e, int(f.mailbox.Bytes())-e.Size)
+}
+
+func (f *Feed) mayCopyBehind(e mailbox.Entry, others int) bool {
 	if f.all.node.Overloaded() {
 		return false
 	}
 	return !f.leads() && f.prefer.CopyDelay > 0 && isText(e) &&
 		f.copier.account.Wait(pace.Copies, f.host.Now()) == 0 &&
-		pace.Transfer(int(f.mailbox.Bytes())-e.Size, f.rate()) <= f.prefer.RetryTimeout
+		pace.Transfer(others, f.rate()) <= f.prefer.RetryTimeout
 }
 
 // Overdue is for a letter that has already been late on its way up. The second owner pushes its copy at
@@ -79,15 +92,22 @@ func (f *Feed) pushCopies() {
 		}
 		c.pending = pace.Shift(c.pending)
 		st, e := next.stream, next.letter
-		if _, waits := st.queue.Find(e.Ref); !waits || !f.mayPush(st, e) || !f.reaches(st, e) ||
-			!f.mayCopy(e) || !f.all.copies.Take(now, time.Second/copiesASecond, copiesASecond) {
+		if _, waits := st.queue.Find(e.Ref); !waits || !f.mayPush(st, e) || !f.reaches(st, e) || !f.spendOnCopy(e, now) {
 			continue
 		}
-		c.account.Spend(pace.Copies, now, sizeOf(e), f.rate())
 		st.ask(e.Ref)
 		f.enqueue(st)
 		f.pump()
 	}
+}
+
+// spendOnCopy reports whether a copy that is due may go.
+func (f *Feed) spendOnCopy(e mailbox.Entry, now time.Duration) bool {
+	may := f.mayCopy(e) && f.all.copies.Take(now, time.Second/copiesASecond, copiesASecond)
+	if may {
+		f.copier.account.Spend(pace.Copies, now, sizeOf(e), f.rate())
+	}
+	return may
 }
 
 // copiesASecond is what a relay pushes for all its devices together. A busier one sheds the rest.

@@ -1,6 +1,7 @@
 // Package deliver takes a mailbox's letters to its connected device. The owner that the device
 // ranks first pushes every letter (push.go), and the second a copy of each text (copy.go). All
-// three watch for the answers, and step in for a letter whose answer is late (standby.go).
+// three watch for the answers, and step in for a letter whose answer is late (standby.go). Most texts take a
+// shorter way through all that (young.go).
 package deliver
 
 import (
@@ -50,6 +51,9 @@ type Feed struct {
 	pusher
 	copier  copier
 	watcher watcher
+
+	youngAlarm   host.Alarm
+	onYoungAlarm func() // reviewYoung, made once
 }
 
 // A stream is a feed's progress through one queue. It ends when the queue empties.
@@ -79,6 +83,7 @@ func (st *stream) ended() bool { return st.queue.Len() == 0 }
 // Start begins to deliver a mailbox.
 func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) *Feed {
 	f := &Feed{all: all, host: all.node.Host, link: link, prefer: prefer, version: all.node.Keeper.PeerVersion(link)}
+	f.onYoungAlarm = f.reviewYoung
 	f.window.LinkTrip = prefer.RetryTimeout
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	f.mailbox = all.mail.Open(to, f)
@@ -95,6 +100,8 @@ func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) 
 
 // Stop ends the feed for good.
 func (f *Feed) Stop() {
+	f.mailbox.Age()
+	f.youngAlarm.Stop()
 	f.watcher.alarm.Stop()
 	f.copier.alarm.Stop()
 	f.nextBurst.Stop()
@@ -118,6 +125,9 @@ func (st *stream) stopAlarms() {
 
 // Prefer takes the device's new ranking of this relay.
 func (f *Feed) Prefer(prefer wire.Prefer) {
+	if prefer.Rank != f.prefer.Rank {
+		f.mailbox.Age()
+	}
 	promoted, wasThin := prefer.Rank == 0 && !f.leads(), f.isThin()
 	f.prefer = prefer
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
@@ -130,6 +140,7 @@ func (f *Feed) Prefer(prefer wire.Prefer) {
 		}
 		f.pump()
 	}
+	f.reviewYoung()
 	f.checkWatches()
 }
 

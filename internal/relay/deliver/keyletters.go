@@ -31,7 +31,7 @@ func (f *Feed) noticeKeyLetter(st *stream) {
 	case len(front) == 0:
 	case now < f.quietAt():
 		f.awaitQuiet(st, f.quietAt())
-	case len(f.flights) > 0 || !front[0].Ref.IsKeyLetter():
+	case f.window.Flying() > 0 || !front[0].Ref.IsKeyLetter():
 		f.awaitQuiet(st, now+f.quietSpell())
 	default:
 		f.keyNoticeAt, st.keyNotices = now, st.keyNotices+1

@@ -183,14 +183,18 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 	if !isText(e) {
 		f.granted = max(f.granted-1, 0)
 	}
+	f.noteFlight(st, e.Ref, f.window.Launch(sizeOf(e), f.host.Now()))
+	f.backlog -= int64(e.Size)
+	f.all.node.Counters.Pushed++
+}
+
+func (f *Feed) noteFlight(st *stream, ref wire.Ref, flight pace.Flight) {
 	if f.flights == nil {
 		f.flights = make(map[wire.Ref]pace.Flight)
 	}
-	f.flights[e.Ref] = f.window.Launch(sizeOf(e), f.host.Now())
+	f.flights[ref] = flight
 	f.mostAtOnce = max(f.mostAtOnce, len(f.flights))
 	st.flying++
-	f.backlog -= int64(e.Size)
-	f.all.node.Counters.Pushed++
 }
 
 // dropIfAnswered is for a second sealing. The ack of the first gave another date, and so did not find it.

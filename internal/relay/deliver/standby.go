@@ -76,6 +76,19 @@ func (f *Feed) watch(st *stream, e mailbox.Entry, from time.Duration) {
 	}
 }
 
+// adoptWatch takes the watch of a letter that has aged, which may have begun before others.
+func (f *Feed) adoptWatch(adopted watch) {
+	w := &f.watcher
+	at := len(w.watches)
+	for at > 0 && w.watches[at-1].At > adopted.At {
+		at--
+	}
+	w.watches = slices.Insert(w.watches, at, adopted)
+	adopted.stream.watches++
+	f.all.watches++
+	w.alarm.NoLater(f.host, f.due(w.watches[0]), f.checkWatches)
+}
+
 // watchFront watches the first letter that the device could take, if there is one.
 func (f *Feed) watchFront(st *stream, from time.Duration) {
 	st.queue.Next(wire.Ref{}) // keeps the front in memory

@@ -41,9 +41,14 @@ type Taken struct {
 // TakeAnswer keeps an answer, and deletes or sets aside the letters that it answers. It is the only way in which a true letter
 // ceases to wait at an owner. The caller has checked the answer's tag or signature, and that this relay owns its name.
 func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
-	book, to := s.ledgerFor(a.To), Address{a.To, a.ToKey}
+	to := Address{a.To, a.ToKey}
 	m := s.Mailbox(to)
-	q, refused := m.queue(a.From, false), m.queue(a.From, true)
+	book := s.ledgerAt(m, a.To)
+	if taken, wasYoung := s.ackYoung(m, book, a, came.Date); wasYoung {
+		return taken
+	}
+	pair := m.pairFor(a, came.Date)
+	q, refused := pair[0], pair[1]
 	ended := q.endedBy(a, came.Date)
 
 	k := Kept{Answer: *a, Under: a.Day}

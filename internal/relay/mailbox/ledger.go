@@ -46,6 +46,17 @@ func (s *Store) ledgerFor(name string) *ledger {
 	return book
 }
 
+// ledgerAt is ledgerFor, and quicker if the name's mailbox is not nil.
+func (s *Store) ledgerAt(m *Mailbox, name string) *ledger {
+	if m == nil {
+		return s.ledgerFor(name)
+	}
+	if m.book == nil {
+		m.book = s.ledgerFor(name)
+	}
+	return m.book
+}
+
 func (s *Store) saveLedger(book *ledger) {
 	record.Put(s.node.Store, record.Key(node.LedgerTable, book.hash[:]), book)
 }

@@ -23,6 +23,13 @@ type Reader interface {
 	Removed(*Queue, Entry)
 	// Resume says that letters which were held back may be delivered.
 	Resume(*Queue)
+
+	// TakeYoung stands in for Arrived, and comes just before the storing. It has no effect if it reports that the letter needs a queue.
+	TakeYoung(y *Young, behind bool) bool
+	// YoungAcked stands in for Removed.
+	YoungAcked(*Young)
+	// Aged follows a young letter's entering a queue. It must not add, remove or age letters.
+	Aged(*Queue, *Young)
 }
 
 // A Mailbox is the mail that waits for one device.
@@ -40,6 +47,8 @@ type Mailbox struct {
 	ended     int64 // of its bytes, those from keys that can send no more
 	converted int64 // and of the rest, those of converted letters
 	placement
+	youth
+	book *ledger // of its name; nil until it is needed
 }
 
 // Mailbox returns nil for a device that has no mail and no reader.
@@ -59,7 +68,10 @@ func (m *Mailbox) Address() Address { return m.address }
 func (m *Mailbox) Bytes() int64 { return m.mail.bytes }
 
 // Queues lists the queues by their senders' names. The list is good until a letter comes or goes.
-func (m *Mailbox) Queues() []*Queue { return m.queues }
+func (m *Mailbox) Queues() []*Queue {
+	m.Age()
+	return m.queues
+}
 
 // Queue returns nil if no letter from the name waits. The mailbox may be nil.
 func (m *Mailbox) Queue(from string) *Queue { return m.queue(from, false) }
@@ -71,6 +83,7 @@ func (m *Mailbox) Pair(from string) [2]*Queue {
 
 // allQueues yields the queues of waiting letters, and then those of refused ones.
 func (m *Mailbox) allQueues(visit func(*Queue) bool) {
+	m.Age()
 	for _, list := range [...][]*Queue{m.queues, m.refused} {
 		for _, q := range list {
 			if !visit(q) {
@@ -91,6 +104,7 @@ func (m *Mailbox) queue(from string, refused bool) *Queue {
 	if m == nil {
 		return nil
 	}
+	m.AgePair(from)
 	list := *m.list(refused)
 	if at, found := findQueue(list, from); found {
 		return list[at]
@@ -124,12 +138,14 @@ func (m *Mailbox) forgetQueue(q *Queue) {
 // Open gives a mailbox its reader, and makes the mailbox if need be.
 func (s *Store) Open(a Address, r Reader) *Mailbox {
 	m := s.mailboxAt(a)
+	m.Age()
 	m.reader = r
 	return m
 }
 
 // Close takes the mailbox's reader away.
 func (m *Mailbox) Close() {
+	m.Age()
 	m.reader = nil
 	m.forgetIfUnused()
 }

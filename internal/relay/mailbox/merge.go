@@ -8,7 +8,7 @@ import (
 )
 
 // Tables lists the tables whose rows only MergeRow may copy.
-var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.RefusedTable, node.LetterBodyTable, node.AsideTable, node.SummaryTable}
+var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.RefusedTable, node.LetterBodyTable, node.AsideTable, node.SummaryTable, node.YoungTable}
 
 // MergeRow adds a row of one store to another store of the same relay. Neither is loaded. The senders' cards must
 // be copied first, and then the Tables in their order. The result has every letter and answer that either had. The
@@ -21,6 +21,8 @@ func MergeRow(into, from host.Store, key, value []byte) {
 	switch table := key[0]; {
 	case table == node.IndexTable || table == node.RefusedTable:
 		mergeLetter(into, from, key, value)
+	case table == node.YoungTable:
+		MergeCustody(into, from, importRow(into, value))
 	case table == node.LetterBodyTable || table == node.AsideTable || table == node.SummaryTable:
 		// These go with the index.
 	case ours == nil:

@@ -31,6 +31,7 @@ func (noPins) Purged(Address)                        {}
 // Retain keeps a mailbox, and has it handed off or set aside, even while it has no letters. Each call needs its Release.
 func (s *Store) Retain(a Address) *Mailbox {
 	m := s.mailboxAt(a)
+	m.Age()
 	m.retained++
 	m.noteArrival()
 	return m
@@ -43,4 +44,6 @@ func (m *Mailbox) Release() {
 }
 
 // hasMail reports whether the mailbox has letters or claims.
-func (m *Mailbox) hasMail() bool { return len(m.queues)+len(m.refused) > 0 || m.retained > 0 }
+func (m *Mailbox) hasMail() bool {
+	return len(m.queues)+len(m.refused)+len(m.young) > 0 || m.retained > 0
+}

@@ -84,6 +84,7 @@ func (m *Mailbox) mustHandOff() bool {
 
 // FollowRoster places every mailbox under a new roster.
 func (s *Store) FollowRoster() {
+	s.AgeAll()
 	for _, m := range slices.Collect(s.tree.All) {
 		m.handedOff = m.handedOff && m.home == s.node.Roster().Home(m.address.Name) && !m.Owned()
 		m.place()
@@ -94,6 +95,7 @@ func (s *Store) FollowRoster() {
 
 // FollowCard applies a name's new card to the mail from it and to it.
 func (s *Store) FollowCard(c *card.Card) {
+	s.ageName(c.Name)
 	s.renewSender(c)
 	for _, from := range s.senders[c.Name] {
 		s.judgeEnd(from)

@@ -18,6 +18,7 @@ import (
 //	index   mailbox 8, queue 12, ref 39          the letter's route, size and after
 //	refused the same                             the same for a refused letter, and its refusal's serial and day
 //	letter  the same                             the letter
+//	young   number 8, id 16                      a letter that has none of those rows yet (young.go)
 //	summary mailbox 8, queue 12                  the queue's size and digest, or a mark (summaries.go)
 //	answer  day 2, name 8, id 16, key id 8       the rest of the answer, and whether it counts
 //	serial  name 8, key id 8, stretch 8          the last answer in that stretch of serials (serials.go)

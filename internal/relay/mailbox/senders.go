@@ -172,6 +172,7 @@ func (s *Store) reviewSender(from *sender) {
 
 // eachSender goes by name, so that a simulation replays exactly.
 func (s *Store) eachSender(visit func(*sender)) {
+	s.AgeAll()
 	for _, name := range slices.Sorted(maps.Keys(s.senders)) {
 		for _, from := range s.senders[name] {
 			visit(from)

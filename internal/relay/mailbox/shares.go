@@ -11,9 +11,9 @@ import (
 type share struct {
 	from *sender
 	amount
-	place   int            // of the queue in the sender's list
-	origins [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
-	shelf   *Shelf         // nil until it is asked for
+	place   int // of the queue in the sender's list
+	origins origins
+	shelf   *Shelf // nil until it is asked for
 }
 
 // An amount is what some of one key's letters count for.
@@ -171,9 +171,14 @@ func (m *Mailbox) chargeAccounts(sign int64) {
 	}
 }
 
-// HeardFrom notes a way back to the key that sent a waiting letter. A pouch's never takes the place of the last link's.
-func (q *Queue) HeardFrom(e Entry, origin node.Origin) {
-	origins := &q.shareOf(e.from).origins
+// HeardFrom notes a way back to the key that sent a waiting letter.
+func (q *Queue) HeardFrom(e Entry, origin node.Origin) { q.shareOf(e.from).origins.note(origin) }
+
+// origins are the last two entry relays that a sender was heard through, the latest first.
+type origins [2]node.Origin
+
+// note never lets a pouch's way take the place of the last link's.
+func (origins *origins) note(origin node.Origin) {
 	if origin.IsCarried() && origins[0] != (node.Origin{}) && !origins[0].IsCarried() {
 		origins[1] = origin
 		return
@@ -191,11 +196,14 @@ func (q *Queue) Origins(e Entry) []node.Origin {
 	if e.isConverted() {
 		return nil
 	}
-	return q.shareOf(e.from).knownOrigins()
+	return slices.Clone(q.shareOf(e.from).origins.known())
 }
 
-func (s *share) knownOrigins() []node.Origin {
-	return slices.DeleteFunc(slices.Clone(s.origins[:]), func(o node.Origin) bool { return o == node.Origin{} })
+func (origins *origins) known() []node.Origin {
+	if at := slices.Index(origins[:], node.Origin{}); at >= 0 {
+		return origins[:at]
+	}
+	return origins[:]
 }
 
 // SendersToRevoked lists the ways back to those who have mail waiting for a name's former phones.
@@ -206,7 +214,7 @@ func (s *Store) SendersToRevoked(name string) (origins []node.Origin) {
 		}
 		for _, q := range m.queues {
 			for i := range q.shares {
-				origins = append(origins, q.shares[i].knownOrigins()...)
+				origins = append(origins, q.shares[i].origins.known()...)
 			}
 		}
 	}

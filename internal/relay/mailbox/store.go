@@ -4,7 +4,7 @@
 // letters wait there, in the order of their refs. Letters and answers live on disk (rows.go). Memory holds the
 // size of each queue, and caches that let an ordinary message pass without a read of the disk. A queue that
 // empties is forgotten, so memory does not grow with the pairs that have ever written. Letters that were refused have
-// queues of their own (refused.go).
+// queues of their own (refused.go). A text for a connected device has none at first (young.go).
 //
 // The store checks no tag and no signature. Its callers do that first.
 package mailbox
@@ -26,6 +26,8 @@ import (
 type Observer interface {
 	// LetterAdded follows the storing of a letter.
 	LetterAdded(*Queue, Entry)
+	// YoungAdded follows the storing of a young letter. LetterAdded follows only if that ages.
+	YoungAdded()
 	// LetterRemoved follows a letter's deletion, for whatever reason. The queue may now be empty.
 	LetterRemoved(*Queue, Entry)
 	// AnswerChanged follows the storing of an answer, a change in whether it counts, or its deletion as false or
@@ -41,6 +43,7 @@ type Observer interface {
 type NoObserver struct{}
 
 func (NoObserver) LetterAdded(*Queue, Entry)   {}
+func (NoObserver) YoungAdded()                 {}
 func (NoObserver) LetterRemoved(*Queue, Entry) {}
 func (NoObserver) AnswerChanged(Kept)          {}
 func (NoObserver) SharingChanged()             {}
@@ -79,6 +82,7 @@ type Store struct {
 	busySenders int        // names that forgetIdleSenders last left
 	purgeMarks  []wire.Ref // see purgeStretch
 
+	nursery  nursery
 	summing  summing
 	audit    audit
 	notes    notebook
@@ -125,6 +129,7 @@ func (s *Store) Load() error {
 	if err := s.loadSenders(); err != nil {
 		return err
 	}
+	ageStored(s.node.Store)
 	s.loadAsides()
 	s.loadLedgers()
 	s.loadDays()

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/merge"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/internal/testkit/relaytest"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -37,12 +39,33 @@ func play(l *relaytest.Lone, blank *world.Disk, all mail, steps []byte) (*world.
 	for _, step := range steps {
 		if letter := all[step%senders][step/senders%letters]; step >= 200 {
 			l.Acknowledge(letter)
-		} else {
+		} else if step < 96 || !addYoung(l, letter) {
 			l.Add(letter)
 		}
 	}
-	l.World.Run(2 * time.Second) // for the disk
-	return l.Machine.Disk, states(l, all)
+	l.World.Run(2 * time.Second)   // for the disk
+	disk := l.Machine.Disk.Clone() // before a look at the letters ages them
+	return disk, states(l, all)
+}
+
+// An idleReader lets letters stay young for good.
+type idleReader struct{}
+
+func (idleReader) Arrived(*mailbox.Queue, mailbox.Entry, *wire.Letter) {}
+func (idleReader) Overdue(wire.Ref)                                    {}
+func (idleReader) Removed(*mailbox.Queue, mailbox.Entry)               {}
+func (idleReader) Resume(*mailbox.Queue)                               {}
+func (idleReader) TakeYoung(*mailbox.Young, bool) bool                 { return true }
+func (idleReader) YoungAcked(*mailbox.Young)                           {}
+func (idleReader) Aged(*mailbox.Queue, *mailbox.Young)                 {}
+
+func addYoung(l *relaytest.Lone, letter *relaytest.Letter) (young bool) {
+	l.Machine.Do(func() {
+		l.Mail.Open(letter.Place().To, idleReader{})
+		l.Mail.KeepSender(letter.Sender)
+		_, young = l.Mail.AddYoung(&letter.Letter, letter.Ref, letter.Sender, node.Origin{}, false)
+	})
+	return young
 }
 
 func states(l *relaytest.Lone, all mail) (found [senders][letters]state) {
@@ -72,6 +95,8 @@ func run(t *testing.T, into, from *world.Disk, steps int) {
 func FuzzMerge(f *testing.F) {
 	for crashAfter := range uint8(10) {
 		f.Add([]byte{0, 4, 8, 1, 5, 209, 2}, []byte{12, 212, 1, 5, 9, 3, 7, 211}, crashAfter)
+		f.Add([]byte{0, 4, 209, 98}, []byte{2, 208, 99}, 2*crashAfter) // each ends with a young letter
+		f.Add([]byte{209, 98}, []byte{210, 97}, 2*crashAfter)          // which the other has answered
 	}
 	f.Fuzz(func(t *testing.T, onVolume, onStandIn []byte, crashAfter uint8) {
 		l := relaytest.New(t)
@@ -79,7 +104,7 @@ func FuzzMerge(f *testing.F) {
 		volume, one := play(l, blank, all, onVolume)
 		standIn, other := play(l, blank, all, onStandIn)
 		l.Machine.Kill()
-		run(t, volume, standIn, int(crashAfter%10))
+		run(t, volume, standIn, int(crashAfter%20))
 		l.Machine.Disk = volume.Clone()
 		l.Restart() // half a merge must load too
 		l.Machine.Kill()

@@ -8,7 +8,7 @@ import (
 )
 
 // StoreFormat is the version of the store's layout. Format 3 only adds tables to format 2, which releases 3.0.0 and 4.0.0
-// wrote. Those releases must refuse it, since they would change the mail and not the summaries.
+// wrote. Those releases must refuse it, since they would overlook young letters, and leave the summaries behind.
 const StoreFormat = 3
 
 // CanRead reports whether a store's format, if it has one yet, needs no conversion.
@@ -61,6 +61,7 @@ const (
 	UnmatchedTable  = 0x89 // a pair that may have letters whose acks are here
 	NoteTable       = 0x8a // a name, and a note of its lost phone's mail
 	SummaryTable    = 0x8b
+	YoungTable      = 0x8c
 )
 
 // Releases 3.0.0 and 4.0.0 kept the acks of earlier ones in tables 0xa0 and 0xa1. Nothing reads those rows now.

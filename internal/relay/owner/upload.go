@@ -38,7 +38,10 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 	}
 
 	o.keepFormerAck(l, f.Former)
-	outcome := o.mail.Add(l, ref, sender, mailbox.ForUploads)
+	outcome, young := o.mail.AddYoung(l, ref, sender, from, f.Copy)
+	if !young {
+		outcome = o.mail.Add(l, ref, sender, mailbox.ForUploads)
+	}
 	if outcome.Refused == wire.Gap && f.Before != nil && f.Before.Ends(&l.Route, l.After) {
 		// The sender's tag says nothing of the recipient's signature.
 		if reason := o.checkAnswer(f.Before); reason != wire.None {
@@ -55,6 +58,9 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 		return outcome.Refused
 	case outcome.Answer != nil:
 		o.Reply(from, &wire.Delivered{Answer: outcome.Answer.Answer})
+		return wire.None
+	case young:
+		o.vouch(from, device, place)
 		return wire.None
 	case outcome.New && f.Copy:
 		o.mail.CameAsCopy(place)
@@ -179,8 +185,15 @@ func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Pla
 		o.Reply(to, &wire.Delivered{Answer: *refusal}) // the sender then seals both letters again
 		return
 	}
+	if o.mail.KnowsEveryRecord() && q.Mailbox().Owned() {
+		o.vouch(to, device, place)
+	}
+}
+
+// vouch is for a letter that is here, with all those before it.
+func (o *Owner) vouch(to node.Origin, device roster.Key, place mailbox.Place) {
 	pair := o.pairs.With(device)
-	if pair == nil || !o.mail.KnowsEveryRecord() || !q.Mailbox().Owned() {
+	if pair == nil {
 		return
 	}
 	// The proof is made now, while the pair's key is in the processor's cache.

@@ -160,6 +160,8 @@ func (c *courier) findMail(rd *round) {
 		rd.spans = c.changes.take()
 		return
 	}
+	c.mail.AgeAll()
+	c.owner.listChanges()
 	c.changes.begin()
 	c.comparedAt = rd.startedAt
 	c.answers.due = max(c.answers.due, routine)

@@ -236,6 +236,9 @@ func (w *Watch) MailStored() {
 	}
 }
 
+// YoungAdded implements mailbox.Observer.
+func (w *Watch) YoungAdded() { w.MailStored() }
+
 // LetterAdded implements mailbox.Observer.
 func (w *Watch) LetterAdded(*mailbox.Queue, mailbox.Entry) { w.MailStored() }
 
