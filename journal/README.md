@@ -145,6 +145,9 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [loop-and-sockets](loop-and-sockets.md): The protocol's loop is a mutex, and a link is one parked goroutine.
 - [poller](poller.md): A relay on Linux reads all its links from one poller.
 - [rounds-and-wake-ups](rounds-and-wake-ups.md): A busy relay works in rounds of 1 ms, and an idle one wakes less often.
+- [relay-speed](relay-speed.md): Refills, starts and a cell's rate against their limits, and what stands in the way.
+- [young-letters](young-letters.md): A text for a connected device has one row and no queue, until it is late.
+- [starting-from-summaries](starting-from-summaries.md): A start reads one row for each queue, and checks the index afterwards.
 - [relay-loop](relay-loop.md): Small savings on a relay's loop. The target of 20 µs a message is missed.
 - [relay-cores](relay-cores.md): What each of a relay's cores carries. The target of 40,000 messages a second is missed.
 - [busy-senders](busy-senders.md): A letter that later ones overtake is retried early, which raised the highest rate.
