@@ -12,7 +12,6 @@ Independent tests left these. Those that were only read may be no bugs.
 | Lead | Evidence |
 | --- | --- |
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
-| A sender that restarts with mail waiting for 999 phones that are off can miss the ack of the thousandth, and then took over 100 s to learn of it. A timed post's life starts only then. | Seen in 3 of 4 runs on loopback, with the recipient started in the same second. Probably its poll waits behind the others. |
 | A phone whose list shows no cut can ask about a removal that a cut has dropped, of someone who is out anyway. | `TestRandomCutsOfATeam…`, seed 93502001. Not traced. No post goes astray. |
 | A restored sender repeats a keyed long text just as its recipient's folder is copied, and that folder is later destroyed. The repeat still showed `saved` after 200 s. The text itself had arrived. | `UPGRADE_FROM` with `FAULTS=all cases/load`, seed 950205, once. It may be the day's wait for a copy's files. Not traced. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |

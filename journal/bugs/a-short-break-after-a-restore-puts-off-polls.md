@@ -1,6 +1,4 @@
-# A short break after a restore puts off the polls for acks
-
-Open.
+# A short break after a restore put off the polls for acks
 
 **Who found it.** The simulation: `Harsh` 53001604, at `2e5276d1`.
 
@@ -12,6 +10,7 @@ It is not [the seized bridge's delay](a-seized-bridge-delays-word-of-delivery.md
 
 **Since when.** The charge, the account and the line for the share are all as they were at `e9c15817`. The seed passes there and at `3b067dbd`, but draws other faults, so that shows nothing. `4cd0d349` changed what a survey asks for. Whether it makes such a reply more likely was not checked.
 
-**Not tried.** No fix was built. The debt could be kept in bytes, or priced again when the rate rises.
+**Fix.** The account keeps the rate at which its debt was priced, and prices it again once the link proves four times quicker. A smaller rise may be an error of the measure, and would let a thin link keep only its best readings.
+Those who wait for the share look again every 10 s while that can happen.
 
-**Test.** `TestKnownADebtShrinksWhenTheLinkProvesQuick` in `endpoint/budget` scripts the cause. The test used to play the seed, which later changes moved off the bug.
+**Test.** `TestADebtShrinksWhenTheLinkProvesQuick` in `endpoint/budget`. The seed no longer draws the bug.

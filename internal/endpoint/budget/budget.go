@@ -90,6 +90,9 @@ func (b *Budget) HeldUntil() time.Duration { return b.heldUntil }
 
 // Wait is how long it is until the class may spend more.
 func (b *Budget) Wait(class Class) time.Duration {
+	if class == Background { // only its debts last for minutes
+		b.accounts[class].Reprice(shares[class], b.now(), b.Rate())
+	}
 	wait := b.accounts[class].Wait(shares[class], b.now())
 	if class == Retries {
 		return wait // only those through an overloaded relay are postponed

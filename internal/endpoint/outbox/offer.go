@@ -93,9 +93,20 @@ func (x *transmitter) poll(s *stream) {
 		w.polls++
 	}
 	s.via, w.latest, w.hurried = ways[w.polls%len(ways)], try{at: x.env.Now()}, false
-	cost := x.sendOffer(s, s.via, sample(s.between(0, s.sent), 2), 1)
+	letters := sample(s.between(0, s.sent), 2)
+	isFirst := s.offer == nil && x.isFreshFromLastRun(letters[len(letters)-1])
+	cost := x.sendOffer(s, s.via, letters, 1)
+	if isFirst {
+		cost = x.links.Budget().CostAtStart(cost)
+	}
 	s.offer.refund = cost
 	x.links.Budget().Charge(budget.Background, cost)
+}
+
+// isFreshFromLastRun reports whether a message's ack is likely to come soon, and has no way to this run until it is asked for.
+func (x *transmitter) isFreshFromLastRun(m *message) bool {
+	const fresh = time.Hour
+	return m.pos <= x.outbox.loaded && x.env.Host.Clock().Wall.Sub(time.UnixMilli(m.row.SentMs)).Abs() < fresh
 }
 
 // rewardPoll lets a poll that brought news pay for two more. So polls are quick while they are of

@@ -3,18 +3,19 @@ package budget
 import (
 	"testing"
 	"time"
-
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 // Two replies to a restored device's survey come just after a break, before the link is measured again.
-func TestKnownADebtShrinksWhenTheLinkProvesQuick(t *testing.T) {
-	known.Bug(t, "A short break just after a restore can delay `delivered`", "polls for acks wait")
+func TestADebtShrinksWhenTheLinkProvesQuick(t *testing.T) {
 	b := New(at(time.Hour), func() {})
 	b.Charge(Background, 2*554)
+	var polls Place
+	if wait := b.WaitInLine(&polls); wait == 0 || wait > lookAgain || b.Wait(Background) < 2*time.Minute {
+		t.Errorf("on what seems the thinnest link, polls look again in %v, and wait %v", wait, b.Wait(Background))
+	}
 	b.SetRoundTrip(20 * time.Millisecond)
 	b.ObserveHandshake(22 * time.Millisecond)
-	if wait := b.Wait(Background); wait > 10*time.Second {
+	if wait := b.WaitInLine(&polls); wait > 0 {
 		t.Errorf("at %d bytes a second, polls for acks wait %v", b.Rate(), wait)
 	}
 }
