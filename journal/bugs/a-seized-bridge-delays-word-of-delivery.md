@@ -1,13 +1,14 @@
-# A seized bridge and a liar delay word of a delivery
-
-Open.
+# A seized bridge and a liar delayed word of a delivery
 
 **Who found it.** The simulation: `Fickle` 61000084, on code that was never committed as it ran. Its story was kept, and the test below has the same faults.
 
 **How it shows.** A sender uses only bridges. One stalls every call but those to a home relay that withholds acks. Long texts arrive, and their sender learns that up to 185 s later. Of 27 runs, 6 took so long, 3 took 55 s, and the rest under 5 s.
 
-**Cause.** The device keeps dialling its honest relays on ways that stall, and has no lasting path to them for minutes. Its polls are 30 to 50 s apart by then, and most go to the liar. A long text needs two answers, of its letter and of its body.
+**Cause.** The device did reach its honest relays, by tunnels through the liar. But it kept dialling them through the seized bridge, which let each handshake through. A direct path takes its tunnel's place as soon as it opens, and that one then stalled.
+So no path to an honest relay lasted for more than seconds. Each tunnel also ended the shortage, and with it the bridge's trial. Most polls went to the liar.
 
-**Not tried.** No fix was built. [The new choice among bridges](two-bridges-that-lead-only-to-liars.md) is only for visits, and does not help.
+**Fix.** After a direct path has opened and never been welcomed, a tunnel that works is left alone for two minutes (`links/stalled.go`). The test's nine runs now take 5 to 29 s.
 
-**Test.** `TestKnownASenderBehindASeizedBridgeSoonLearnsOfItsDeliveries`.
+**Not chosen.** Keeping the tunnel until the direct path is welcomed would give one relay two ranked paths, which no count of relays expects.
+
+**Test.** `TestASenderBehindASeizedBridgeSoonLearnsOfItsDeliveries`, whose limit is now one minute, and not two.

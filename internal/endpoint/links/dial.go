@@ -135,7 +135,7 @@ func (l *Set) Tend() {
 		if l.short {
 			s.spareUntil = 0
 		}
-		if due(way, &s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil())) {
+		if due(way, &s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil(), l.spareTunnel(s))) {
 			l.dialHome(s)
 		}
 		if p := s.tunnel.path; p != nil && !p.Opened() && !slices.ContainsFunc(carriers, func(c *Path) bool { return c.relay.Key == p.via }) {
@@ -206,6 +206,7 @@ func (l *Set) Fail(p *Path) {
 	}
 	if s := p.seat; s != nil {
 		a := p.attempt()
+		s.noteStall(p, l.env.Now())
 		a.putOffUntil, a.dropped, a.unreachable = 0, p.state == shakingHands, !p.Opened()
 		if p.Welcomed() && l.env.Now()-p.since > timers.Steady {
 			a.failures = 0

@@ -115,6 +115,7 @@ type seat struct {
 	connectTime    time.Duration // of its latest direct dial that connected
 	leadWhenReady  bool          // so that a replacement takes its share of devices
 	spareUntil     time.Duration // it is not dialled before then, unless the device is short of relays
+	stallEnds      time.Duration // see stalled.go
 	ban
 }
 

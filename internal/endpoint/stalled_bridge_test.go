@@ -6,14 +6,12 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // One of its three bridges stalls every call but those to a home relay that withholds acks.
-func TestKnownASenderBehindASeizedBridgeSoonLearnsOfItsDeliveries(t *testing.T) {
-	known.Bug(t, "A seized bridge and a lying relay can delay `delivered`", "in vain for word of the deliveries")
+func TestASenderBehindASeizedBridgeSoonLearnsOfItsDeliveries(t *testing.T) {
 	for pair := range 9 {
 		n, from, to := sim.Script(t, sim.Config{Cells: 3})
 		bridges, liar := n.AddBridges(3), from.Home()[pair%3]
@@ -31,7 +29,7 @@ func TestKnownASenderBehindASeizedBridgeSoonLearnsOfItsDeliveries(t *testing.T) 
 		from.CutPower()
 		to.Start()
 		from.Start()
-		n.Await("word of the deliveries", 2*minute, func() bool {
+		n.Await("word of the deliveries", minute, func() bool {
 			return !slices.ContainsFunc(mail, func(m *sim.Message) bool { return !m.Delivered })
 		})
 	}
