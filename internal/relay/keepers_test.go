@@ -11,7 +11,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster"
@@ -355,21 +354,20 @@ func TestRivalCardsInALargeBatchReachEveryRelayAtOnce(t *testing.T) {
 	}
 }
 
-// The roster gives only the date at which a cell came. So the newest cells look for the cards among those that were retired.
-func TestKnownCellsThatComeByTheSecondRosterOfADateGetTheirCards(t *testing.T) {
-	known.Bug(t, "After two rosters of one date, new cells can wait for the desk", "in vain for every relay to have its cards")
+// The roster gives only the date at which a cell came. Under one date, the newest cells would look for the cards among those that were retired.
+func TestCellsThatAreAddedTwiceByOneClockReadingGetTheirCards(t *testing.T) {
 	n, _, _ := sim.Script(t, sim.Config{Cells: 4})
 	n.Run(minute)
 	date, old := n.Time().Truncate(second), n.Seated()
 	change := func(retired, added int) {
 		n.Sign(func(r *roster.Roster) {
-			r.Issued = date
+			r.Issued = r.DateForNewCells(date)
 			for range retired {
 				r.Cells = slices.Delete(r.Cells, sim.Unseat(r, r.Cells[0].Name), 1)
 			}
 			for range added {
 				cell := n.NewCell(fmt.Sprint("new", len(r.Cells)))
-				cell.Added = date
+				cell.Added = r.Issued
 				r.Cells = append(r.Cells, cell)
 			}
 		})

@@ -141,6 +141,9 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 		return nil, err
 	}
 	redated := d.redated(next.Issued)
+	if slices.ContainsFunc(plan.Cells, func(c PlanCell) bool { return cellNamed(last, c.Name) == nil }) {
+		next.Issued = redated.DateForNewCells(next.Issued)
+	}
 	for _, planned := range plan.Cells {
 		cell, err := seat(planned, redated, next.Issued)
 		if err != nil {
@@ -184,6 +187,9 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	return draft, nil
 }
 
+// longestNudge is how far rosters that add cells in quick succession may have moved the date ahead of a right clock.
+const longestNudge = 5 * time.Second
+
 func (d *drafter) date(draft *Draft, t Terms) error {
 	if t.Now.IsZero() {
 		t.Now = time.Now()
@@ -194,6 +200,9 @@ func (d *drafter) date(draft *Draft, t Terms) error {
 	life := cmp.Or(t.ValidFor, min(DefaultValidFor, d.head.MaxLife))
 	next, last := &draft.Roster, d.lastRoster()
 	next.Issued = t.Now.UTC().Truncate(time.Second)
+	if lead := last.Issued.Sub(next.Issued); lead > 0 && lead <= longestNudge {
+		next.Issued = last.Issued
+	}
 	next.Expires = next.Issued.Add(life).Add(time.Second - 1).Truncate(time.Second)
 	// A burn must not cut short a roster that was signed to last through a holiday. The end of one
 	// that was dated in the future means nothing.

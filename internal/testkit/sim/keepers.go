@@ -142,6 +142,9 @@ func (k *keepers) changeCells() {
 	added := max(k.IntN(5), 2-len(k.Bundle.Roster.Cells)+len(retired))
 	k.Logf("%v are retired, and %d cells are added", retired, added)
 	k.Sign(func(r *roster.Roster) {
+		if added > 0 { // as the signer does
+			r.Issued = r.DateForNewCells(r.Issued)
+		}
 		for _, name := range retired {
 			i := Unseat(r, name)
 			r.Cells = slices.Delete(r.Cells, i, i+1)

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 var (
@@ -23,22 +22,7 @@ func TestRandom(t *testing.T) { runSeeds(t, Random) }
 
 func TestHarsh(t *testing.T) { runSeeds(t, Harsh) }
 
-// sameDateSeed draws two rosters of one date. A change can move that open bug to another seed, or out of the first 60.
-const sameDateSeed = 40
-
-func TestKeepers(t *testing.T) {
-	runSeeds(t, func(t *testing.T, config Config) *Network {
-		if config.Seed == sameDateSeed {
-			t.Skip("TestKnownKeepersWithTwoRostersOfOneDate runs this seed")
-		}
-		return Keepers(t, config)
-	})
-}
-
-func TestKnownKeepersWithTwoRostersOfOneDate(t *testing.T) {
-	known.Bug(t, "After two rosters of one date, new cells can wait for the desk", "in vain for every relay to lack no card")
-	Keepers(t, Traced(Config{Seed: sameDateSeed}))
-}
+func TestKeepers(t *testing.T) { runSeeds(t, Keepers) }
 
 func TestFickle(t *testing.T) { runSeeds(t, Fickle) }
 
