@@ -1,4 +1,4 @@
-# A quota blocks a move, and mail waits
+# A quota blocked a move, and mail waited
 
 **Who found it.** A sweep of the simulation: `Random` 53000713 at 486c5939. `Harsh` 42002625 had [shown it before](waits-for-earlier-mail-added-up.md), but it had no test of its own.
 
@@ -16,10 +16,14 @@ The full quota that the living sender reports is an effect: its first letter wai
 
 **Not a regression.** The seed passes at e9c15817, where it tells another story. The test below waits the same four minutes there.
 
-**Still open.** No fix was tried. The programs have no setting for the quota, which is 1 GiB, so they would need 8 GiB of one sender's letters at a new owner. It has not been shown on them.
-A shorter wait would give up order during a move that is only slow. A relay could instead leave letters to ended keys out of what it says that it owes, but a new phone's report of stranded mail relies on that word too.
+The programs have no setting for the quota, which is 1 GiB, so they would need 8 GiB of one sender's letters at a new owner. It was never shown on them.
 
-**Tests.** `TestKnownSavedMailPassesAMoveThatAQuotaHoldsUp` shows it. In `TestSavedMailPassesStrandedMailThatHasMoved`, with the default quota, the same text comes within a second.
+**Fix.** An owner knows what it has refused. If for 55 s a relay has brought nothing but letters to ended keys that a quota turns away, the owner treats it as it does a silent one (`isBlocked`).
+It then says "unknown" in place of "not yet", and mail goes on, with whatever mark that earns. The test's text comes after 56 s, and no longer after four minutes. The move itself still does not settle, and `status` shows that.
+
+**Not chosen.** A shorter wait would give up order during a move that is only slow. A relay could leave letters to ended keys out of what it says that it owes, but a new phone's report of stranded mail relies on that word.
+
+**Tests.** `TestSavedMailPassesAMoveThatAQuotaHoldsUp`, whose limit is now 70 s. In `TestSavedMailPassesStrandedMailThatHasMoved`, with the default quota, the same text comes within a second.
 
 **A seed that looks the same.** In `Harsh` 53010398, on the code of 4.0.0, senders report full quotas, and three removed relays each still have four items queued for the new owners.
 With a longer bound it passes. Seven saved messages come four to six minutes after the faults have healed, and the last unsaved one after 16 minutes. Nothing is lost.

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -29,6 +30,30 @@ const (
 type takeover struct {
 	doneUnder [cargoes]uint64     // the last roster under which it was known to have all, or zero
 	said      map[roster.Key]debt // under the present roster
+	brought   map[roster.Key]haul // the same
+}
+
+// A haul is what has become of the letters that another relay has brought.
+type haul struct {
+	movedAt time.Duration // the last of any but the kind below
+	blocked bool          // since then, a quota has refused one for a phone that is gone
+}
+
+// noteBrought follows a letter that was handed on. Nobody will make room for one to an ended key, so its relay may owe it for good.
+func (r *Replicator) noteBrought(from roster.Key, l *wire.Letter, refused wire.Reason) {
+	h := r.takeover.brought[from]
+	if overQuota := refused == wire.SenderQuota || refused == wire.MailboxFull; overQuota && r.cards.View(l.To).Excludes(l.ToKey) {
+		h.blocked = true
+	} else {
+		h = haul{movedAt: r.node.Host.Now()}
+	}
+	r.takeover.brought[from] = h
+}
+
+// isBlocked reports whether a relay has long brought nothing else.
+func (r *Replicator) isBlocked(relay roster.Key) bool {
+	h := r.takeover.brought[relay]
+	return h.blocked && r.node.Host.Now()-h.movedAt > timers.TakeoverSilence
 }
 
 // A debt is another relay's last word on what it owes this one.
@@ -58,7 +83,7 @@ func (r *Replicator) loadTakeover() {
 
 // followRosterWithTakeover forgets all that was said. A relay without a seat hands its mail on, so it must be handed it again.
 func (r *Replicator) followRosterWithTakeover() {
-	r.takeover.said = make(map[roster.Key]debt)
+	r.takeover.said, r.takeover.brought = make(map[roster.Key]debt), make(map[roster.Key]haul)
 	for kind := range cargoes {
 		if !r.node.Seated() && r.takeover.doneUnder[kind] != 0 {
 			r.takeover.doneUnder[kind] = 0
@@ -140,7 +165,7 @@ func (r *Replicator) mayHaveHad(group holders, name string) bool {
 	return name == anyName || !slices.ContainsFunc(group.rivals, func(cells []string) bool { return !slices.ContainsFunc(cells, outranks) })
 }
 
-// countOwing counts the relays that may owe this one some mail, and those of them that are not in touch. Lost counts
+// countOwing counts the relays that may owe this one some mail, and those of them that are not in touch or are blocked. Lost counts
 // those that owe nothing from a lost store.
 func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent, lost int) {
 	for _, relay := range group.relays {
@@ -153,7 +178,7 @@ func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent, lost 
 			continue
 		}
 		owing++
-		if !spoke || said.link.Closed() {
+		if !spoke || said.link.Closed() || (kind == letters && r.isBlocked(relay)) {
 			silent++
 		}
 	}

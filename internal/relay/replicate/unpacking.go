@@ -122,5 +122,6 @@ func (r *Replicator) takeLetter(u *unpacking, i int, allowed mailbox.Allowance) 
 		r.mail.TakeAnswer(&before.Answer, came)
 	}
 	outcome := r.mail.Add(l, u.refs[i], u.signers.Card(l.From, l.FromKey), allowed)
+	r.noteBrought(u.from.Link().Peer(), l, outcome.Refused)
 	return wire.LetterHolding{Held: outcome.Refused == wire.None && outcome.Answer == nil, Answer: outcome.Answer.Handed()}
 }

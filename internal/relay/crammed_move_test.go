@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/relay"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -35,14 +34,13 @@ func mailBesideStrandedMail(t *testing.T, limits relay.Limits) {
 	to.Restore(backup)
 	next := from.Send(to, 100)
 	n.AwaitSaved(minute, next)
-	n.AwaitReceived(2*minute, next)
+	n.AwaitReceived(70*second, next)
 }
 
 func TestSavedMailPassesStrandedMailThatHasMoved(t *testing.T) {
 	mailBesideStrandedMail(t, relay.Limits{})
 }
 
-func TestKnownSavedMailPassesAMoveThatAQuotaHoldsUp(t *testing.T) {
-	known.Bug(t, "A move that a tiny quota blocks can hold mail up for minutes", "in vain for .* to be received")
+func TestSavedMailPassesAMoveThatAQuotaHoldsUp(t *testing.T) {
 	mailBesideStrandedMail(t, relay.Limits{SenderBytes: 200})
 }
