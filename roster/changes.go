@@ -43,6 +43,9 @@ func (r *Roster) facts() (facts []string) {
 	if r.InnerDoor != 0 {
 		facts = append(facts, fmt.Sprintf("an inner door %d ports above each relay's", r.InnerDoor))
 	}
+	if r.LettersToMany {
+		facts = append(facts, "letters to many go up once")
+	}
 	for _, key := range r.Enrollers {
 		facts = append(facts, "enroller "+key.String())
 	}

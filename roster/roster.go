@@ -53,7 +53,9 @@ type Roster struct {
 	Web             Web
 	// InnerDoor, unless it is zero, is how far above each of its ports a relay also listens for its own devices, its peers and
 	// operators. Programs of 4.0.0 pass over it.
-	InnerDoor        uint16
+	InnerDoor uint16
+	// LettersToMany says that every relay and spare knows the form of a letter to many, which those of 4.0.0 would drop.
+	LettersToMany    bool
 	Enrollers        []Key
 	RetiredEnrollers []Key
 	// Keys that earlier rosters listed and this one does not, oldest first. They keep an old plan
@@ -108,6 +110,9 @@ func (r *Roster) text(record [32]byte) []byte {
 	if r.InnerDoor != 0 {
 		l.add(innerDoorLine, formatNumber(uint64(r.InnerDoor)))
 	}
+	if r.LettersToMany {
+		l.add(lettersToManyLine, "yes")
+	}
 	for _, key := range r.Enrollers {
 		l.add("enroller", key.String())
 	}
@@ -141,6 +146,8 @@ func (r *Roster) text(record [32]byte) []byte {
 	}
 	return l
 }
+
+const lettersToManyLine = "letters-to-many"
 
 var awaitedWords = map[bool]string{true: "awaited", false: "covered"}
 
@@ -178,6 +185,8 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			r.Web.Site = v.rest
 		case innerDoorLine:
 			r.InnerDoor = uint16(v.number())
+		case lettersToManyLine:
+			r.LettersToMany = true
 		case "enroller":
 			r.Enrollers = append(r.Enrollers, v.checked("key"))
 		case "retired-enroller":

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -47,7 +48,7 @@ func BenchmarkRollCall(b *testing.B) {
 	n := newNetwork(b, cells, cells)
 	forCaller := max(len(cores)/8, 1) // the other devices share the rest with the relays
 	dt.Check(proc.Confine(cores[forCaller:]))
-	packs := startPacks(n, *asked)
+	packs := startPacks(n, *asked, true)
 	dt.Check(proc.Confine(cores[:forCaller]))
 	caller := openCaller(n)
 	calls, names := caller.RollCalls(), make([]string, *asked)
@@ -88,23 +89,25 @@ func BenchmarkRollCall(b *testing.B) {
 	began = time.Now()
 	table := dt.Must(calls.People(id, library.Selection{}))
 	b.ReportMetric(time.Since(began).Seconds(), "whole-table-s")
-	wrong := slices.IndexFunc(table, func(p library.Person) bool {
-		return p.State != answerOf(p.Name).State || len(p.Answers) != 1 || p.Answer.Text != answerOf(p.Name).Text
-	})
-	if len(table) != *asked || wrong >= 0 {
-		b.Fatalf("the table has %d rows, and the first wrong one is %d", len(table), wrong)
-	}
+	checkTable(b, table)
 	slices.Sort(pages)
 	b.ReportMetric(pages[len(pages)/2].Seconds()*1000, "page-p50-ms")
 	b.ReportMetric(slices.Max(pages).Seconds()*1000, "page-worst-ms")
 	b.ReportMetric(0, "ns/op")
 }
 
-func personName(i int) string { return fmt.Sprintf("person%05d", i) }
+func checkTable(b *testing.B, table []library.Person) {
+	wrong := slices.IndexFunc(table, func(p library.Person) bool {
+		return p.State != answerOf(p.Name).State || len(p.Answers) != 1 || p.Answer.Text != answerOf(p.Name).Text
+	})
+	if len(table) != *asked || wrong >= 0 {
+		b.Fatalf("the table has %d rows, and the first wrong one is %d", len(table), wrong)
+	}
+}
 
 // answerOf has one person in ten call for help.
 func answerOf(name string) library.Answer {
-	if name[len(name)-1] == '7' {
+	if crc32.ChecksumIEEE([]byte(name))%10 == 0 {
 		return library.Answer{State: library.Help, Text: "this is " + name, Location: &library.Location{Latitude: 33.5, Longitude: 36.3}}
 	}
 	return library.Answer{State: library.Safe}
@@ -134,10 +137,11 @@ type packOrder struct {
 	Roster       []byte
 	Enroller     ed25519.PrivateKey
 	First, Count int
+	Sees         bool // each tells the caller that its user has seen the question, before it answers
 }
 
 // startPacks returns each process's input, once all their devices are connected.
-func startPacks(n *network, devices int) (inputs []io.Writer) {
+func startPacks(n *network, devices int, sees bool) (inputs []io.Writer) {
 	var ready sync.WaitGroup
 	for first := 0; first < devices; first += packSize {
 		pack := exec.CommandContext(n.b.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkRollCall$", "-test.benchtime=1x")
@@ -145,7 +149,7 @@ func startPacks(n *network, devices int) (inputs []io.Writer) {
 		input, output := dt.Must(pack.StdinPipe()), dt.Must(pack.StdoutPipe())
 		dt.Check(pack.Start())
 		n.b.Cleanup(func() { pack.Wait() })
-		dt.Check(json.NewEncoder(input).Encode(packOrder{n.bundle.Bytes(), n.enroller, first, min(packSize, devices-first)}))
+		dt.Check(json.NewEncoder(input).Encode(packOrder{n.bundle.Bytes(), n.enroller, first, min(packSize, devices-first), sees}))
 		inputs = append(inputs, input)
 		ready.Go(func() {
 			for lines := bufio.NewReader(output); dt.Must(lines.ReadString('\n')) != "ready\n"; {
@@ -176,7 +180,9 @@ func runPack(b *testing.B) {
 	for id := ""; input.Decode(&id) == nil; {
 		for i, d := range devices {
 			wait := rand.N(answering)
-			time.AfterFunc(wait/2, func() { dt.Must(d.RollCalls().See(b.Context(), id)) })
+			if order.Sees {
+				time.AfterFunc(wait/2, func() { dt.Must(d.RollCalls().See(b.Context(), id)) })
+			}
 			time.AfterFunc(wait, func() { dt.Must(d.RollCalls().Answer(b.Context(), id, answerOf(cards[i].Name))) })
 		}
 	}

@@ -55,6 +55,12 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		}
 		cli.Remarkf("Warning: %v.", review.Unchecked)
 	}
+	if review.TooEarly != nil {
+		if !c.Unchecked {
+			return fmt.Errorf("nothing was published, because %w.\nUpgrade or start them, and try again. If this roster cannot wait, pass --unchecked", review.TooEarly)
+		}
+		cli.Remarkf("Warning: %v.", review.TooEarly)
+	}
 	if before := review.Before(c.Override); before != nil {
 		if !review.Already && !c.DropLines {
 			if err := checkKeepsLines(before, next); err != nil {

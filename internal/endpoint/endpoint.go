@@ -81,6 +81,7 @@ type Config struct {
 
 	SpareDeal   host.Vault          // a copy of the bridges that outlasts the store; may be nil
 	Encapsulate letter.Encapsulator // nil but in the simulation
+	LeastCrowd  int                 // zero but there too; see outbox.Parts
 
 	FetchLimit int64     // see Attachments.SetLimit
 	RollCalls  RollCalls // nil for a device that takes no part in them
@@ -153,7 +154,7 @@ func New(config Config) (*Endpoint, error) {
 	if err := e.ways.Load(config.SpareDeal, restored); err != nil {
 		return nil, err
 	}
-	e.assemble(config.Card, counts, config.Encapsulate)
+	e.assemble(config, counts)
 	e.rollCalls.Open(e.mail())
 	if salvaged {
 		e.outbox.Salvage()
@@ -185,7 +186,7 @@ func New(config Config) (*Endpoint, error) {
 }
 
 // assemble builds the parts, and says what each tells the others.
-func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate letter.Encapsulator) {
+func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	e.neighbours = neighbours.New(e.env)
 	e.shelf = shelf.Open(e.env)
 	e.links = links.New(e.env, links.Hooks{
@@ -227,7 +228,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		MayResume:    func() { e.outbox.Resume(); e.grants.Resume() },
 		Changed:      e.reportStatus,
 	})
-	e.cards = directory.New(e.env, e.links, own, directory.Hooks{
+	e.cards = directory.New(e.env, e.links, config.Card, directory.Hooks{
 		OwnCardChanged: e.reportStatus,
 		CardChanged:    e.cardChanged,
 		WritesTo:       func(name string) bool { return e.outbox.WritesTo(name) },
@@ -241,9 +242,10 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		RollCall:  func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, true) },
 		LargeBody: e.shelf.Read,
 	})
-	e.grants = e.newGrants(encapsulate)
+	e.grants = e.newGrants(config.Encapsulate)
 	e.outbox = outbox.New(e.env, outbox.Parts{
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants, Fresh: e.fresh,
+		LeastCrowd:   config.LeastCrowd,
 		Ended:        e.rollCalls.Ended,
 		MakeWay:      e.rollCalls.MakeWay,
 		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },

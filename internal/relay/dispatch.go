@@ -48,7 +48,7 @@ func (r *Relay) fromAnyone(c *mesh.Contact, frame wire.Frame) bool {
 		r.noteAdoption(c)
 	case *wire.Incarnation:
 		r.mesh.TakeIncarnation(c, f)
-		r.spares.note(c)
+		r.spares.note(c, f.Release)
 		r.adoptions.Share()
 	case *wire.KeptStamp:
 		r.stamps.Judge(c, f.Stamp)

@@ -185,7 +185,7 @@ func TestMailThatNobodyWillTakeLeavesItsMailboxWhenItsSenderIsRevoked(t *testing
 		other, thief := sim.Bystander(n, from, to), sim.Steal(n, from)
 		for range 12 {
 			l := thief.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
-			l.Form = 5
+			l.Form = 7
 			thief.Say(thief.Sign(l))
 		}
 		n.Run(minute)

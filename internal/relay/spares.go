@@ -8,24 +8,30 @@ import (
 
 // spares are the links of servers that run as relays and have no seat. Anyone can run one, so their
 // number is only for an operator to see that hers are up.
-type spares []*mesh.Contact
+type spares []spare
+
+type spare struct {
+	*mesh.Contact
+	release int
+}
 
 const mostSpares = 1024
 
-func (s *spares) note(c *mesh.Contact) {
+func (s *spares) note(c *mesh.Contact, release int) {
 	if c.Role() != mesh.Stranger {
 		return
 	}
 	key := c.Link().Peer()
-	*s = slices.DeleteFunc(*s, func(old *mesh.Contact) bool { return old.Closed() || old.Link().Peer() == key })
+	*s = slices.DeleteFunc(*s, func(old spare) bool { return old.Closed() || old.Link().Peer() == key })
 	if len(*s) < mostSpares {
-		*s = append(*s, c)
+		*s = append(*s, spare{c, release})
 	}
 }
 
-func (r *Relay) countSpares() (n int64) {
+// countSpares counts those that run a release up to one.
+func (r *Relay) countSpares(newest int) (n int64) {
 	for _, c := range r.spares {
-		if !c.Closed() && c.Role() == mesh.Stranger && !r.node.Roster().Unseated(c.Link().Peer()) {
+		if c.release <= newest && !c.Closed() && c.Role() == mesh.Stranger && !r.node.Roster().Unseated(c.Link().Peer()) {
 			n++
 		}
 	}

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"math"
+
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 )
@@ -31,7 +33,9 @@ func (r *Relay) Status() wire.Status {
 		Copied:         r.stamps.Copied(),
 		LacksRecords:   n.Seated() && !r.cards.CompleteOnDisk(),
 		LacksCards:     n.Seated() && !r.cards.StockedOnDisk(),
-		Spares:         r.countSpares(),
+		Spares:         r.countSpares(math.MaxInt),
+		OldSpares:      r.countSpares(wire.NewestProtocol - 1),
+		Release:        wire.NewestProtocol,
 		Clock:          n.Host.Clock().Wall,
 	}
 }

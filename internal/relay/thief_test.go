@@ -72,7 +72,7 @@ var recalls = map[string]func(sim.Thief, *sim.Device, *sim.Letter){
 	"by crowding it out with letters that no phone can take": func(th sim.Thief, to *sim.Device, _ *sim.Letter) {
 		for i := range 12 {
 			unknown := th.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
-			unknown.Form, unknown.Date = 5, wire.Date(1+i)
+			unknown.Form, unknown.Date = 7, wire.Date(1+i)
 			th.Link.Send(th.Sign(unknown))
 		}
 		th.Say()
@@ -126,7 +126,7 @@ func TestAThiefCannotFillAPhoneWithLettersThatWaitForGood(t *testing.T) {
 				l := th.Write(to, first, nil).Letter
 				l.Date = wire.Date(1 + i)
 				if first.IsZero() {
-					l.Form = 5
+					l.Form = 7
 				}
 				f := th.Sign(l)
 				if follows && i%10 == 0 {
@@ -164,7 +164,7 @@ func TestTheWaitsThatAThiefCausesDoNotAddUp(t *testing.T) {
 				case 'g':
 					l.Seal[0]++
 				case 'u':
-					l.Form = 5
+					l.Form = 7
 				}
 				f := th.Sign(l)
 				th.Say(f)
@@ -186,7 +186,7 @@ func TestAThiefsStuckLettersDoNotKeepItsReplacementsFromBeingPushed(t *testing.T
 	th := sim.Steal(n, from)
 	for i := range 100 {
 		l := th.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
-		l.Form, l.Date = 5, wire.Date(1+i)
+		l.Form, l.Date = 7, wire.Date(1+i)
 		if i == 0 {
 			l.Date = wire.DateOf(n.Time().Add(365 * day))
 		}
@@ -289,7 +289,7 @@ func TestMailThatCannotBeOpenedGivesUpItsRoom(t *testing.T) {
 
 // Such mail outlasts its sender's revocation. A letter of an unknown form is never answered.
 func TestMailThatCannotBeTakenCostsLittleToKeepRefusing(t *testing.T) {
-	for _, form := range []wire.Form{wire.Boxed, 5} {
+	for _, form := range []wire.Form{wire.Boxed, 7} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		th := sim.Steal(n, from)
 		for range 200 {

@@ -46,7 +46,7 @@ func (k *FormerKeys) Open(l *wire.Letter, from *card.Card) (letter.Salt, []byte,
 	if root, unmet := leafIn(k.seed, keytree.Leaf{Low: uint64(name)}); unmet {
 		spans = append([]keytree.Span{keytree.New(root, letter.TreeHeight)}, spans...)
 	}
-	if l.Form != wire.Ticked {
+	if !letter.IsTicked(l) {
 		return box.Open(l)
 	}
 	// A seed that was renewed has the roots of older trees too, so more than one span may have the leaf.

@@ -134,7 +134,7 @@ func (t *Trees) cutFor(name treeName, l *wire.Letter) (cut, bool) {
 
 // KeyOf returns the key of a letter that its sender has signed. It is zero if the letter needs none, or the device lacks it.
 func (t *Trees) KeyOf(sender roster.Key, l *wire.Letter) letter.MessageKey {
-	if l.Form != wire.Ticked {
+	if !letter.IsTicked(l) {
 		return letter.MessageKey{}
 	}
 	c, found := t.cutFor(t.nameOf(sender), l)
@@ -148,7 +148,7 @@ func (t *Trees) KeyOf(sender roster.Key, l *wire.Letter) letter.MessageKey {
 // Otherwise the thief of a sender could name the leaf of its saved mail, and so recall that.
 // It reports whether the key has had to stay, to spare the disk.
 func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date) (kept bool) {
-	if l.Form != wire.Ticked {
+	if !letter.IsTicked(l) {
 		return false
 	}
 	name := t.nameOf(sender)

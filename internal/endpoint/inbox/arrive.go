@@ -200,7 +200,7 @@ func (in *Inbox) open(h *held) {
 	l := h.letter
 	var err error
 	switch {
-	case l.Form == wire.Boxed || l.Form == wire.Ticked:
+	case l.Form == wire.Boxed || l.Form == wire.Ticked || l.Form == wire.Shared:
 		h.message, err = in.openBoxed(l, h.from)
 	case l.Form == wire.Converted && in.legacy != nil:
 		h.message, err = in.legacy.Open(l, h.from)

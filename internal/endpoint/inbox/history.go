@@ -194,7 +194,7 @@ func (h *History) wentBack(serial wire.Serial) {
 	h.rollBack(fork, in.counts.LastMessage() > fork.position)
 	for _, way := range in.owners.ways() { // the greeting recalls what the lost store has refused
 		owner, _ := way.Owner()
-		way.Send(&wire.Hello{Greeting: h.Greeting(owner)})
+		way.Send(&wire.Hello{Greeting: h.Greeting(owner), ReadsShared: true})
 	}
 	h.announce()
 }

@@ -156,7 +156,7 @@ func (in *Inbox) mark(h *held, from *correspondent) {
 	} else {
 		from.runSum = wire.ID{}
 	}
-	from.last, from.lastLate, from.lastTicked = l.ID, at == late, l.Form == wire.Ticked
+	from.last, from.lastLate, from.lastTicked = l.ID, at == late, letter.IsTicked(l)
 	if at != late {
 		in.moveTip(h, from, at)
 	}

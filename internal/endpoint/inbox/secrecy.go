@@ -4,6 +4,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -23,14 +24,14 @@ func (in *Inbox) takeKeyLetter(way Way, f *wire.Deliver, ref wire.Ref, from *car
 // sealed a whole backlog again, and each new letter comes beside the old. A refusal would report a gap where there is none.
 func (in *Inbox) expectsSoundSealing(q *queue, h *held) bool {
 	from := in.ledger.correspondent(q.name)
-	followsUnprotected := h.letter.Form == wire.Ticked && !h.letter.After.IsZero() && h.letter.After.ID == from.last && !from.lastTicked
+	followsUnprotected := letter.IsTicked(h.letter) && !h.letter.After.IsZero() && h.letter.After.ID == from.last && !from.lastTicked
 	return followsUnprotected && !q.hasOpened(h.ref) && in.env.Now() < max(h.since, q.movedAt)+timers.AwayAfter+2*in.links.Budget().RetryTimeout()
 }
 
 // eraseKeyOf follows a letter whose id is known, at the latest in this transaction.
 func (in *Inbox) eraseKeyOf(h *held) {
 	l := h.letter
-	if h.contents != opened || l.Form != wire.Ticked {
+	if h.contents != opened || !letter.IsTicked(l) {
 		return
 	}
 	if kept := in.grants.Erase(h.from.Key, l, in.now()); kept {
@@ -43,7 +44,7 @@ func (in *Inbox) eraseKeyOf(h *held) {
 // eraseKeyOfRepeat is for a letter whose id was known when it came. Another copy of its sender may have given it another key.
 func (in *Inbox) eraseKeyOfRepeat(f *wire.Deliver) {
 	l := &f.Letter
-	if l.Form != wire.Ticked {
+	if !letter.IsTicked(l) {
 		return
 	}
 	from := in.senderOf(l.Route, f.Card)
@@ -60,7 +61,7 @@ func (v *correspondent) noteProtection(h *held, was correspondent) {
 	if h.message.Fields.Automatic() {
 		v.protected, v.onlyUnseen = was.protected && v.phone == was.phone, was.onlyUnseen || was.last == wire.ID{}
 	} else {
-		v.protected, v.onlyUnseen = h.letter.Form == wire.Ticked && v.phone == h.from.Key, false
+		v.protected, v.onlyUnseen = letter.IsTicked(h.letter) && v.phone == h.from.Key, false
 	}
 }
 

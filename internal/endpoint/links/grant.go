@@ -78,7 +78,10 @@ func (p *Path) noteSent(frame wire.Frame) {
 	case *wire.Upload, *wire.Offer, *wire.OfferClaim, *wire.Ask, *wire.Lookup:
 		p.addDoubtful(carriedBytes)
 		p.Allow(answersBytes)
-	case *wire.FreshnessRequest:
+	case *wire.Bundle:
+		p.addDoubtful(carriedBytes * len(f.Letters))
+		p.Allow(answersBytes * len(f.Letters))
+	case *wire.FreshnessRequest, *wire.ReadersRequest:
 		p.Allow(answersBytes)
 	case *wire.RollRequest:
 		relays := 3 * len(p.set.env.Roster().Cells)

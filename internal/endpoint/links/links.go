@@ -147,7 +147,7 @@ func (l *Set) Opened(p *Path) {
 		hello.Named = l.hooks.Named()
 	}
 	if p.AtHome() {
-		hello.Greeting = l.hooks.Greeting(p.relay.Key)
+		hello.Greeting, hello.ReadsShared = l.hooks.Greeting(p.relay.Key), true
 		p.attempt().putOffUntil, p.attempt().unreachable = 0, false
 	}
 	p.link.Send(hello)

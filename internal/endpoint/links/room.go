@@ -40,6 +40,8 @@ func (l *Set) owe(frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Upload:
 		l.budget.OweMail(budget.Letters, len(f.Letter.Seal)+UploadOverhead)
+	case *wire.Bundle, *wire.ReadersRequest:
+		l.budget.OweMail(budget.Letters, Cost(f))
 	case *wire.Chunks:
 		l.budget.OweMail(budget.Chunks, len(f.Data))
 	case *wire.Lookup:

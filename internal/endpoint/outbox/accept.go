@@ -137,7 +137,9 @@ func fieldsOf(terms report.Terms) (fields label.Fields) {
 
 // enter stores a message. If it can leave now its letter is in the same transaction, and so costs no sync of its own.
 func (o *Outbox) enter(to string, p parcel) *message {
-	text, fields, release := o.bodies.split(p.body, p.fields)
+	s := o.streamTo(to)
+	crowd := o.crowdFor(s, p)
+	text, fields, release := o.bodies.split(p.body, p.fields, crowd != nil && s.mayShareText(len(p.body)))
 	o.parts.Cards.ShowNameplate(to, func(plate []byte) bool {
 		named := append(slices.Clip(fields), label.Field{Kind: label.Nameplate, Value: plate})
 		if named.FitWith(len(text)) {
@@ -146,9 +148,12 @@ func (o *Outbox) enter(to string, p parcel) *message {
 		return len(fields) == len(named)
 	})
 	m := &message{pos: o.parts.Counts.NextOutbox(), row: rows.Message{
-		Peer: to, SentMs: max(o.env.Host.Clock().Wall.UnixMilli(), 0), Size: len(p.body), Fields: fields, Post: p.post, PostID: p.postID,
+		Peer: to, SentMs: o.nowMs(), Size: len(p.body), Fields: fields, Post: p.post, PostID: p.postID,
 	}}
 	m.salt = cmp.Or(p.salt, o.newSalt())
+	if crowd != nil {
+		m.inCrowd, m.salt, m.row.SentMs = true, cmp.Or(p.salt, crowd.salt), crowd.sentMs
+	}
 	labelSize := m.name(o.key(), text)
 	m.row.ID, m.row.LongID = proof.MessageID(m.ref.ID[:]), m.ref.ID
 	for _, blob := range fields.Blobs() {
@@ -161,14 +166,14 @@ func (o *Outbox) enter(to string, p parcel) *message {
 	m.insert(o.env.Store, text, labelSize)
 	o.env.Store.Sync(func() { o.synced = m.pos })
 
-	if s := m.stream; s.standing == unaddressed {
+	if s.standing == unaddressed {
 		o.address(s)
 	}
 	_, timed := o.env.Keeper.Agreed()
 	if card := o.parts.Cards.Usable(to); card != nil && timed {
 		m.newFor = card.KeyID()
 	}
-	o.sealNext(m.stream)
+	o.sealNext(s)
 	o.parts.Moved(to)
 	return m
 }

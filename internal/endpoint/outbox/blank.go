@@ -87,7 +87,7 @@ const (
 // judgeLetter allows only a letter that the recipient's owners will take, or it would hold up all later mail.
 func (o *Outbox) judgeLetter(m *message, to wire.KeyID) letterUse {
 	var l wire.Letter
-	if _, sound := o.storedLetter(m, &l); !sound || l.ToKey != to || m.spoilt {
+	if _, sound := o.storedLetter(m, &l); !sound || l.ToKey != to || m.spoilt || !o.ownersTake(&l) {
 		return unusable
 	}
 	before, free := m.stream.before(m.pos), l.After.IsZero() || m.beforeAck != nil

@@ -79,10 +79,11 @@ func (b *bodies) isSealed(body []byte) bool {
 }
 
 // split returns what a message's letter carries. Done must follow once the message holds its blobs.
-func (b *bodies) split(body []byte, fields label.Fields) (text []byte, all label.Fields, done func()) {
+// Shared says that the letter will most likely share its text with others.
+func (b *bodies) split(body []byte, fields label.Fields, shared bool) (text []byte, all label.Fields, done func()) {
 	done = func() {}
 	fits := fields.FitWith(len(body))
-	if fits && len(body) < leastShared {
+	if fits && (shared || len(body) < leastShared) {
 		return body, fields, done
 	}
 	known := b.remember(body)

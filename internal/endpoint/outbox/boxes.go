@@ -64,16 +64,21 @@ func (j *boxJob) Use(learn func()) {
 
 // Prepare returns the making of a box for a card that is being checked, or nil if no mail waits for it.
 func (o *Outbox) Prepare(to *card.Card) directory.Preparation {
-	if !o.Owes(to.Name) || o.usableBox(to) != nil {
+	if !o.Owes(to.Name) || o.usableBox(to) != nil || o.sharer.mayShare(o.streams[to.Name].queue[0]) {
 		return nil
 	}
 	return o.newBoxJob(to)
 }
 
-// PrepareEach calls send for each name, in any order, and then done. A message that send gives to that name finds its box made.
+// PrepareEach calls send for each name, in any order, and then done. A message that send gives to that name finds its box
+// made, unless it is one of a crowd, whose boxes are made later.
 func (o *Outbox) PrepareEach(names []string, send func(name string), done func()) {
 	if len(names) == 0 {
 		o.env.Host.After(0, done)
+		return
+	}
+	if o.isCrowd(len(names)) {
+		o.enterInTurns(names, len(names), send, done)
 		return
 	}
 	left := len(names)

@@ -56,7 +56,8 @@ func (o *Outbox) sealAtOnce(s *stream, most int) {
 	}
 	now, guessed := o.dater.atOnce(o.parts.BreakUndated())
 	// Nothing is saved in a camp, so each large body would cost the mail behind it a courier's trip. That mail is still not called saved before the body.
-	o.sealSome(s, most-len(s.between(0, s.sealed)), func(*message) bool { return false }, now, guessed)
+	never := func(*message) bool { return false }
+	o.sealSome(s, most-len(s.between(0, s.sealed)), never, never, now, guessed)
 }
 
 // Carry offers a name's undelivered letters in order, apart from those to be skipped, until take refuses one. A letter

@@ -242,7 +242,7 @@ func (m moment) since(earlier moment) (passed time.Duration, known bool) {
 
 // noteWriting gives a new message its time of writing.
 func (o *Outbox) noteWriting(m *message) {
-	now, agreed := o.dater.agreed()
+	now, agreed := o.timeOfWriting()
 	if !agreed {
 		now, m.writtenIn, m.backlog = o.env.Host.Clock().Wall, momentOf(o.env.Host.Clock()), uint64(len(m.stream.queue))
 	}

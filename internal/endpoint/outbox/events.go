@@ -46,6 +46,7 @@ func (o *Outbox) Resume() {
 		x.hurry(s)
 	})
 	x.flush()
+	o.sharer.resume()
 	o.claimer.resume()
 	o.inquirer.serve()
 }

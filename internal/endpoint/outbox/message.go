@@ -51,6 +51,7 @@ type message struct {
 	bypassed bool
 	// awaitsWelcome says that it has waited through a restart or a time with no link, and that no relay has spoken since; see cancelmarks.go.
 	awaitsWelcome bool
+	sharing       sharing
 }
 
 // A waitingRow is what is stored of a message's progress.
@@ -74,6 +75,7 @@ type waitingRow struct {
 	lastChance     bool // and not merely for want of its key, so the next such letter ends it
 	mayBeCancelled bool // by another copy of the store; see cancelmarks.go
 	unspared       bool // its blobs no longer have spares on its account
+	inCrowd        bool // it is one of many with nearly the same label; see crowd.go
 	givenUp        bool // it was erased, and its letter and id are now those of the notice of that; see blank.go
 
 	erasedID wire.ID // that it had before
@@ -94,7 +96,7 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed, &m.givenUp)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed, &m.givenUp, &m.inCrowd)
 	m.key.Code(c)
 	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])
@@ -159,6 +161,9 @@ const letterOverhead = 232
 
 // reserveLetter writes the blank row.
 func (m *message) reserveLetter(store host.Store, labelSize int) {
+	if m.inCrowd {
+		labelSize += letter.SharedOverhead
+	}
 	m.putLetter(store, make([]byte, labelSize+len(m.row.Peer)+letterOverhead))
 }
 

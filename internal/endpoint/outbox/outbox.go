@@ -10,6 +10,8 @@
 // The transmitter stores nothing. It schedules (transmitter.go) the uploads of letters (upload.go) and of their copies
 // (copy.go), and checks receipts (receipts.go). It tries again when those are late (retry.go, offer.go), or when links
 // or the roster change (events.go). The claimer does the same for attachments and large bodies (claims.go).
+//
+// A text to many goes up once (crowd.go).
 package outbox
 
 import (
@@ -54,6 +56,8 @@ type Parts struct {
 	Shelf  *shelf.Shelf
 	Grants *grants.Set
 	Fresh  Freshness
+	// LeastCrowd, unless it is zero, is the fewest names whose letters are sealed together. A simulation has few devices.
+	LeastCrowd int
 	// Ended follows a message that is delivered, cancelled or abandoned, in the same transaction.
 	Ended func(pos uint64, row *rows.Message)
 	// MakeWay comes before a user's message to a name, and enters what was accepted for that name earlier. It may be nil.
@@ -81,6 +85,8 @@ type Outbox struct {
 	transmitter *transmitter
 	claimer     *claimer
 	inquirer    *inquirer
+	sharer      *sharer
+	crowding    crowding
 	dater       dater
 	sealing     sealing
 	marks       markSearch
@@ -114,7 +120,7 @@ func New(env *env.Env, parts Parts) *Outbox {
 	}
 	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, silentCells: make(map[string]bool)}
 	o.dater = dater{env: env, links: parts.Links, members: parts.MembersClock, resume: o.Resume}
-	o.claimer = newClaimer(o)
+	o.claimer, o.sharer = newClaimer(o), newSharer(o)
 	o.inquirer = &inquirer{env: env, links: parts.Links, outbox: o, asked: make(map[uint64]*inquiry)}
 	return o
 }
@@ -212,6 +218,10 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 		o.takeWelcome(p)
 	case *wire.Receipts:
 		o.transmitter.takeReceipts(p, f)
+	case *wire.BundleAnswers:
+		o.transmitter.takeBundleAnswers(p, f)
+	case *wire.Readers:
+		o.sharer.canvass.take(p, f)
 	case *wire.Rejected:
 		o.transmitter.takeRejection(f)
 	case *wire.Want:

@@ -41,9 +41,7 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 	p.postID = label.NamePost(o.env.Identity.Name, proof.MessageID(p.salt[:]), p.fields, body)
 	p.post = p.postID.Short()
 	first := o.parts.Counts.Outbox() + 1
-	for _, name := range to {
-		o.enter(name, p)
-	}
+	o.enterEach(to, p)
 	if terms.Key != "" {
 		row, _ := o.rowAt(first)
 		o.remember(first, &row, ref.String(), body, terms, keys...)
@@ -60,9 +58,15 @@ func (o *Outbox) SendAutomatic(to []string, body []byte, fields ...label.Field) 
 	if o.MayAccept(len(body), len(to)) != nil {
 		return
 	}
-	for _, name := range to {
-		o.enter(name, parcel{body: body, fields: fields})
-	}
+	o.enterEach(to, parcel{body: body, fields: fields})
+}
+
+func (o *Outbox) enterEach(to []string, p parcel) {
+	o.asCrowd(len(to), func() {
+		for _, name := range to {
+			o.enter(name, p)
+		}
+	})
 }
 
 // SendFields queues a message that MayKeep has allowed, and returns its position. The post is as in Send.

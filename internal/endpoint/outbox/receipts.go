@@ -65,14 +65,23 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 		x.links.Repeated(p)
 		return
 	}
-	s, first := m.stream, m.stream.after(m.stream.confirmed)
 	for _, v := range f.Vouches {
-		if stamps, ok := x.checkReceipt(s.to, m.ref, v); ok {
-			m.receipts[v.Seat], s.reached[v.Seat] = receipt{true, stamps}, max(s.reached[v.Seat], m.pos)
+		if stamps, ok := x.checkReceipt(m.row.Peer, m.ref, v); ok {
+			m.noteReceipt(v.Seat, stamps)
 		} else {
 			x.links.Suspect()
 		}
 	}
+	x.followReceipts(p, m)
+}
+
+func (m *message) noteReceipt(seat int, stamps proof.Stamps) {
+	m.receipts[seat], m.stream.reached[seat] = receipt{true, stamps}, max(m.stream.reached[seat], m.pos)
+}
+
+// followReceipts does what the receipts of a letter that was unconfirmed call for. They came through p.
+func (x *transmitter) followReceipts(p *links.Path, m *message) {
+	s, first := m.stream, m.stream.after(m.stream.confirmed)
 	moved := s.confirm()
 	x.askForReceipts(s, p)
 	if !moved {
@@ -219,7 +228,7 @@ func (x *transmitter) learnFromFlight(f flight, p *links.Path) {
 	}
 	switch {
 	case p == f.path:
-		if !p.Queued(f.At) {
+		if !f.untimed && !p.Queued(f.At) {
 			x.links.Budget().ObserveUpload(f.Flight, x.env.Now())
 		}
 		x.links.Budget().NoteFirstWay()
@@ -235,7 +244,7 @@ func (x *transmitter) learnFromRetry(first *flight, p *links.Path) {
 	if x.links.AnsweredInOverload(p, first.path, first.At) || (p == first.path && p.Queued(first.At)) {
 		return
 	}
-	if first.took(p) {
+	if first.took(p) && !first.untimed {
 		// The device was too quick to give up. A long outage must not make it slow, though.
 		x.links.Budget().ObserveUpload(first.Flight, min(x.env.Now(), first.At+8*x.links.Budget().RetryTimeout()))
 	}

@@ -154,11 +154,11 @@ func (o *Outbox) sealNext(s *stream) {
 		o.transmitter.halted = true
 		return
 	}
-	o.sealSome(s, sealedAhead-len(s.between(s.sent, s.sealed)), s.isHeldBack, now, guessed)
+	o.sealSome(s, sealedAhead-len(s.between(s.sent, s.sealed)), s.isHeldBack, o.sharer.takes, now, guessed)
 }
 
-// sealSome seals up to so many of the stream's next messages, until one is held back.
-func (o *Outbox) sealSome(s *stream, room int, heldBack func(*message) bool, now wire.Date, guessed bool) {
+// sealSome seals up to so many of the stream's next messages, until one is held back, or taken to be sealed with others.
+func (o *Outbox) sealSome(s *stream, room int, heldBack, taken func(*message) bool, now wire.Date, guessed bool) {
 	if said, seconded := o.dater.seconded(); seconded {
 		o.checkDates(s, said)
 	}
@@ -171,7 +171,7 @@ func (o *Outbox) sealSome(s *stream, room int, heldBack func(*message) bool, now
 			}
 			break
 		}
-		if m == nil || !o.seal(m, now, guessed) {
+		if m == nil || taken(m) || !o.seal(m, now, guessed) {
 			break
 		}
 		o.sealing.count++
@@ -232,7 +232,7 @@ func (o *Outbox) noteSealed(s *stream) {
 
 // seal stores the letter of a stream's next message, and reports whether the stream may go on.
 func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
-	s, breaks := m.stream, o.parts.Breaks()
+	s := m.stream
 	if !m.saved && o.bodyIsAway(m) {
 		o.settleWriting(m, &wire.Letter{Date: now - 1}, now, guessed) // before the mail that passes it
 		o.setAside(m)
@@ -257,7 +257,20 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 		o.explain(s, "the recipient's card needs a newer Driftwood: "+err.Error())
 		return false
 	}
-	l := &wire.Letter{Again: guessed || m.newFor != box.Route().ToKey, Break: s.mended < breaks, Date: m.ref.Date}
+	l := o.headerFor(m, box.Route(), now, guessed)
+	box.SealUnder(o.keyFor(m, box.Route(), now), l, m.salt, m.label(m.text(o.env.Store)))
+	if l.ID != m.ref.ID { // the disk has damaged its text
+		o.abandon(m)
+		return !s.empty()
+	}
+	o.keepLetter(m, l, letter.Sign(o.env.Identity.Key, l))
+	return true
+}
+
+// headerFor gives the letter of a stream's next message its marks, its date and its place.
+func (o *Outbox) headerFor(m *message, route wire.Route, now wire.Date, guessed bool) *wire.Letter {
+	s := m.stream
+	l := &wire.Letter{Again: guessed || m.newFor != route.ToKey, Break: s.mended < o.parts.Breaks(), Date: m.ref.Date}
 	if l.Date == 0 && l.Break {
 		l.Date = max(now.Add(breakLead), s.lastDate+1)
 	} else if l.Date == 0 {
@@ -266,26 +279,26 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	if before := s.before(m.pos); before != nil {
 		l.After, l.Date = before.ref, max(l.Date, before.ref.Date+1)
 	}
-	if s.ackedBy == box.Route().ToKey && s.followsAcked(m) {
+	if s.ackedBy == route.ToKey && s.followsAcked(m) {
 		l.Follows = s.ackedID
 	}
 	writtenAt, timing := o.settleWriting(m, l, now, guessed)
 	letter.SetWriting(l, writtenAt, timing, m.backlog)
-	box.SealUnder(o.keyFor(m, box.Route(), now), l, m.salt, m.label(m.text(o.env.Store)))
-	if l.ID != m.ref.ID { // the disk has damaged its text
-		o.abandon(m)
-		return !s.empty()
-	}
-	m.ref = letter.Sign(o.env.Identity.Key, l)
+	return l
+}
+
+// keepLetter stores the signed letter of a stream's next message.
+func (o *Outbox) keepLetter(m *message, l *wire.Letter, ref wire.Ref) {
+	s := m.stream
+	m.ref = ref
 	m.stage, m.toKey, m.after, m.newFor, m.mends = sealed, l.ToKey, l.After.ID, wire.KeyID{}, 0
 	if !l.Again {
-		m.mends = breaks
+		m.mends = o.parts.Breaks()
 	}
 	m.putLetter(o.env.Store, wire.Marshal(make([]byte, 0, len(l.Seal)+letterOverhead), l))
 	m.save(o.env.Store)
 	s.sealed, s.lastDate = m.pos, max(s.lastDate, l.Date)
 	o.blankIfDue(m)
-	return true
 }
 
 // readLetter reads a message's letter into l. If that is lost or false it has the message sealed again, and reports
@@ -296,12 +309,19 @@ func (o *Outbox) readLetter(m *message, l *wire.Letter) bool {
 		return false
 	}
 	found, sound := o.storedLetter(m, l)
-	if !found {
+	switch {
+	case !found, sound && !o.ownersTake(l):
 		o.unseal(m.stream, m.pos)
-	} else if !sound {
+		return false
+	case !sound:
 		o.spoil(m)
 	}
 	return sound
+}
+
+// ownersTake is false for a letter to many under a roster that no longer allows those.
+func (o *Outbox) ownersTake(l *wire.Letter) bool {
+	return l.Form != wire.Shared || o.env.Roster().LettersToMany
 }
 
 func (o *Outbox) storedLetter(m *message, l *wire.Letter) (found, sound bool) {

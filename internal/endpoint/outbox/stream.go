@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -44,6 +45,9 @@ type stream struct {
 	reason   string   // why its mail waits, as this run has found
 	place    int      // in Outbox.active
 
+	crowd       *crowd        // the latest that it has joined
+	singlyUntil time.Duration // its owners have said that its key reads no letter to many
+
 	transfer
 }
 
@@ -62,7 +66,8 @@ type addresseeRow struct {
 	ackedBy      wire.KeyID
 	ackedWritten wire.Date // its time of writing, or a later one that a cancel has left
 
-	inquired inquired // see inquiry.go
+	inquired inquired   // see inquiry.go
+	reader   wire.KeyID // that is known to read letters to many; see readers.go
 }
 
 func (r *addresseeRow) Code(c *wire.Coder) {
@@ -81,6 +86,9 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Flags(&r.inquired.waited)
+	}
+	if c.More() {
+		c.Fixed(r.reader[:])
 	}
 }
 

@@ -73,6 +73,7 @@ type flight struct {
 	copy     *wire.Upload  // nil unless it may be copied
 	copies   []*links.Path // that its copies took, in order
 	copiedAt time.Duration // when the last of them left
+	untimed  bool          // another letter of its bundle stands for it
 }
 
 // A phase is what a stream waits for.

@@ -29,6 +29,7 @@ type transmitter struct {
 	firstRetries pace.Ration
 	nextFlush    host.Alarm
 	polling      polling
+	bundling     bundling
 	copies       [2]copyQueue // for the second way and the third
 	halted       bool         // the gate, the links or the want of the time stopped something
 
@@ -164,7 +165,11 @@ func (x *transmitter) expire(s *stream) {
 	if s.line != l {
 		s.line, x.lines[l] = l, append(x.lines[l], s)
 	}
-	x.flush()
+	if len(s.flights) > 0 && s.queue[len(s.queue)-1].inCrowd { // the rest of its bundle is late too, and can go with it
+		x.nextFlush.NoLater(x.env.Host, x.env.Now(), x.flush)
+	} else {
+		x.flush()
+	}
 }
 
 // flush is the one place from which retries, polls and uploads leave.
@@ -186,16 +191,21 @@ func (x *transmitter) flush() {
 			s.inTurn[p] = m != nil
 			return m != nil, m != nil && len(s.flights) < pace.SmallAtOnce && m.row.TextSize() <= pace.Small
 		}
-		for x.turns[p].Len() > 0 && x.hasRoom(p) && x.turns[p].ServeSome(1, &x.window, now, peek, x.upload) > 0 {
+		upload := func(s *stream) { x.upload(s, p) }
+		for x.turns[p].Len() > 0 && x.hasRoom(p) && x.turns[p].ServeSome(1, &x.window, now, peek, upload) > 0 {
 		}
 		if at := x.window.HeldUntil(); at > now && x.turns[p].Len() > 0 {
 			x.nextFlush.NoLater(x.env.Host, at, x.flush)
 		}
 	}
+	x.outbox.sharer.resume()
 }
 
 // hasRoom lets a lone letter pass those that were given up. If it is urgent it passes the search too, since it may be a call for help.
 func (x *transmitter) hasRoom(p priority) bool {
+	if x.window.Flying()*x.bundling.gain > mostUnpacked {
+		return false
+	}
 	return x.window.Flying() == 0 && (p == ahead || !x.links.Yielding()) || x.links.HasRoom(budget.Letters, &x.nextFlush, x.flush)
 }
 

@@ -31,18 +31,35 @@ func (o *Outbox) uploadOf(m *message) *wire.Upload {
 	return frame
 }
 
-func (x *transmitter) upload(s *stream) {
-	m, p, retrying := s.nextUpload(), x.entry(s), s.wait.tries > 0
-	frame := x.outbox.uploadOf(m)
-	if frame == nil {
-		return
+// upload sends the next letter of a stream that has its turn, with any that can share its frame.
+func (x *transmitter) upload(s *stream, turn priority) {
+	d := departure{message: s.nextUpload(), path: x.entry(s)}
+	switch d.frame = x.outbox.uploadOf(d.message); {
+	case d.frame == nil:
+	case mayBundle(d.frame):
+		x.uploadTogether(x.fellows(d, turn))
+	default:
+		x.bundling.gain = 0
+		x.uploadSingly(d)
 	}
-	frame.All = retrying || x.links.Suspicious()
+}
+
+// depart notes that a letter is leaving, and reports whether that is a retry.
+func (x *transmitter) depart(d departure) (retrying bool) {
+	m, s, p := d.message, d.stream, d.path
+	retrying = s.wait.tries > 0
 	if len(s.flights) == 0 && !retrying {
 		s.beginWait(x.env.Now())
 	}
 	m.left, s.sent, s.via, s.roomMade, s.wait.latest.outcome = true, m.pos, p, false, unanswered
 	x.outbox.blankIfDue(m)
+	return retrying
+}
+
+func (x *transmitter) uploadSingly(d departure) {
+	m, s, p, frame := d.message, d.stream, d.path, d.frame
+	retrying := x.depart(d)
+	frame.All = retrying || x.links.Suspicious()
 	if retrying {
 		x.repeat(p, frame)
 	} else {

@@ -267,7 +267,7 @@ func (p *packing) gist() [sha256.Size]byte {
 	for _, frame := range p.load.Frames {
 		switch f := frame.(type) {
 		case *wire.Upload:
-			subjects = append(subjects, f.Letter.Sig[:])
+			subjects = append(subjects, slices.Concat(f.Letter.Sig[:], f.Letter.ID[:]))
 		case *wire.Ask:
 			subjects = append(subjects, wire.Marshal(nil, &wire.Ask{To: f.To, IDs: f.IDs}))
 		case *wire.Chunks:

@@ -37,6 +37,8 @@ func (a *liar) distort(l *tapped, f wire.Frame) wire.Frame {
 		}
 	case *wire.Receipts:
 		f.Vouches = a.censor(f.Vouches)
+	case *wire.BundleAnswers:
+		a.distortBundleAnswers(f, hides)
 	case *wire.Rejected, *wire.Want:
 		if a.has(drop) {
 			return nil
@@ -65,6 +67,24 @@ func (a *liar) distort(l *tapped, f wire.Frame) wire.Frame {
 		return a.distortBlobs(l, f)
 	}
 	return f
+}
+
+// distortBundleAnswers also claims that a joint receipt is for one letter more, and that an ack is for the next letter.
+func (a *liar) distortBundleAnswers(f *wire.BundleAnswers, hides bool) {
+	f.Receipts = slices.DeleteFunc(f.Receipts, func(r wire.JointReceipt) bool { return len(a.censor([]wire.Vouch{r.Vouch})) == 0 })
+	if hides {
+		f.Acks = nil
+	}
+	for i, r := range f.Receipts {
+		if a.has(drop) && len(r.Numbers) > 0 && a.oneIn(2) {
+			f.Receipts[i].Numbers = append(r.Numbers, slices.Max(r.Numbers)+1)
+		}
+	}
+	for i := range f.Acks {
+		if a.has(erase) && a.oneIn(2) {
+			f.Acks[i].Number++
+		}
+	}
 }
 
 // censor takes out the vouches that would betray a newer roster.

@@ -152,6 +152,10 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 		if a.has(tamper) && a.oneIn(3) {
 			return a.tamperWith(f)
 		}
+	case *wire.Bundle:
+		if a.has(tamper) && a.oneIn(3) {
+			return a.tamperWith(f)
+		}
 	case *wire.Forward:
 		if upload, ok := f.Frame.(*wire.Upload); ok {
 			a.sawUpload(l, upload)

@@ -106,7 +106,7 @@ func (s *Survey) Alarms() []string {
 
 // Cautions are the other warnings.
 func (s *Survey) Cautions() []string {
-	warnings := s.cuts()
+	warnings := append(s.cuts(), s.tooOldForMany()...)
 	for _, relay := range s.Relays {
 		if relay.Up && !relay.Removed {
 			warnings = append(warnings, relay.warnings()...)

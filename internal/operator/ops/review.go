@@ -23,6 +23,8 @@ type Review struct {
 	// Unchecked is set if the network could not bear the roster out: too few showed the live one, or
 	// the relays' clocks have not reached its date.
 	Unchecked error
+	// TooEarly is set if it is the first to allow letters to many, and some server may not know them.
+	TooEarly error
 
 	next, own *roster.Bundle
 	now       time.Time
@@ -65,6 +67,9 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 		review.Unchecked = fmt.Errorf("%s shows no roster, and the relays that answer may be hiding that they were burned", url)
 	} else if lead := asNext.DatedAhead(); lead > 0 {
 		review.Unchecked = fmt.Errorf("roster %d is dated %s ahead of the relays' clocks", next.Roster.Version, Span(lead))
+	}
+	if review.Live != nil && !review.Live.Roster.LettersToMany && next.Roster.LettersToMany {
+		review.TooEarly = asNext.tooEarlyForMany()
 	}
 	return review, nil
 }
@@ -141,7 +146,8 @@ func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []t
 	answers, shown := make([]report, len(targets)), make([]*roster.Bundle, len(targets))
 	enough := func(succeeded []target) bool {
 		cells := len(next.Roster.Cells)
-		return 2*len(succeeded) > 3*cells && cellsWithQuorum(succeeded) >= min(cells, 2) && newcomers(succeeded, own) == newcomers(targets, own)
+		asksAll := own != nil && !own.Roster.LettersToMany && next.Roster.LettersToMany
+		return !asksAll && 2*len(succeeded) > 3*cells && cellsWithQuorum(succeeded) >= min(cells, 2) && newcomers(succeeded, own) == newcomers(targets, own)
 	}
 	errs := c.fanOut(ctx, targets, enough, func(ctx context.Context, i int) error {
 		return c.visit(ctx, rosters, targets[i].Relay, false, func(s *session) (err error) {

@@ -27,7 +27,9 @@ type Plan struct {
 	Authority string   `toml:"certificate_authority"` // see roster.Web
 	Site      string   `toml:"site"`
 	// InnerDoor is that of roster.Roster. Without it, a running network keeps what it has, and a new one gets the usual.
-	InnerDoor        *uint16      `toml:"inner_door"`
+	InnerDoor *uint16 `toml:"inner_door"`
+	// LettersToMany is as in the roster. If it is left out it stays as it was, and a new network has it.
+	LettersToMany    *bool        `toml:"letters_to_many"`
 	Enrollers        []roster.Key `toml:"enrollers"`
 	RetiredEnrollers []roster.Key `toml:"retired_enrollers"`
 	Cells            []Cell       `toml:"cell"`
@@ -47,6 +49,9 @@ func Of(r *roster.Roster) Plan {
 	p := Plan{BasedOn: c.Version, Mirrors: c.Mirrors, Authority: c.Web.Authority, Site: c.Web.Site, Enrollers: c.Enrollers, RetiredEnrollers: c.RetiredEnrollers}
 	if c.InnerDoor != 0 {
 		p.InnerDoor = &c.InnerDoor
+	}
+	if c.LettersToMany {
+		p.LettersToMany = new(true)
 	}
 	for _, cell := range c.Cells {
 		p.Cells = append(p.Cells, Cell{Name: cell.Name, Relays: cell.Relays[:]})
@@ -171,6 +176,9 @@ func (p Plan) String() string {
 	}
 	if p.InnerDoor != nil {
 		fmt.Fprintf(&out, "inner_door = %d\n", *p.InnerDoor)
+	}
+	if p.LettersToMany != nil {
+		fmt.Fprintf(&out, "letters_to_many = %t\n", *p.LettersToMany)
 	}
 	if len(p.Spares) > 0 {
 		fmt.Fprintf(&out, "spares = %s\n", relayArray(p.Spares))

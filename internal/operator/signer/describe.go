@@ -82,6 +82,9 @@ func cautions(old, next *roster.Roster) (warnings []string) {
 	if next.Expires.Before(old.Expires) && !old.Issued.After(next.Issued.Add(roster.ClockSlack)) {
 		warn("This roster expires sooner than version %d, which runs until %s.", old.Version, date(old.Expires))
 	}
+	if next.LettersToMany && !old.LettersToMany && len(old.Cells) > 0 {
+		warn("This roster allows letters to many. Every relay and every spare must run release 5.0.0 or later, also a spare that is switched off.")
+	}
 	warnings = append(warnings, webCautions(old.Web, next.Web)...)
 	users := make(map[string]string)
 	for _, cell := range next.Cells {

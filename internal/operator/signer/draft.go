@@ -137,6 +137,7 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	default:
 		next.InnerDoor = last.InnerDoor
 	}
+	next.LettersToMany = *cmp.Or(plan.LettersToMany, new(last.LettersToMany || len(last.Cells) == 0))
 	if err := d.date(draft, t); err != nil {
 		return nil, err
 	}

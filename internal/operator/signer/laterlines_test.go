@@ -24,7 +24,7 @@ func (o *office) openAs4() error {
 }
 
 func TestAnOldSignerCannotOpenAFolderWhoseLinesItWouldDrop(t *testing.T) {
-	o := newOffice(t, 1, func(p *Plan) { p.InnerDoor = new(uint16(0)) }) // as a network of 4.0.0
+	o := newOffice(t, 1, func(p *Plan) { p.InnerDoor, p.LettersToMany = new(uint16(0)), new(false) }) // as a network of 4.0.0
 	if err := o.openAs4(); err != nil {
 		t.Fatal(err)
 	}

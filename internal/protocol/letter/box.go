@@ -79,7 +79,7 @@ func (b *Box) Seal(l *wire.Letter, salt Salt, label []byte) {
 
 // Open returns what a letter seals, once it has checked the id. It does not check the signature.
 func (b *Box) Open(l *wire.Letter) (salt Salt, label []byte, err error) {
-	return b.open(l, lock{form: wire.Boxed})
+	return b.OpenUnder(MessageKey{}, l)
 }
 
 // A lock is what a form adds to the box's secret.
@@ -103,7 +103,12 @@ func (b *Box) open(l *wire.Letter, with lock) (salt Salt, label []byte, err erro
 		return Salt{}, nil, ErrFalse
 	}
 	text, err := b.cipherFor(l, with).Open(nil, zeroNonce[:], sealed, nil)
-	if err != nil || len(text) < len(salt) {
+	return b.split(l, text, err == nil)
+}
+
+// split parts a text that has opened, and checks it against the letter's id.
+func (b *Box) split(l *wire.Letter, text []byte, opened bool) (salt Salt, label []byte, err error) {
+	if !opened || len(text) < len(salt) {
 		return Salt{}, nil, ErrFalse
 	}
 	salt, label = Salt(text), text[len(salt):]
@@ -115,7 +120,9 @@ func (b *Box) open(l *wire.Letter, with lock) (salt Salt, label []byte, err erro
 
 var zeroNonce [12]byte
 
-func (b *Box) cipherFor(l *wire.Letter, with lock) cipher.AEAD {
+func (b *Box) cipherFor(l *wire.Letter, with lock) cipher.AEAD { return gcmUnder(b.keyFor(l, with)) }
+
+func (b *Box) keyFor(l *wire.Letter, with lock) []byte {
 	text := wire.Marshal(make([]byte, 0, 256), (*header)(l))
 	b.keys.Reset()
 	b.keys.Write(text)
@@ -126,11 +133,19 @@ func (b *Box) cipherFor(l *wire.Letter, with lock) cipher.AEAD {
 		extract.Write(with.secret)
 		key = extract.Sum(key[:0])
 	}
+	return key
+}
+
+func aesUnder(key []byte) cipher.Block {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		panic(err) // the key's length is fixed
 	}
-	aead, err := cipher.NewGCM(block)
+	return block
+}
+
+func gcmUnder(key []byte) cipher.AEAD {
+	aead, err := cipher.NewGCM(aesUnder(key))
 	if err != nil {
 		panic(err)
 	}

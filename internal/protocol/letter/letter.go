@@ -6,7 +6,7 @@
 // So no key seals two texts, even in a copy of a running process, and the nonce can be zero.
 //
 // Once a pair has swapped an ask and a grant (grant.go), that key also takes in one that both ends erase (ticked.go).
-// docs/forward-secrecy.md has the whole construction.
+// docs/forward-secrecy.md has the whole construction. The letters of one text to many share a body and a signature (shared.go).
 //
 // The seal does not prove who wrote a letter, since whoever has the recipient's key can make one. The signature does.
 package letter
@@ -91,14 +91,19 @@ func Sign(key ed25519.PrivateKey, l *wire.Letter) wire.Ref {
 	return d.ref(l)
 }
 
+// signedTextOf is what the signature of a letter must cover, unless that is converted. A Shared one that is malformed counts as
+// signed singly, and does not open.
+func signedTextOf(l *wire.Letter) []byte {
+	if s, shared := sharedSealOf(l); shared {
+		return rootText(l, &s)
+	}
+	return digestOf(l).signedText()
+}
+
 // Signed reports whether the key signed the letter. The signature of a converted one is of an older text.
 func Signed(sender roster.Key, l *wire.Letter) bool {
 	if l.Form == wire.Converted {
 		return legacy.LetterSigned(sender, l)
 	}
-	text := signedTextOf(l)
-	return text != nil && curve.Verify(sender, text, l.Sig[:])
+	return curve.Verify(sender, signedTextOf(l), l.Sig[:])
 }
-
-// signedTextOf is what the signature of a letter that is not converted must be of. Nil would mean that none can be true.
-func signedTextOf(l *wire.Letter) []byte { return digestOf(l).signedText() }

@@ -38,7 +38,14 @@ func (t Tick) LastLeaf() keytree.Leaf { return keytree.Leaf{High: uint64(t), Low
 // FirstWholeTick is the lowest tick of which a span has the first leaf.
 func FirstWholeTick(s keytree.Span) Tick { return Tick(max(s.First().High+min(s.First().Low, 1), 1)) }
 
-// TickIn reads the tick of a Ticked letter.
+func (t Tick) bytes() []byte { return binary.BigEndian.AppendUint64(nil, uint64(t))[8-tickSize:] }
+
+// IsTicked reports whether a letter is also sealed under a message key.
+func IsTicked(l *wire.Letter) bool {
+	return l.Form == wire.Ticked || l.Form == wire.Shared && TickIn(l) != 0
+}
+
+// TickIn reads the tick of such a letter.
 func TickIn(l *wire.Letter) Tick {
 	var wide [8]byte
 	copy(wide[len(wide)-tickSize:], l.Seal)
@@ -74,7 +81,7 @@ func (k MessageKey) lock() lock {
 		return lock{form: wire.Boxed}
 	}
 	secret := k.Secret
-	return lock{wire.Ticked, binary.BigEndian.AppendUint64(nil, uint64(k.Tick))[8-tickSize:], secret[:]}
+	return lock{wire.Ticked, k.Tick.bytes(), secret[:]}
 }
 
 // SealUnder is Seal for a Ticked letter or, with the zero key, just Seal.
@@ -82,7 +89,11 @@ func (b *Box) SealUnder(key MessageKey, l *wire.Letter, salt Salt, label []byte)
 	b.seal(l, key.lock(), salt, label)
 }
 
-// OpenUnder opens what SealUnder has sealed with the same key.
+// OpenUnder opens what SealUnder or SealShared has sealed with the same key.
 func (b *Box) OpenUnder(key MessageKey, l *wire.Letter) (salt Salt, label []byte, err error) {
+	if l.Form == wire.Shared {
+		text, opened := b.openShared(key, l)
+		return b.split(l, text, opened)
+	}
 	return b.open(l, key.lock())
 }

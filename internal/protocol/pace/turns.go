@@ -21,6 +21,13 @@ func (t *Turns[T]) Add(item T) { t.queue = append(t.queue, item) }
 // Len counts the items that wait.
 func (t *Turns[T]) Len() int { return len(t.queue) }
 
+// TakeWhile removes the first items, for as long as take reports true. It must not remove any itself.
+func (t *Turns[T]) TakeWhile(take func(T) bool) {
+	for len(t.queue) > 0 && take(t.queue[0]) {
+		t.queue = Shift(t.queue)
+	}
+}
+
 // Serve calls send for each item in turn while the window has room. Peek says whether an item
 // has a letter, and whether that may pass a full window. An item with none leaves. If some are left, the
 // caller must serve them again at the window's HeldUntil.

@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // StatusRequest asks for a Status, which comes once all that the link sent before is on disk.
 // Anyone may ask.
@@ -42,6 +45,9 @@ type Status struct {
 	HandOvers []HandOver
 	// CopyingAnswers are the cellmates that have yet to copy its recipients' answers. It may be settled all the same.
 	CopyingAnswers []string
+	// Release is as in Incarnation, and OldSpares counts the Spares that run an earlier one.
+	Release   int
+	OldSpares int64
 }
 
 func (f *Status) Code(c *Coder) {
@@ -62,6 +68,10 @@ func (f *Status) Code(c *Coder) {
 	List(c, &f.Unreachable, 4096, func(name *string, c *Coder) { c.Name(name) })
 	c.Flags(&f.OnLostStores, &f.LacksRecords, &f.LacksCards)
 	codeHandOvers(c, &f.HandOvers)
+	if c.More() && (c.reading || f.Release != 0) {
+		Int(c, &f.Release, math.MaxInt32)
+		c.Count(&f.OldSpares)
+	}
 }
 
 // A Removal is the loss of one or more of a cell's relays to one roster.

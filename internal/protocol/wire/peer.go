@@ -1,6 +1,10 @@
 package wire
 
-import "tideline.example/driftwood/roster"
+import (
+	"math"
+
+	"tideline.example/driftwood/roster"
+)
 
 // Forward takes a device's Upload, Offer, FreshnessRequest or Lookup from its entry relay to another.
 type Forward struct {
@@ -88,6 +92,8 @@ func (f *Finished) Code(c *Coder) {
 type Incarnation struct {
 	Number int
 	Run    RunID
+	// Release is the major one that the relay runs, or zero before 5.0.0.
+	Release int
 }
 
 // A RunID is too long to be drawn twice.
@@ -96,6 +102,9 @@ type RunID [16]byte
 func (f *Incarnation) Code(c *Coder) {
 	Int(c, &f.Number, MaxIncarnation)
 	c.Fixed(f.Run[:])
+	if c.More() && (c.reading || f.Release != 0) {
+		Int(c, &f.Release, math.MaxInt32)
+	}
 }
 
 // MaxIncarnation is the highest number of an Incarnation. The lowest is 1.

@@ -32,17 +32,22 @@ type Hello struct {
 	Card     []byte
 	Greeting *Greeting // for a home relay
 	Named    time.Time // when the nameplate that the device has was signed
+	// ReadsShared tells a home relay that this key may be sent Shared letters.
+	ReadsShared bool
 }
 
 func (f *Hello) Code(c *Coder) {
 	c.Bytes(&f.Card)
 	codeOptional(c, &f.Greeting)
-	recalls := f.Greeting != nil && (c.reading || f.Greeting.Recall != 0)
+	recalls := f.Greeting != nil && (c.reading || f.Greeting.Recall != 0 || f.ReadsShared)
 	if c.More() && (c.reading || !f.Named.IsZero() || recalls) {
 		c.Time(&f.Named)
 	}
 	if c.More() && recalls {
 		f.Greeting.Recall.Code(c)
+	}
+	if c.More() && recalls && (c.reading || f.ReadsShared) {
+		c.Flags(&f.ReadsShared)
 	}
 }
 

@@ -81,7 +81,7 @@ func (r *request) repeats(earlier request) bool {
 	switch f := r.frame.(type) {
 	case *wire.Upload:
 		other, _ := earlier.frame.(*wire.Upload)
-		return other != nil && other.Letter.Sig == f.Letter.Sig
+		return other != nil && other.Letter.Sig == f.Letter.Sig && other.Letter.ID == f.Letter.ID
 	case *wire.OfferClaim:
 		other, _ := earlier.frame.(*wire.OfferClaim)
 		return other != nil && other.Claim.Sig == f.Claim.Sig

@@ -22,6 +22,7 @@ type Feeds struct {
 	stepIns  pace.Ration
 	copies   pace.Ration
 	backlogs backlogs
+	written  correspondents // nil until there are any
 
 	watches, postponed         int // in all feeds
 	mostWatches, mostPostponed int

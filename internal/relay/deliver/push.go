@@ -173,7 +173,7 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 		return
 	}
 	frame := &wire.Deliver{Letter: *l, Behind: st.queue.Behind(e)}
-	if f.opensBox(l, e.SenderEnded()) || (asked && st.wanted) {
+	if (f.opensBox(l, e.SenderEnded()) && (e.SenderEnded() || !f.all.hasCardFor(l))) || (asked && st.wanted) {
 		frame.Card, frame.Ends = e.Sender().Bytes(), f.all.mail.EndsOf(e)
 	}
 	f.link.Send(frame)

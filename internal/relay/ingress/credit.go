@@ -41,7 +41,7 @@ func (s *session) expect(p *mesh.Peer, request wire.Frame) {
 		c.frames, c.answers = c.frames+1, c.answers+len(f.IDs)*wire.AnswersToAnID
 	case *wire.Lookup:
 		c.frames, c.records = c.frames+1, max(c.records, 0)+1
-	case *wire.FreshnessRequest:
+	case *wire.FreshnessRequest, *wire.ReadersRequest:
 		c.frames++
 	}
 	c.answers += answers

@@ -41,6 +41,8 @@ func (s *session) Enter(request wire.Frame) {
 		if f.From == name {
 			s.fanOut(roster.Home(f.To), f, true)
 		}
+	case *wire.ReadersRequest:
+		s.fanOut(roster.Home(f.Name), f, true)
 	case *wire.Dispute:
 		if f.From == name {
 			s.fanOut(roster.Home(f.To), f, true)
@@ -56,14 +58,15 @@ func (s *session) enterUpload(f *wire.Upload) {
 	if s.in.node.Overloaded() && s.showAnswers(&f.Letter.Route, letter.RefOf(&f.Letter)) {
 		return
 	}
-	if !f.All {
+	_, bundled := s.findBundled(f.Letter.ID)
+	if !f.All && !bundled {
 		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), new(gather))
 	}
 	f.Card = nil
 	if s.owesCard(cell) || f.All {
 		f.Card = s.card.Bytes()
 	}
-	s.fanOut(cell, f, f.All)
+	s.fanOut(cell, f, f.All || bundled)
 }
 
 func (s *session) enterOffer(f *wire.Offer) {
@@ -134,7 +137,7 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	pass := true
 	switch f := frame.(type) {
 	case *wire.Receipts:
-		pass = oneVouch(f.Vouches) && (all || in.pairUp(letterKey(s.ticket, f.Ref.ID), from, &f.Vouches))
+		pass = oneVouch(f.Vouches) && !s.foldReceipt(from, f) && (all || in.pairUp(letterKey(s.ticket, f.Ref.ID), from, &f.Vouches))
 	case *wire.FreshnessProofs:
 		pass = oneVouch(f.Vouches) && (all || in.pairUp(freshnessKey(s.ticket, f.Request), from, &f.Vouches)) && !s.holdForRoll(f)
 	case *wire.Unknown:
@@ -157,9 +160,12 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 			s.await(string(card.NameIn(f.Cards[0])))
 		}
 	case *wire.Want:
+		s.sendAnswers() // or it would overtake them
 		pass = len(f.Vouches) == 0 || oneVouch(f.Vouches)
 	case *wire.Delivered:
-		pass = s.isFirst(&f.Answer)
+		pass = s.isFirst(&f.Answer) && !s.foldAck(&f.Answer)
+	case *wire.Readers:
+		pass = oneVouch([]wire.Vouch{f.Vouch}) && len(f.Bits) <= wire.MostShared/8
 	case *wire.Reply:
 		pass = in.isPlain(f)
 	case *wire.Rejected, *wire.ClaimStatus:

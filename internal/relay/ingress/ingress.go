@@ -56,6 +56,7 @@ type Ingress struct {
 	surveys      []*survey
 	passed       *recent.Map[uint64, time.Duration] // when
 	gathering    *recent.Map[gatherKey, *gather]
+	bundled      *recent.Map[gatherKey, bundled]
 	shown        *recent.Map[showing, time.Duration] // when
 }
 
@@ -71,6 +72,7 @@ func New(c Config) *Ingress {
 		copied:    loadCopied(c.Node),
 		passed:    recent.New[uint64, time.Duration](rememberedAnswers),
 		gathering: recent.New[gatherKey, *gather](rememberedRequests),
+		bundled:   recent.New[gatherKey, bundled](rememberedLetters),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),
 	}
 	in.mail.Observe(lateAnswers{in: in})

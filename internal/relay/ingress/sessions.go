@@ -30,6 +30,7 @@ type session struct {
 	carried   bool // see carried.go
 	twinning       // see copies.go
 	rolling        // see roll.go
+	bundling  bundling
 	heardAt   time.Duration
 	heartbeat host.Alarm
 	beatAt    time.Duration                 // from which it counts
@@ -58,13 +59,21 @@ func (in *Ingress) Hello(c *mesh.Contact, f *wire.Hello) {
 		s.heardAt = in.node.Host.Now()
 		s.beat()
 		s.greet(f.Greeting)
+		s.noteReader(f)
 		in.welcome(c, wire.None)
 		return
 	}
 	if s := in.newSession(c, f); s != nil {
 		in.seat(s)
 		s.beat()
+		s.noteReader(f)
 		s.begin(f)
+	}
+}
+
+func (s *session) noteReader(f *wire.Hello) {
+	if f.Greeting != nil && !s.carried {
+		s.in.owner.NoteReader(s.key, f.ReadsShared)
 	}
 }
 
@@ -135,12 +144,19 @@ func (in *Ingress) welcome(c *mesh.Contact, refused wire.Reason) {
 	c.Send(&wire.Welcome{Ready: in.ready() && refused == wire.None, Refused: refused, Clock: in.node.Keeper.Time()})
 }
 
+// keysLikeAnID is how many keys of a ReadersRequest cost an owner as much as one id of an Ask.
+const keysLikeAnID = 32
+
 // Receive implements mesh.Session.
 func (s *session) Receive(frame wire.Frame) {
 	s.heardAt = s.in.node.Host.Now()
 	switch f := frame.(type) {
 	case *wire.Upload:
 		s.sender.Upload(f)
+	case *wire.Bundle:
+		s.takeBundle(f)
+	case *wire.ReadersRequest:
+		s.sender.Ask(f, f.Name, len(f.Keys)/keysLikeAnID)
 	case *wire.Acknowledge:
 		s.takeAnswer(f)
 	case *wire.Offer:
@@ -189,6 +205,7 @@ func (s *session) Tell(frame wire.Frame) {
 // End implements mesh.Session.
 func (s *session) End() {
 	s.heartbeat.Stop()
+	s.bundling.send.Stop()
 	s.sender.Leave()
 	s.stopAwaiting()
 	s.stopFeed()

@@ -53,7 +53,7 @@ func New(n *node.Node) *Mesh {
 		tickets:  make(map[uint64]*Contact),
 		// Owners remember tickets, so those of an earlier run must not name the links of this one.
 		lastTicket:  n.Chance.Uint64N(1 << 26),
-		incarnation: wire.Incarnation{Number: 1 + n.Chance.IntN(wire.MaxIncarnation)},
+		incarnation: wire.Incarnation{Number: 1 + n.Chance.IntN(wire.MaxIncarnation), Release: wire.NewestProtocol},
 	}
 	n.Host.Random(m.incarnation.Run[:])
 	m.postLookout()

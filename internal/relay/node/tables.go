@@ -45,6 +45,7 @@ const (
 	SenderTable    = 's' // mailbox: key and name
 	CopiedTable    = 'w' // ingress: name of a device that runs twice
 	SightingTable  = 'v' // ingress: Device
+	ReaderTable    = 'm' // owner: start of the id of a key that reads letters to many
 )
 
 // The tables of package mailbox, whose rows.go gives their keys. It also has AsideTable and SenderTable.

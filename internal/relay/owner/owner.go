@@ -5,7 +5,9 @@ package owner
 import (
 	"crypto/ed25519"
 
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -42,6 +44,7 @@ type Owner struct {
 	claimed    func(node.Origin, roster.Key, *wire.OfferClaim)
 	pairs      *proof.Pairs
 	signatures pace.Ration
+	shared     *recent.Map[sharedSigning, struct{}] // that have proved true
 	repairs    pace.Ration
 
 	awaitingDisk int // of the frames given to Reply
@@ -53,11 +56,19 @@ type Owner struct {
 // costs more than the rest of the request. Each takes about 110 bytes.
 const rememberedDevices = 1 << 18
 
+// A sharedSigning is one key's signature on the letters of a bundle, which come with no tags.
+type sharedSigning struct {
+	key roster.Key
+	letter.Signing
+}
+
+const rememberedSignings = 1 << 10
+
 // New returns an Owner.
 func New(c Config) *Owner {
 	return &Owner{
 		node: c.Node, mesh: c.Mesh, cards: c.Cards, mail: c.Mail, replicator: c.Replicator, local: c.Local, claimed: c.Claimed,
-		pairs: proof.NewPairs(c.Key, rememberedDevices),
+		pairs: proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
 	}
 }
 
@@ -70,6 +81,8 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 		o.serveOffer(from, device, f)
 	case *wire.Ask:
 		o.serveAsk(from, device, f)
+	case *wire.ReadersRequest:
+		o.serveReaders(from, device, f)
 	case *wire.Dispute:
 		o.Settle(f)
 	case *wire.OfferClaim:

@@ -22,6 +22,9 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 	if l.Form == wire.Converted {
 		return wire.BadProof
 	}
+	if l.Form == wire.Shared && !o.node.Roster().LettersToMany { // a cellmate might never take it over
+		return wire.CatchingUp
+	}
 	sender, reason := o.uploader(device, f)
 	if reason == wire.None {
 		reason = o.serves(from, &l.Route)
@@ -115,15 +118,32 @@ func (o *Owner) serves(from node.Origin, route *wire.Route) wire.Reason {
 	return wire.None
 }
 
-// checkLetter takes an upload on its tag. It needs the signature only if the sender's roster has other owners than this relay's.
+// checkLetter takes an upload on its tag. It needs the signature only if the sender's roster has other owners than this relay's,
+// or once for all the letters of a bundle.
 func (o *Owner) checkLetter(device roster.Key, f *wire.Upload, place mailbox.Place) wire.Reason {
 	pair := o.pairs.With(device)
 	switch {
 	case pair != nil && pair.CheckLetterTag(place.Ref, f.Tags[o.node.Seat()]), o.mail.Holds(place):
 		return wire.None
+	case f.Letter.Form != wire.Shared:
+		return o.checkSignature(device, &f.Letter)
+	}
+	signing := sharedSigning{device, letter.SigningOf(&f.Letter)}
+	if _, proved := o.shared.Get(signing); proved {
+		return wire.None
+	}
+	reason := o.checkSignature(device, &f.Letter)
+	if reason == wire.None {
+		o.shared.Put(signing, struct{}{})
+	}
+	return reason
+}
+
+func (o *Owner) checkSignature(device roster.Key, l *wire.Letter) wire.Reason {
+	switch {
 	case !o.maySpendOnSignature():
 		return wire.Busy
-	case !letter.Signed(device, &f.Letter):
+	case !letter.Signed(device, l):
 		return wire.BadProof
 	}
 	return wire.None

@@ -77,6 +77,20 @@ func frames() map[string]wire.Frame {
 		"LegacyAcks":     &wire.LegacyAcks{Edition: 5, Items: []wire.LegacyAck{{To: "bilal", Subject: ref.ID, ToKey: route.ToKey, From: "amina", Count: 3}}, Next: []byte{1}},
 		"WantLegacyAcks": &wire.WantLegacyAcks{Edition: 5, Next: []byte{1}},
 
+		"Bundle": &wire.Bundle{First: 300, Box: sealed.Box, Sig: sig, Depth: 2, Body: []byte("a body"), Nodes: []wire.Node{{1}, {2}}, Letters: []wire.Bundled{
+			{Leaf: 1, Again: true, To: "bilal", ToKey: route.ToKey, Date: sealed.Date, ID: sealed.ID, After: ref, Waited: 9, Tick: 7, Own: run(1, 16)},
+			{Leaf: 2, To: "bilqis.a-2", Date: sealed.Date, ID: ref.ID, Follows: wire.ShortID{5}, Waited: 9, Tick: 7, Own: run(2, 16)},
+		}},
+		"BundleAnswers": &wire.BundleAnswers{
+			Receipts: []wire.JointReceipt{{Numbers: []uint64{300, 302}, Vouch: proved[0]}},
+			Acks:     []wire.BundledAck{{Number: 301, RunSum: ref.ID, Serial: answer.Serial, Day: answer.Day, Sig: sig}},
+		},
+		"ReadersRequest":      &wire.ReadersRequest{Nonce: [8]byte{1}, Name: "bilal", Keys: []wire.KeyStart{{2}, {3}}},
+		"Readers":             &wire.Readers{Nonce: [8]byte{1}, Bits: []byte{2}, Vouch: proved[0]},
+		"Hello.shared":        &wire.Hello{Greeting: &wire.Greeting{Start: wire.StartID{1}, Serial: 3}, ReadsShared: true},
+		"Incarnation.release": &wire.Incarnation{Number: 200, Release: 5},
+		"Status.release":      &wire.Status{Spares: 3, Release: 5, OldSpares: 2},
+
 		"Hello.recall":       &wire.Hello{Greeting: &wire.Greeting{Start: wire.StartID{1}, Serial: 3, Recall: 2}},
 		"Reply.takeover":     &wire.Reply{Question: 5, Takeover: wire.Takeover{Incomplete: true}},
 		"OfferClaim.body":    &wire.OfferClaim{Claim: claim, Nonce: 5, Body: true},

@@ -43,7 +43,8 @@ type Device struct {
 	pending  []*Message                // handed over and not yet answered; they are handed over again after a crash
 	States   map[*Message]report.State // as shown since it was last restored
 	early    []report.Outgoing         // news of messages that the user has not yet seen accepted
-	doomed   bool                      // to be destroyed once all that it sent is saved
+	listing  listing
+	doomed   bool // to be destroyed once all that it sent is saved
 	Restored bool
 
 	toldOfRestore bool            // of its latest, by the command
@@ -132,13 +133,13 @@ func (d *Device) Start() {
 		d.watchLives(p)
 		d.beginUnmarkedLives()
 		d.noteSealed()
-		d.greetedBy, d.greeters = nil, nil
+		d.greetedBy, d.greeters, d.listing = nil, nil, listing{}
 		watch := &Meddler{Hear: d.noteArrival, Speak: host.Link.Send}
 		return adversary.Stack(d.Hold.Layer, d.Layer, watch.Layer)(p, func(h host.Host) host.Machine {
 			config := endpoint.Config{
 				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Brief: d.Brief, Notify: d.notify, Log: n.logger(d.Node),
 			}
-			config.Encapsulate = n.encapsulate
+			config.Encapsulate, config.LeastCrowd = n.encapsulate, n.Config.LeastCrowd
 			if n.Config.RollCalls {
 				d.RollCalls = new(rollcall.Set)
 				config.RollCalls = d.RollCalls
@@ -189,6 +190,12 @@ func (d *Device) NetworkChanged() { d.Do(func() { d.Endpoint.NetworkChanged() })
 func (d *Device) Send(to *Device, size int) *Message { return d.send(to, size, nil) }
 
 func (d *Device) send(to *Device, size int, files []*File) *Message {
+	m := d.newMessage(to, size, files)
+	d.handOver(m)
+	return m
+}
+
+func (d *Device) newMessage(to *Device, size int, files []*File) *Message {
 	n := d.Net
 	m := &Message{Number: len(n.Messages), From: d, To: to.Identity.Name, Size: size, Files: files, sentAt: n.Elapsed(), sentUnder: d.Version()}
 	if n.Life != nil {
@@ -196,35 +203,47 @@ func (d *Device) send(to *Device, size int, files []*File) *Message {
 	}
 	n.Logf("%s is sent, %d bytes and %d files", m, size, len(files))
 	n.Messages, d.pending = append(n.Messages, m), append(d.pending, m)
-	d.handOver(m)
 	return m
 }
 
-func (d *Device) handOver(m *Message) {
-	d.Do(func() {
-		late := !m.handed && d.pastExpiry()
-		d.countGreetings()
-		m.handed, m.writtenUngreeted = true, m.writtenUngreeted || len(d.greetedBy) < 2
+func (d *Device) handOver(m *Message) { d.Do(func() { d.handOverNow(m) }) }
+
+func (d *Device) handOverNow(m *Message) {
+	switch {
+	case d.listing.busy:
+		d.listing.behind = append(d.listing.behind, m)
+	case m.list != nil:
+		d.handOverList(m)
+	default:
+		answer := d.noteHanded(m)
 		files, drafts := d.storeFiles(m)
 		for _, draft := range drafts {
 			defer draft.Close()
 		}
-		d.Endpoint.SendWith(m.To, m.Body(), report.Terms{Key: fmt.Sprint(m.Number), Attachments: files, ExpiresIn: m.Life}, func(out report.Outgoing, err error) {
-			d.pending = slices.DeleteFunc(d.pending, func(other *Message) bool { return other == m })
-			m.Err = err
-			switch {
-			case err == nil && late:
-				d.Net.Failf("P4: %s took %s under an expired roster", d, m)
-			case err == nil:
-				d.accepted(m, out)
-			case errors.Is(err, report.ErrExpired), errors.Is(err, report.ErrRevoked) && d.Revoked,
-				errors.Is(err, world.ErrDisk), errors.Is(err, report.ErrNoRoom) && d.Disk.Capacity < world.NewDisk().Capacity:
-				d.Net.Logf("%s is refused: %v", m, err)
-			default:
-				d.Net.Failf("%s was refused: %v", m, err)
-			}
-		})
-	})
+		d.Endpoint.SendWith(m.To, m.Body(), report.Terms{Key: fmt.Sprint(m.Number), Attachments: files, ExpiresIn: m.Life}, answer)
+	}
+}
+
+// noteHanded returns what takes the device's answer to a send.
+func (d *Device) noteHanded(m *Message) func(report.Outgoing, error) {
+	late, version := !m.handed && d.pastExpiry(), d.Version()
+	d.countGreetings()
+	m.handed, m.writtenUngreeted = true, m.writtenUngreeted || len(d.greetedBy) < 2
+	return func(out report.Outgoing, err error) {
+		d.pending = slices.DeleteFunc(d.pending, func(other *Message) bool { return other == m })
+		m.Err = err
+		switch {
+		case err == nil && late && (m.list == nil || version == d.Version()): // a list is entered a moment after it is handed over
+			d.Net.Failf("P4: %s took %s under an expired roster", d, m)
+		case err == nil:
+			d.accepted(m, out)
+		case errors.Is(err, report.ErrExpired), errors.Is(err, report.ErrRevoked) && d.Revoked,
+			errors.Is(err, world.ErrDisk), errors.Is(err, report.ErrNoRoom) && d.Disk.Capacity < world.NewDisk().Capacity:
+			d.Net.Logf("%s is refused: %v", m, err)
+		default:
+			d.Net.Failf("%s was refused: %v", m, err)
+		}
+	}
 }
 
 // pastExpiry reports whether P4 forbids the device to send.

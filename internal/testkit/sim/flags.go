@@ -28,7 +28,7 @@ func (d *Device) checkAgain(l *Letter) {
 	if slices.ContainsFunc(l.Message.Letters, func(other *Letter) bool { return !other.Sent.Again }) {
 		d.Net.Failf("P2: %s is a second sealing, and does not say so", l)
 	}
-	stored := slices.ContainsFunc(d.sealedBefore, func(row []byte) bool { return bytes.Contains(row, l.Sent.Sig[:]) })
+	stored := slices.ContainsFunc(d.sealedBefore, func(row []byte) bool { return bytes.Contains(row, l.Sent.Sig[:]) && bytes.Contains(row, l.Sent.ID[:]) })
 	if run := l.Message.acceptedIn; run != nil && run != d.Endpoint && !stored {
 		d.Net.Failf("P2: %s was written before %s started, and does not say so", l, d)
 	}

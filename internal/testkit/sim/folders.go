@@ -25,7 +25,7 @@ func (d *Device) Empty() {
 		var row rows.Message
 		if key[0] == rows.InboxTable && record.Number([]byte(key)) > d.Endpoint.Status().InboxPos {
 			record.Read(value, &row)
-			d.emptiedOf[d.Net.Marked(row.Body)] = true
+			d.emptiedOf[d.Net.Marked(row.Body).forName(d.Identity.Name)] = true
 		}
 	}
 	d.restartWith(func(table byte) bool { return table >= rows.SeedTable && table <= rows.SecretsMarkTable })

@@ -51,6 +51,9 @@ func (d *Device) garbleLast() {
 	}
 	l.Seal = slices.Clone(l.Seal)
 	l.Seal[0]++
+	if l.Form == wire.Shared { // only its tree could sign that form again
+		l.Form = wire.Boxed
+	}
 	m.garbled, m.damaged = letter.Sign(d.Identity.Key, &l), true
 	m.garbledAt = make(map[*Device]time.Duration)
 	d.Net.Logf("%s is garbled", m)

@@ -46,7 +46,7 @@ func (d *Device) LoseTrees() {
 // noteKeyless allows a folder that has lost both copies of its seed to refuse a protected letter. Any other may refuse
 // only what it has received before, since it then erased the key.
 func (d *Device) noteKeyless(sent *wire.Letter) {
-	if sent.Form != wire.Ticked {
+	if !letter.IsTicked(sent) {
 		return
 	}
 	l := d.Net.Letters[letter.RefOf(sent)]
@@ -78,7 +78,7 @@ func (n *Network) enterKeyLetter(from *Device, l *wire.Letter) {
 func (n *Network) openWithAnyGrant(box *letter.Box, l *wire.Letter) (letter.Salt, []byte, error) {
 	tick := letter.TickIn(l)
 	for _, keys := range n.granted[l.Route] {
-		if l.Form != wire.Ticked || !keys.Has(tick.Leaf(l.ID)) {
+		if !letter.IsTicked(l) || !keys.Has(tick.Leaf(l.ID)) {
 			continue
 		}
 		_, leaf, _ := keys.Split(tick.Leaf(l.ID))
@@ -113,7 +113,7 @@ func (d *Device) Protects(to *Device) bool {
 
 // Protected reports whether the message has left, and only ever under a key of its own.
 func (m *Message) Protected() bool {
-	return len(m.Letters) > 0 && !slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.Sent.Form != wire.Ticked })
+	return len(m.Letters) > 0 && !slices.ContainsFunc(m.Letters, func(l *Letter) bool { return !letter.IsTicked(&l.Sent) })
 }
 
 // Acquaint has each of some devices write to each of some others until it has their grants.

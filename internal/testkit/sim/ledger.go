@@ -150,6 +150,10 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 		}
 	}
 	switch f := f.(type) {
+	case *wire.Bundle:
+		for _, upload := range d.unpack(f) {
+			n.watchDevice(d, to, upload)
+		}
 	case *wire.Upload:
 		if d.pastExpiry() || d.longPastExpiry() {
 			n.Failf("P4: %s uploaded under an expired roster", d)
@@ -238,7 +242,7 @@ func (n *Network) messageIn(from *Device, l *Letter) *Message {
 	if l.Label.Fields.Automatic() || (m == nil && from.Unwatched) {
 		return from.automatic(l.Sent.To)
 	}
-	return m
+	return m.forName(l.Sent.To)
 }
 
 // enterAnswer notes an answer as it leaves its signer.

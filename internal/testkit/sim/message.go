@@ -27,6 +27,7 @@ type Message struct {
 
 	Vouchers []string // as its sender's user was shown them
 
+	list    []*Message // all those of its send, if that was to a list
 	handed  bool
 	after   *Message // the one before it from the same device to the same name
 	Letters []*Letter
@@ -66,7 +67,11 @@ func (m *Message) String() string { return fmt.Sprintf("m%d(%s>%s)", m.Number, m
 const markStart = "\xd7\x1f"
 
 func (m *Message) Body() []byte {
-	mark := binary.BigEndian.AppendUint32([]byte(markStart), uint32(m.Number))
+	number := m.Number
+	if m.list != nil {
+		number = m.list[0].Number
+	}
+	mark := binary.BigEndian.AppendUint32([]byte(markStart), uint32(number))
 	return bytes.Repeat(mark, m.Size/len(mark)+1)[:m.Size]
 }
 
@@ -157,7 +162,7 @@ func (d *Device) reread() {
 
 // read checks P2 at the recipient: intact, once and in order.
 func (d *Device) read(in report.Incoming) {
-	n, m := d.Net, d.Net.Marked(in.Body)
+	n, m := d.Net, d.Net.Marked(in.Body).forName(d.Identity.Name)
 	last := uint64(0)
 	if len(d.Places) > 0 {
 		last = d.Places[len(d.Places)-1]

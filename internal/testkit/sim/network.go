@@ -39,6 +39,7 @@ type Config struct {
 	Life           time.Duration // of each roster; zero is a week
 	Limits         relay.Limits
 	RollCalls      bool      // devices take part in them, and are Unwatched
+	LeastCrowd     int       // if set, the roster allows letters to many, and a send to so many names is one
 	Trace          io.Writer // gets what happens, if set
 	Frames         bool      // and every frame
 }
@@ -55,6 +56,7 @@ type Network struct {
 	Relays           []*Relay // all that there have been
 	Devices          []*Device
 	Messages         []*Message
+	Bundled          int                          // letters that have gone up in bundles
 	Spares           bool                         // fresh relays start on the roster before the one that seats them
 	ByCommand        bool                         // a restored device is told that it was, as by the restore command
 	Garbling         bool                         // a script spoils frames on their way, so honest relays may be banned
@@ -90,7 +92,7 @@ func New(t *testing.T, config Config) *Network {
 	n.Mirror, n.Recovery = n.Add("mirror", roster.Key{}), n.Add("recovery", roster.Key{})
 	n.Operator = newOperator(n)
 
-	first := roster.Roster{Mirrors: []string{MirrorURL}, Enrollers: []roster.Key{roster.KeyOf(n.Enroller)}}
+	first := roster.Roster{Mirrors: []string{MirrorURL}, Enrollers: []roster.Key{roster.KeyOf(n.Enroller)}, LettersToMany: config.LeastCrowd > 0}
 	for range config.Cells {
 		first.Cells = append(first.Cells, n.NewCell(n.nextCellName()))
 	}

@@ -34,6 +34,9 @@ func newStorm(t *testing.T, config Config) *storm {
 	if dice.OneIn(4) {
 		config.Limits = relay.Limits{SenderBytes: 200 << dice.IntN(8), MailboxBytes: 200 << dice.IntN(8)}
 	}
+	if config.Seed%7 < 3 {
+		config.LeastCrowd = 2
+	}
 	s := &storm{Network: New(t, config), backups: make(map[*Device]Backup), disks: make(map[*Relay]*world.Disk)}
 	s.Life = everyThirdIsTimed
 	s.Spares, s.ByCommand = s.OneIn(2), config.Seed%2 == 0
@@ -188,6 +191,9 @@ func (s *storm) anyNode() *world.Node {
 func (s *storm) talk() { s.burst(pick(s, s.Devices), s.anyDevice()) }
 
 func (s *storm) burst(from, to *Device) {
+	if s.Config.LeastCrowd > 0 && s.OneIn(2) {
+		s.alert(from)
+	}
 	if s.mute || from.Destroyed || s.attach(from, to) {
 		return
 	}

@@ -191,7 +191,7 @@ func (n *Network) AwaitRest() {
 	n.Watch = func(from, to *world.Node, f wire.Frame) {
 		watch(from, to, f)
 		switch f.(type) {
-		case *wire.Lookup, *wire.Upload, *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone, *wire.Acknowledge, *wire.Senders, *wire.OfferClaim, *wire.Stage, *wire.Chunks:
+		case *wire.Lookup, *wire.Upload, *wire.Bundle, *wire.ReadersRequest, *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone, *wire.Acknowledge, *wire.Senders, *wire.OfferClaim, *wire.Stage, *wire.Chunks:
 			if d, ok := from.Role.(*Device); ok && !d.Revoked && d.Status().Undelivered == 0 && !n.asksForASecondCount(f) {
 				last, lastAt = fmt.Sprintf("%s sent a %T", d, f), n.Elapsed()
 			}

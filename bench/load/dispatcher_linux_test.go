@@ -1,0 +1,169 @@
+package load
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	library "tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/seam"
+	"tideline.example/driftwood/internal/lab/run/shape"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/trust"
+	"tideline.example/driftwood/internal/protocol/wire"
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+var (
+	kbit     = flag.Float64("kbit", 256, "the dispatcher's link, each way, with a round trip of 300 ms; 0 is loopback")
+	cardless = flag.Bool("cardless", false, "the dispatcher has yet to fetch its recipients' cards")
+	singly   = flag.Bool("singly", false, "the roster does not allow letters to many")
+)
+
+const (
+	dispatcherCells = 4
+	alertText       = "The river has broken its banks. Leave the valley by the north."
+)
+
+// BenchmarkDispatchersAlert sends a keyed line to -asked people who have connected once, and are now absent. It then sends another.
+func BenchmarkDispatchersAlert(b *testing.B) {
+	n := newNetwork(b, dispatcherCells, dispatcherCells)
+	identities, cards := make([]*card.Identity, *asked), make([]*card.Card, *asked)
+	inParallel(*asked, func(i int) { identities[i], cards[i] = n.enrol(personName(i)) })
+	n.publish(cards)
+	inParallel(*asked, func(i int) { n.greetOnce(identities[i], cards[i]) })
+	d := openDispatcher(n)
+	for _, round := range []string{"first", "second"} {
+		d.measure(round, func() {
+			dt.Check(d.QueueToList(d.names, []byte(alertText), library.Terms{Key: round}, func(_ string, _ library.Outgoing, err error) { dt.Check(err) }))
+			d.await(func() bool { return dt.Must(d.Status()).Unsaved == 0 })
+		})
+	}
+	for _, sent := range dt.Must(d.Outbox(0, 2**asked)) {
+		if sent.State != library.Saved {
+			b.Fatalf("the alert to %s is %v", sent.To, sent.State)
+		}
+	}
+}
+
+// BenchmarkDispatchersRollCall asks -asked real devices, which are all connected. Once all are reached, each answers within ten seconds.
+func BenchmarkDispatchersRollCall(b *testing.B) {
+	n := newNetwork(b, dispatcherCells, dispatcherCells)
+	packs := startPacks(n, *asked, false)
+	d := openDispatcher(n)
+	calls, id := d.RollCalls(), ""
+	count := func(states ...library.PersonState) (people int) {
+		for _, state := range states {
+			people += dt.Must(calls.Find(id)).Counts[state]
+		}
+		return people
+	}
+	began := time.Now()
+	d.measure("reached", func() {
+		id = dt.Must(calls.Start(b.Context(), library.Question{Text: alertText, To: d.names})).ID
+		d.await(func() bool {
+			status := dt.Must(d.Status())
+			return status.OutboxPos >= uint64(*asked) && status.Unsaved == 0
+		})
+		b.ReportMetric(time.Since(began).Seconds(), "asked-s")
+		d.await(func() bool { return count(library.Reached) == *asked })
+	})
+	d.measure("answered", func() {
+		for _, pack := range packs {
+			dt.Check(json.NewEncoder(pack).Encode(id))
+		}
+		d.await(func() bool { return count(library.Safe, library.Help) == *asked })
+	})
+	b.ReportMetric(time.Since(began).Seconds(), "exact-s")
+	checkTable(b, dt.Must(calls.People(id, library.Selection{})))
+}
+
+// personName has the length of a real one, and as little in common with the next.
+func personName(i int) string {
+	syllables := func(number int) (text []byte) {
+		const consonants, vowels = "bdfghjklmnprstvz", "aeiou"
+		for range 3 {
+			text, number = append(text, consonants[number%16], vowels[number/16%5]), number/80
+		}
+		return text
+	}
+	return fmt.Sprintf("%s.%s", syllables(int(crc32.ChecksumIEEE(fmt.Append(nil, i)))), syllables(i))
+}
+
+// greetOnce says to each home relay what a device says when it connects.
+func (n *network) greetOnce(identity *card.Identity, own *card.Card) {
+	r := n.bundle.Roster
+	for _, relay := range r.Cells[r.Home(own.Name)].Relays {
+		conn := n.connect(identity.Key, relay)
+		dt.Check(conn.Send(trust.VersionOf(n.bundle), &wire.Hello{Card: own.Bytes(), Greeting: &wire.Greeting{Start: wire.StartID{1}}, ReadsShared: true}))
+		next[*wire.Welcome](conn)
+		conn.Close()
+	}
+}
+
+// A dispatcher is a real device, with its store on the disk, behind a slow link.
+type dispatcher struct {
+	*library.Device
+	b     testing.TB
+	link  shape.Link
+	names []string
+}
+
+func openDispatcher(n *network) *dispatcher {
+	d := &dispatcher{b: n.b, names: make([]string, *asked)}
+	for i := range d.names {
+		d.names[i] = personName(i)
+	}
+	first := openReal(n, "desk", new(meter))
+	if !*cardless {
+		var lookups sync.WaitGroup
+		for some := range slices.Chunk(d.names, 100) {
+			lookups.Go(func() {
+				for _, name := range some {
+					dt.Check(first.Lookup(n.b.Context(), name))
+				}
+			})
+		}
+		lookups.Wait()
+	}
+	dt.Check(first.Close())
+	if d.link.Meter = new(shape.Meter); *kbit > 0 { // a full packet has 52 bytes of headers in 1,500
+		d.link.Set(shape.Conditions{RTT: 300 * time.Millisecond, Rate: *kbit * 1000 / 8 * (1500 - shape.HeaderBytes) / 1500})
+	}
+	d.Device = dt.Must(library.OpenWith(filepath.Join(n.dir, "desk"), library.Options{}, seam.Seams{Sockets: d.link.Dial}))
+	n.b.Cleanup(func() { d.Close() })
+	awaitConnections(n.b, d.Device)
+	time.Sleep(5 * time.Second) // it searches for a newer roster
+	return d
+}
+
+// measure reports a step's time, and its bytes above TCP for each person.
+func (d *dispatcher) measure(step string, do func()) {
+	b, m := d.b.(*testing.B), d.link.Meter
+	began, up, down := time.Now(), m.Up.Load(), m.Down.Load()
+	do()
+	b.ReportMetric(time.Since(began).Seconds(), step+"-s")
+	b.ReportMetric(float64(m.Up.Load()-up)/float64(*asked), step+"-B-up")
+	b.ReportMetric(float64(m.Down.Load()-down)/float64(*asked), step+"-B-down")
+	b.ReportMetric(0, "ns/op")
+}
+
+func (d *dispatcher) await(done func() bool) {
+	for began, looks := time.Now(), 1; !done(); looks++ {
+		if time.Since(began) > time.Hour {
+			d.b.Fatal("waited for an hour")
+		}
+		if status := dt.Must(d.Status()); testing.Verbose() && looks%50 == 0 {
+			fmt.Fprintf(os.Stderr, "%.0f s: %d unsaved and %d undelivered of %d, %d received; %d kB up and %d down\n", time.Since(began).Seconds(),
+				status.Unsaved, status.Undelivered, status.OutboxPos, status.InboxPos, d.link.Meter.Up.Load()/1000, d.link.Meter.Down.Load()/1000)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
