@@ -47,6 +47,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [upload-route](upload-route.md): A sender uploads once, through one relay, and not to all three owners.
 - [delivery](delivery.md): One owner pushes a letter, and the other two stand by.
 - [two-ways](two-ways.md): A copy through a second relay, 60 ms later, masks a silent one.
+- [stand-in-cell](stand-in-cell.md): While a cell is down, the next one joins senders to its devices, and mail goes as in a camp.
 - [three-ways](three-ways.md): A last copy through the third relay covers most of what packet loss still delayed.
 - [retry-rules](retry-rules.md): Retries, the choice of lead relay and backoff each have one rule.
 - [stalls](stalls.md): Long waits that rested on an assumption now check it again.

@@ -59,6 +59,7 @@ func (d *Device) SetNeighbours(addresses string) { d.device.SetNeighbours(string
 // once relays have vouched for the device's roster, its search for a newer one is complete, all the
 // mail that can be saved is, none has come for two seconds, and none is on its way. Otherwise it
 // returns false at the deadline. A message that has a reason to wait, such as an unknown name, does not hold it up.
+// While the device's own cell is down it stays until the deadline, since mail can reach it only while it is connected.
 func (d *Device) SyncUntil(deadline int64) (bool, error) {
 	const lull = 2 * time.Second
 	ctx, cancel := until(deadline)
@@ -90,7 +91,7 @@ func (d *Device) SyncUntil(deadline int64) (bool, error) {
 func (d *Device) caughtUp(s device.Status) bool {
 	searched, _ := d.device.Searched()
 	saving, err := d.device.Saving()
-	return err == nil && searched && len(s.Connected) > 0 && s.Checked && !s.Holding && !s.TellingCancels && !(saving && s.CanSend)
+	return err == nil && searched && len(s.Connected) > 0 && s.Checked && !s.Holding && !s.TellingCancels && !s.HomeDown && !(saving && s.CanSend)
 }
 
 // Send returns once a message is on this device's disk, or says why it is refused. A key that

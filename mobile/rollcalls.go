@@ -112,7 +112,7 @@ type Person struct {
 	State             string  // help, not_reached, reached, seen, safe or revoked
 	Answer            *Answer // that counts, or would but for a doubt or a revocation; or nil
 	Answers           *AnswerList
-	Doubt             string // mail_lost, mail_waiting, new_phone, order_unknown, not_receiving or empty
+	Doubt             string // mail_lost, mail_waiting, new_phone, order_unknown, not_receiving, cell_down or empty
 	Revoked, Unasked  bool
 	Reason            string // why she is not reached, if anything is known
 	Checked           int64  // when relays last confirmed that her phone has her name, or 0

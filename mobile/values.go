@@ -117,6 +117,7 @@ type Status struct {
 	Version, Expires         int64
 	CanSend, Expired, CutOff bool
 	Restored, Copied         bool   // its folder went back, or runs on another machine too
+	HomeDown                 bool   // its own cell is down, so mail reaches it only from senders who are connected
 	Connected                string // names of relays, separated by spaces
 	Way                      string // to them: direct, bridge or lender; empty while there is none
 	BridgesBlocked           bool   // it has tried all its bridges in vain
@@ -135,7 +136,7 @@ func status(s device.Status, err error) (*Status, error) {
 	}
 	return &Status{
 		Name: s.Name, Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
-		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, Connected: strings.Join(s.Connected, " "),
+		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, HomeDown: s.HomeDown, Connected: strings.Join(s.Connected, " "),
 		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked, BridgesCautious: s.Ways.Cautious,
 		Unsaved: int64(s.Unsaved), Undelivered: int64(s.Undelivered), InboxPos: int64(s.InboxPos), OutboxPos: int64(s.OutboxPos),
 		InCamp: s.Camp.Joined, CampMembers: int64(s.Camp.Members),

@@ -321,6 +321,7 @@ var doubtRemarks = map[string]string{
 	"mail_lost":     "an answer may have been lost in a restore, and their phone has yet to confirm the latest",
 	"new_phone":     "the answer is from a phone that has since been replaced",
 	"order_unknown": "their phone was restored or replaced, so nothing shows which answer is the latest",
+	"cell_down":     "this device's relays have been down, and may hold a newer answer: the phone is being asked again",
 	"mail_waiting":  "more mail from this person is on its way in, and may have a newer answer",
 	"not_receiving": "a newer answer could not reach this device now",
 }

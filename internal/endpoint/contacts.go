@@ -34,6 +34,7 @@ func (e *Endpoint) cardChanged(name string) {
 	e.rollCalls.CardChanged(name)
 	e.outbox.FollowCard(name)
 	e.members.FollowCard(name)
+	e.standIn.FollowCard(name)
 	if contact, _ := e.cards.Contact(name); contact.KeyChanged {
 		e.index.Changed(name)
 		if contact.Key != "" {

@@ -22,6 +22,7 @@
 //	members     keeps links to the other devices of its camp
 //	nearbymail  passes mail over those
 //	pouches     passes it to and from the relays by courier or stick
+//	standin     passes it through another cell while its recipient's is down
 //	versions    notes that the relays are too old or too new
 //
 // Each part owns its state. It may call the parts that it imports, and reaches the others only
@@ -52,6 +53,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/endpoint/standin"
 	"tideline.example/driftwood/internal/endpoint/teams"
 	"tideline.example/driftwood/internal/endpoint/versions"
 	"tideline.example/driftwood/internal/endpoint/ways"
@@ -109,6 +111,7 @@ type Endpoint struct {
 	members    *members.Set
 	pouches    *pouches.Service
 	nearby     *nearbymail.Exchange
+	standIn    *standin.Service
 	index      *index.Index
 	teams      *teams.Set
 	shelf      *shelf.Shelf
@@ -216,16 +219,17 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.outbox.Demoted(p)
 		},
 		Detoured: func(cell string) { e.outbox.Wake(cell) },
-		Tended:   func() { e.fresh.ConsiderSweep() },
+		Tended:   func() { e.fresh.ConsiderSweep(); e.standIn.Review() },
 		Changed: func() {
 			e.pouches.Review()
+			e.standIn.Review()
 			e.reportStatus()
 		},
 	})
 	e.fresh = fresh.New(e.env, e.links, fresh.Hooks{
 		KeepingAlive: func(*links.Path) { e.neighbours.Ping() },
 		Regained:     func() { e.outbox.CountReceipts() },
-		MayResume:    func() { e.outbox.Resume(); e.grants.Resume() },
+		MayResume:    func() { e.outbox.Resume(); e.grants.Resume(); e.standIn.Review() },
 		Changed:      e.reportStatus,
 	})
 	e.cards = directory.New(e.env, e.links, config.Card, directory.Hooks{
@@ -249,8 +253,9 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Ended:        e.rollCalls.Ended,
 		MakeWay:      e.rollCalls.MakeWay,
 		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },
-		GaveUp:       func(name string) { e.nearby.StartAfresh(name) },
-		Moved:        func(name string) { e.nearby.FollowMail(name) },
+		GaveUp:       func(name string) { e.nearby.StartAfresh(name); e.standIn.StartAfresh(name) },
+		Moved:        func(name string) { e.nearby.FollowMail(name); e.standIn.FollowMail(name) },
+		LacksHome:    func(name string) bool { return e.standIn.LacksHome(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
 		InCamp:       func() bool { return !e.Camp().IsZero() },
 		Breaks:       func() uint64 { return e.inbox.History().Breaks() },
@@ -272,16 +277,16 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
 		},
-		Changed:  e.reportStatus,
-		Report:   e.outbox.Report,
-		InCamp:   func() bool { return !e.Camp().IsZero() },
-		Reported: e.outbox.TakeReport,
-		Post:     e.teams.TakePost,
-		TeamNews: e.teams.TakeNews,
-		Deal:     e.ways.TakeMessage,
-		Annotate: e.teams.Annotate,
-		Timer:    e.heedTimer,
-		Taking:   e.rollCalls.Take,
+		Changed:      e.reportStatus,
+		Report:       e.outbox.Report,
+		MeetsSenders: e.meetsSenders,
+		Reported:     e.outbox.TakeReport,
+		Post:         e.teams.TakePost,
+		TeamNews:     e.teams.TakeNews,
+		Deal:         e.ways.TakeMessage,
+		Annotate:     e.teams.Annotate,
+		Timer:        e.heedTimer,
+		Taking:       e.rollCalls.Take,
 		Gap: func(from string) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {
@@ -294,6 +299,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	e.inbox.UseLegacy(e.legacy)
 	e.versions = versions.Load(e.env)
 	e.assembleCamp()
+	e.assembleStandIn()
 	e.assemblePouches()
 }
 
@@ -324,6 +330,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 	e.outbox.Resume()
 	e.grants.Resume()
 	e.members.FollowGate()
+	e.standIn.Review()
 	e.reportStatus()
 }
 
@@ -376,6 +383,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	e.links.Heard(p)
 	e.outbox.Received(p, frame)
 	e.inbox.Received(p, frame)
+	e.standIn.Received(p, frame)
 	switch f := frame.(type) {
 	case *wire.Chunks:
 		p.NoteChunks(f)

@@ -37,15 +37,16 @@ type Mail struct {
 	Hindrance    func() Hindrance
 	WatchWaits   func(func(from string, waits bool)) // tells whether the inbox knows of a name's mail that it has yet to take
 	InCamp       func() bool
-	BrokeOff     func() bool                        // the device has found that it does not continue the last store under its name
-	MembersClock func() (now wire.Date, heard bool) // the time by some other device of the camp
+	HomeDown     func() (earliest, latest time.Time, down bool) // when relays found the device's own cell down, if it is
+	BrokeOff     func() bool                                    // the device has found that it does not continue the last store under its name
+	MembersClock func() (now wire.Date, heard bool)             // the time by some other device of the camp
 }
 
 func (e *Endpoint) mail() Mail {
 	return Mail{
 		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Offline: e.offline,
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
-		InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock,
+		InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock, HomeDown: e.standIn.HomelessSince,
 	}
 }
 

@@ -86,6 +86,7 @@ func TestAnAnswerFromACellEndsEveryWaitForIt(t *testing.T) {
 		for _, r := range s.to.Home() {
 			r.Kill()
 		}
+		s.to.Kill() // or another cell would pass her mail on
 		old := s.from.Send(s.to, 100)
 		offers := count[*wire.Offer](s, s.from, nil)
 		s.Run(10 * minute)
@@ -104,6 +105,7 @@ func TestNewMailDoesNotInheritALongWait(t *testing.T) {
 		for _, r := range s.to.Home() {
 			r.Kill()
 		}
+		s.to.Kill() // or another cell would pass her mail on
 		s.from.Send(s.to, 100)
 		offers := count[*wire.Offer](s, s.from, nil)
 		s.Run(10 * minute)

@@ -32,10 +32,13 @@ type Status struct {
 	Holding    bool // a message waits, for up to a minute, for earlier ones from its sender
 	// TellingCancels says that the home relays are being told of cancelled messages, so that no backup sends them.
 	TellingCancels bool
-	Mismatch       bool   // its relays run an older or a newer release, which it cannot talk to
-	Cause          string // what is wrong and the way back; empty if all is well
+	// HomeDown says that its own cell is down, so that mail reaches it only from senders who are connected.
+	HomeDown bool
+	Mismatch bool   // its relays run an older or a newer release, which it cannot talk to
+	Cause    string // what is wrong and the way back; empty if all is well
 
 	Connected            []string    // relays, the preferred one first
+	CellsDown            []string    // by the word of those relays
 	Ways                 report.Ways // how it reaches them
 	Unsaved, Undelivered int
 	InboxPos, OutboxPos  uint64
@@ -82,6 +85,8 @@ func (e *Endpoint) Status() Status {
 		Checked:          !e.offline && e.fresh.Checked(),
 		Searching:        !e.offline && e.fresh.Searching(),
 		Mismatch:         e.versions.Advice() != "",
+		HomeDown:         e.standIn.Homeless(),
+		CellsDown:        e.standIn.Down(),
 		Holding:          e.inbox.Holding(),
 		TellingCancels:   e.inbox.TellingCancels(),
 		Ways:             e.ways.Status(e.links.LeadLink()),
@@ -114,6 +119,8 @@ func (e *Endpoint) Status() Status {
 		status.CanSend, status.Cause = false, "this device may be cut off, and its clock may have stood still while it was off: its messages wait until two relays confirm the roster"
 	case status.CutOff:
 		status.Cause = "this device may be cut off: no relays have lately vouched for its roster"
+	case status.HomeDown:
+		status.Cause = e.homeDownCause()
 	case status.RoomWanted > 0:
 		status.Cause = fmt.Sprintf("a message waits at the relays until this device's disk has %d MiB free: free some space, or delete some mail", status.RoomWanted>>20+1)
 	}
@@ -131,10 +138,11 @@ func (e *Endpoint) Status() Status {
 func (e *Endpoint) reportStatus() {
 	e.rollCalls.Review()
 	now, was := e.Status(), e.shown
-	flags := func(s Status) [12]bool {
-		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching, s.TellingCancels}
+	flags := func(s Status) [13]bool {
+		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching, s.TellingCancels, s.HomeDown}
 	}
-	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || now.Pouches != was.Pouches || !slices.Equal(now.Connected, was.Connected) {
+	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || now.Pouches != was.Pouches || !slices.Equal(now.Connected, was.Connected) ||
+		!slices.Equal(now.CellsDown, was.CellsDown) {
 		e.shown = now
 		e.env.Notify(report.Event{Kind: report.StatusChanged})
 	}

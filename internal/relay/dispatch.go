@@ -91,7 +91,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Forward:
 		if c.Role() == mesh.SeatedRelay {
-			r.owner.Serve(node.Origin{Entry: c.Link(), Ticket: f.Ticket}, f.Device, f.Frame)
+			r.serve(node.Origin{Entry: c.Link(), Ticket: f.Ticket}, f)
 		}
 	case *wire.Acknowledge:
 		if c.Role() == mesh.SeatedRelay {
@@ -139,6 +139,15 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.TakeSignedHandOvers(c, f)
 	case *wire.Finished:
 		r.replicator.TakeFinished(c, f)
+	}
+}
+
+// serve takes what a device has sent through another relay.
+func (r *Relay) serve(from node.Origin, f *wire.Forward) {
+	if passing, isPassing := f.Frame.(*wire.Passing); isPassing {
+		r.ingress.TakePassing(from, passing)
+	} else {
+		r.owner.Serve(from, f.Device, f.Frame)
 	}
 }
 

@@ -18,6 +18,7 @@ func (r *Relay) Status() wire.Status {
 		Removed:        !n.Seated() && (n.Removed(n.Key) != nil || !r.mail.Empty()),
 		Alarm:          n.Keeper.Alarm() != nil,
 		Devices:        int64(r.ingress.Devices()),
+		StandsInFor:    int64(r.ingress.Listeners()),
 		Queued:         letters,
 		QueuedBytes:    bytes,
 		CopiedDevices:  int64(r.ingress.Copies()),

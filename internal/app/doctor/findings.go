@@ -104,6 +104,8 @@ func (e Evidence) Findings() (findings []Finding) {
 	switch {
 	case len(findings) > 0:
 		return findings
+	case e.Status.HomeDown && e.Status.CanSend:
+		return []Finding{{"home_relays_down", e.Status.Warning, "Stay connected, and tell your operator."}}
 	case e.Status.Cause != "":
 		return []Finding{{"cannot_send", "Messages cannot leave this device.", e.Status.Warning}}
 	case len(e.Status.Connected) == 0:

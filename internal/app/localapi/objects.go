@@ -145,6 +145,8 @@ type Status struct {
 	Connected     []string  `json:"connected"`
 	Expired       bool      `json:"expired"`
 	CutOff        bool      `json:"cut_off"`
+	HomeDown      bool      `json:"home_down,omitempty"`
+	CellsDown     []string  `json:"cells_down,omitempty"`
 	ClockWrong    bool      `json:"clock_wrong"`
 	ClockOffsetMS int64     `json:"clock_offset_ms"`
 	Revoked       bool      `json:"revoked"`
@@ -197,6 +199,7 @@ func StatusOf(s device.Status) Status {
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp), Pouches: Pouches(s.Pouches),
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
+		HomeDown: s.HomeDown, CellsDown: s.CellsDown,
 		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Release: wire.Release, Protocol: wire.NewestProtocol, Format: rows.Format, Mismatch: s.Mismatch,
 	}
 }

@@ -110,7 +110,7 @@ func (s *Set) WentBack() {
 			continue
 		}
 		if c.restored, c.uncounted = c.mine, c.mine; c.mine {
-			c.era = s.newEra()
+			c.era, c.eraOfOutage = s.newEra(), false
 		}
 		c.counts, c.unplaced = [states]int{}, 0 // a repair may have cost rows
 		all := slices.Collect(s.peers(c, ""))

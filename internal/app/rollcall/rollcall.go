@@ -55,6 +55,8 @@ type Set struct {
 	outlook        outlook
 	reviewing      host.Alarm
 	pacing         pacing
+	outages        int  // of its own cell, in this run
+	hadHome        bool // in this run
 
 	changed      []*call // since the last events
 	announcement host.Alarm
@@ -80,9 +82,10 @@ func (s *Set) Open(mail endpoint.Mail) {
 func (s *Set) add(c *call) *call {
 	s.hold(idOf(c.caller, c.salt), c)
 	c.carried = s.carried
+	s.Review()
+	s.noteOutage(c)
 	s.awaitExpiry(c)
 	s.rest(c, s.pause(c))
-	s.Review()
 	return c
 }
 
@@ -135,6 +138,7 @@ func (s *Set) phase(c *call) Phase {
 type outlook struct {
 	hindrance     endpoint.Hindrance
 	linked        bool // to two relays, as a look-up needs
+	homeDown      bool
 	timed, inCamp bool // it has the relays' time, or a member's
 }
 
@@ -147,11 +151,16 @@ func (s *Set) Review() {
 	for _, p := range s.Links.Ranked() {
 		if p.Ready() {
 			ready++
+			s.hadHome = s.hadHome || p.AtHome()
 		}
 	}
 	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2}
 	_, now.timed = s.nowMs()
 	_, now.inCamp = s.MembersClock()
+	_, _, now.homeDown = s.HomeDown()
+	if now.homeDown && !s.outlook.homeDown {
+		s.outages++
+	}
 	if now != s.outlook {
 		s.outlook = now
 		s.reviewing.NoLater(s.Env.Host, s.Env.Now(), s.followOutlook)
@@ -161,6 +170,7 @@ func (s *Set) Review() {
 func (s *Set) followOutlook() {
 	for _, c := range s.calls {
 		s.date(c)
+		s.followOutage(c)
 		if s.outlook.linked {
 			s.lookUpAfter(c, s.restLeft(c)) // a sleep stops timers
 			s.repeatHelp(c)
@@ -170,6 +180,7 @@ func (s *Set) followOutlook() {
 			s.announce(c)
 		}
 	}
+	s.hadHome = s.hadHome && !s.outlook.homeDown
 }
 
 // announce reports a change once it is on disk. Thousands of answers a second share a few events.

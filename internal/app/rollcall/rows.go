@@ -45,6 +45,8 @@ type call struct {
 	erasedHelps []answerID // the calls for help that the user had seen when she deleted it
 	putAway     bool       // it has ended, and the user has dealt with its calls for help so far
 	alerts      int        // how often it has had something urgent for the user
+	outageMs    int64      // when relays found the last outage of its caller's cell that it has allowed for
+	eraOfOutage bool       // its era began with one
 
 	// These are not stored.
 	id        id
@@ -52,6 +54,7 @@ type call struct {
 	oldRules  bool               // release 3.0.0 gave its rows their states
 	listing   []listed           // in order of name; nil until it is needed
 	hindrance endpoint.Hindrance // as last announced
+	outage    int                // the last of this run that it has allowed for
 	expiring  host.Alarm
 }
 
@@ -102,6 +105,10 @@ func (c *call) Code(w *wire.Coder) {
 	}
 	if w.More() {
 		wire.Int(w, &c.alerts, math.MaxInt32)
+	}
+	if w.More() {
+		w.Count(&c.outageMs)
+		w.Flags(&c.eraOfOutage)
 	}
 }
 

@@ -58,11 +58,12 @@ const (
 	OrderUnknown       // she has said both "help" and "safe", and nothing shows that "safe" was later
 	NotReceiving       // the caller's device has a Hindrance
 	MailWaiting        // it knows of later mail from her, which it cannot take yet
+	CellDown           // its own cell is down, or has been, and her device has yet to confirm her latest answer
 )
 
 // String is empty for NoDoubt.
 func (d Doubt) String() string {
-	return [...]string{"", "mail_lost", "new_phone", "order_unknown", "not_receiving", "mail_waiting"}[d]
+	return [...]string{"", "mail_lost", "new_phone", "order_unknown", "not_receiving", "mail_waiting", "cell_down"}[d]
 }
 
 // A Clock says where a time comes from.
@@ -268,7 +269,7 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 	hindrance := s.hindranceOf(c)
 	for _, name := range names {
 		p := s.peer(c, name)
-		row := Person{Name: name, State: p.judge(), Answers: p.answers.describe(c), Doubt: p.doubt(), Revoked: p.revoked, Unasked: p.unasked}
+		row := Person{Name: name, State: p.judge(), Answers: p.answers.describe(c), Doubt: c.doubtOf(p), Revoked: p.revoked, Unasked: p.unasked}
 		if shown := row.State.despite(hindrance); shown != row.State {
 			row.State, row.Doubt = shown, NotReceiving
 		}

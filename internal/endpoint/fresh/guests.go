@@ -49,7 +49,7 @@ func (g *guests) review() {
 		t := g.sweep.byKey[p.Relay().Key]
 		visiting := t != nil && t.guest == p && t.state != unvisited
 		switch {
-		case p == keep:
+		case p == keep, p.Pinned():
 		case g.env.Now() >= g.chanceEnds(p, chance) || (!wanted && !visiting):
 			done = append(done, p)
 			if p.Opened() {

@@ -20,6 +20,8 @@ type Carrier struct {
 	Reply func(wire.Frame)   // takes what the inbox says; it must not call the inbox
 	Lacks []wire.Blob        // the texts that the owner was asked for, and does not have
 	Holds map[wire.Blob]bool // the blobs that the owner has whole, though its reply may not have brought them
+	// Relayed says that relays have passed on what it brings, and so have checked its sender's key.
+	Relayed bool
 
 	closed bool
 }
@@ -64,9 +66,14 @@ func (h *held) cameOnlyNearby() bool {
 	})
 }
 
+// wasPassed reports whether a stand-in has brought a letter.
+func (h *held) wasPassed() bool {
+	return slices.ContainsFunc(h.ways, func(c carrier) bool { return !isLink(c.Way) && c.Way.(*Carrier).Relayed })
+}
+
 // noteWay marks nearby mail with the last time that two relays confirmed its sender's card.
 func (in *Inbox) noteWay(h *held) {
-	if h.cameOnlyNearby() {
+	if h.cameOnlyNearby() && !h.wasPassed() {
 		h.message.Nearby, h.message.ConfirmedMs = true, in.cards.Confirmed(h.from).UnixMilli()
 	}
 }
@@ -82,9 +89,10 @@ func (in *Inbox) needsOwners(h *held) bool {
 // canTellIsNew spares a wary device a month without nearby mail, for in a camp every sender that has rebooted marks its letters
 // again. A sender asks the owners itself before it seals old mail for a new phone. And no other store has had a message that
 // was written after the owners greeted this one. Only the second holds after a sender's break. Such a sender may have
-// lost the time of writing, so the time in the label, which no sealing can change, must agree.
+// lost the time of writing, so the time in the label, which no sealing can change, must agree. Nor does the first hold for a letter
+// that a stand-in brings, since a sender outside a camp asks about only the start of its backlog.
 func (h *History) canTellIsNew(one *held) bool {
-	return h.wariness == dated && !h.Copied() && ((h.rollbacks == 0 && !one.letter.Break) || h.wasWrittenSince(one))
+	return h.wariness == dated && !h.Copied() && ((h.rollbacks == 0 && !one.letter.Break && !one.wasPassed()) || h.wasWrittenSince(one))
 }
 
 func (h *History) wasWrittenSince(one *held) bool {

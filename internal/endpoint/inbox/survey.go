@@ -207,7 +207,7 @@ func (s *survey) endRound() {
 	s.repeatAfter(pace.Backoff(timers.FirstResurvey, s.repeats, timers.Resurvey))
 }
 
-// repeatAfter has a camp's member that went back ask again. The lost store's acks of nearby mail reach the owners only
+// repeatAfter has a device that went back ask again, if it takes mail straight from senders. The lost store's acks of nearby mail reach the owners only
 // when their senders next do.
 func (s *survey) repeatAfter(wait time.Duration) {
 	in := s.in
@@ -215,7 +215,7 @@ func (s *survey) repeatAfter(wait time.Duration) {
 		return
 	}
 	in.env.After(&s.nextRepeat, wait, func() {
-		if !s.needed() && in.hooks.InCamp() {
+		if !s.needed() && in.hooks.MeetsSenders() {
 			s.lost, s.descent, s.repeats = wire.Leap{First: 1, Last: in.serials.noted}, s.descent+1, s.repeats+1
 			s.resume()
 		}

@@ -142,7 +142,7 @@ func (l *Set) Tend() {
 			l.Close(p) // its carrier is out of reach, and the dial would take a minute to fail
 		}
 		// With two home relays a device loses nothing, so a dead third is not chased.
-		if l.short && len(carriers) > 0 && !l.Queued() && s.direct.isStuck() && due(way, &s.tunnel, max(carriers[0].since+l.DialGrace(), l.banEnd(s), turn)) {
+		if l.short && len(carriers) > 0 && !l.Queued() && s.direct.isStuck() && due(way, &s.tunnel, max(carriers[0].since+l.DialGrace(), l.banEnd(s), turn, s.tunnelPause(carriers))) {
 			s.tunnel.path = l.dial(s.relay, s, carriers[s.tunnel.failures%len(carriers)], host.Route{})
 		}
 	}
@@ -154,6 +154,14 @@ func (l *Set) Tend() {
 	}
 	l.turns.give()
 	l.hooks.Tended()
+}
+
+// tunnelPause is when a tunnel may next be tried, if all its carriers say that the cell is down. One relay of it may still run.
+func (s *seat) tunnelPause(carriers []*Path) time.Duration {
+	if s.tunnel.failures == 0 || slices.ContainsFunc(carriers, func(p *Path) bool { return !p.saysHomeDown }) {
+		return 0
+	}
+	return s.tunnel.retryAt + timers.TunnelToDownCell
 }
 
 // connectingUntil holds back a thin link's next dial while another to a home relay is about to connect.

@@ -18,15 +18,17 @@ type Path struct {
 	seat   *seat      // if the relay is in the home cell
 	detour *detour    // if it is one
 
-	state    state
-	refused  bool          // the relay turned down the device's card
-	patient  bool          // the relay may put its dial off
-	queued   time.Duration // how long the relay says that its handshake stood in line
-	openedIn time.Duration // the time of its handshake's first round trip
-	brief    bool          // see dialLimit
-	closed   bool          // its state then stays as it was
-	since    time.Duration // when it was dialled, then when its handshake began, then when it opened
-	proceed  func()        // begins the handshake
+	state        state
+	refused      bool          // the relay turned down the device's card
+	patient      bool          // the relay may put its dial off
+	queued       time.Duration // how long the relay says that its handshake stood in line
+	openedIn     time.Duration // the time of its handshake's first round trip
+	brief        bool          // see dialLimit
+	saysHomeDown bool
+	pinned       bool
+	closed       bool          // its state then stays as it was
+	since        time.Duration // when it was dialled, then when its handshake began, then when it opened
+	proceed      func()        // begins the handshake
 
 	trip      time.Duration // of the relay's last answer of its own
 	timedAt   time.Duration // when that came
@@ -70,6 +72,15 @@ func (p *Path) Send(frame wire.Frame) {
 	}
 	p.link.Send(frame)
 }
+
+// Pin keeps a guest open, though the search for a roster has no more use for it.
+func (p *Path) Pin() { p.pinned = true }
+
+// Pinned reports whether it is kept so.
+func (p *Path) Pinned() bool { return p.pinned }
+
+// NoteHomeDown takes the relay's word on whether the device's cell is down. Tunnels through it are then seldom tried, since each costs a handshake.
+func (p *Path) NoteHomeDown(down bool) { p.saysHomeDown = down }
 
 // Relay is the relay at the other end.
 func (p *Path) Relay() roster.Relay { return p.relay }

@@ -81,8 +81,8 @@ func (s *session) fetch() {
 	if s.flying == 0 {
 		s.blob, s.asked = next, have
 	}
-	for next == s.blob && s.flying < runsAtOnce && s.asked < next.Chunks() {
-		until := min((s.asked/runChunks+1)*runChunks, next.Chunks())
+	for run, atOnce := s.member.Runs(); next == s.blob && s.flying < atOnce && s.asked < next.Chunks(); {
+		until := min((s.asked/run+1)*run, next.Chunks())
 		s.member.Send(&wire.Fetch{Blob: &next, From: s.asked, Until: until})
 		s.asked, s.flying = until, s.flying+1
 	}

@@ -1,4 +1,5 @@
-// Package nearbymail passes mail straight between the members of a camp.
+// Package nearbymail passes mail straight between two devices: the members of a camp, or the ends of a passage through a
+// cell that stands in (package standin).
 //
 // A sender gives a member its undelivered letters for that name, and takes the answers (send.go). The recipient puts them
 // through its inbox like any others (receive.go), and fetches their files from the sender (files.go). Nobody passes on
@@ -37,7 +38,7 @@ type Exchange struct {
 	env *env.Env
 	Parts
 
-	sessions map[*members.Member]*session
+	sessions map[Peer]*session
 	// rations are by name, so that a new link does not renew one.
 	rations *recent.Map[string, *rations]
 }
@@ -48,7 +49,7 @@ type rations struct{ frames, pages pace.Ration }
 // A session is the mail on one link, in both directions.
 type session struct {
 	*Exchange
-	member *members.Member
+	member Peer
 	name   string
 	ration *rations
 	sending
@@ -58,7 +59,7 @@ type session struct {
 
 // New returns an Exchange that the Set uses.
 func New(env *env.Env, parts Parts) *Exchange {
-	x := &Exchange{env: env, Parts: parts, sessions: make(map[*members.Member]*session), rations: recent.New[string, *rations](1024)}
+	x := &Exchange{env: env, Parts: parts, sessions: make(map[Peer]*session), rations: recent.New[string, *rations](1024)}
 	parts.Members.Use(x)
 	return x
 }
@@ -76,7 +77,7 @@ func (x *Exchange) FollowMail(name string) {
 		return
 	}
 	x.Members.Seek(members.Target{Name: name}, x.Outbox.HasMailFor(name))
-	if s := x.sessions[x.Members.Find(name)]; s != nil {
+	if s := x.sessions[neighbour{x.Members.Find(name), x.Members}]; s != nil {
 		s.sendSoon()
 	}
 }
@@ -88,25 +89,30 @@ func (x *Exchange) StartAfresh(name string) {
 	}
 }
 
-// Ready implements members.Part.
-func (x *Exchange) Ready(m *members.Member) {
+func (x *Exchange) sessionWith(m Peer) *session {
 	s := x.sessions[m]
 	if s == nil {
-		s = &session{Exchange: x, member: m, name: m.Card.Name}
-		s.way = &inbox.Carrier{Reply: s.reply}
+		s = &session{Exchange: x, member: m, name: m.Holder().Name}
+		s.way = &inbox.Carrier{Reply: s.reply, Relayed: m.Relayed()}
 		known, _ := x.rations.Get(s.name)
 		s.ration = cmp.Or(known, new(rations))
 		x.rations.Put(s.name, s.ration)
 		x.sessions[m] = s
 	}
+	return s
+}
+
+// Serve follows a new link, or any change that may let its mail move.
+func (x *Exchange) Serve(m Peer) {
+	s := x.sessionWith(m)
 	if len(s.line) > 0 {
 		s.take()
 	}
 	s.sendSoon()
 }
 
-// Left implements members.Part.
-func (x *Exchange) Left(m *members.Member) {
+// Drop follows the end of a link.
+func (x *Exchange) Drop(m Peer) {
 	s := x.sessions[m]
 	if s == nil {
 		return
@@ -117,9 +123,9 @@ func (x *Exchange) Left(m *members.Member) {
 	x.FollowMail(s.name)
 }
 
-// Received implements members.Part.
-func (x *Exchange) Received(m *members.Member, frame wire.Frame) {
-	s := x.sessions[m]
+// Take takes a link's frame if it is of mail, and ignores it otherwise.
+func (x *Exchange) Take(m Peer, frame wire.Frame) {
+	s := x.sessionWith(m)
 	switch f := frame.(type) {
 	case *wire.Deliver, *wire.ClaimNotice, *wire.Shown:
 		s.receive(frame)

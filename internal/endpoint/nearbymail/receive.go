@@ -31,7 +31,7 @@ type receiving struct {
 
 // receive takes only what the member says of its own mail.
 func (s *session) receive(frame wire.Frame) {
-	c, own := s.member.Card, true
+	c, own := s.member.Holder(), true
 	switch f := frame.(type) {
 	case *wire.Deliver:
 		own = f.Letter.From == c.Name && f.Letter.FromKey == c.KeyID() && f.Letter.Form != wire.Converted
@@ -54,7 +54,7 @@ func (s *session) receive(frame wire.Frame) {
 func (s *session) take() {
 	if !s.checked {
 		s.checked = true
-		s.Cards.Check(s.member.Card)
+		s.Cards.Check(s.member.Holder())
 	}
 	if holder := s.Cards.Usable(s.name); holder == nil || holder.Standing(s.env.Roster()) != card.Active {
 		s.member.Close() // relays would refuse its mail too

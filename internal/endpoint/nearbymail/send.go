@@ -33,10 +33,10 @@ func (s *session) maySend() bool {
 
 // send is the only place from which letters go to a member.
 func (s *session) send() {
-	if s.Members.Find(s.name) != s.member || !s.Outbox.HasMailFor(s.name) {
+	if !s.member.TakesMail() || !s.Outbox.HasMailFor(s.name) {
 		return
 	}
-	s.Cards.Check(s.member.Card)
+	s.Cards.Check(s.member.Holder())
 	if !s.maySend() {
 		s.Changed()
 		return

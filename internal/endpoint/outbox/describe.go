@@ -35,6 +35,7 @@ func (o *Outbox) describe(m *message) report.Outgoing {
 	} else if !m.row.Erased && len(m.claims) > 0 {
 		o.describeClaims(m, &sent)
 	}
+	o.describeOutage(m, &sent)
 	return o.withFate(sent, &m.row)
 }
 

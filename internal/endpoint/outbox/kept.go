@@ -48,7 +48,7 @@ func (o *Outbox) watchKept(s *stream, key wire.KeyID) {
 	k := s.keeping
 	k.key, k.rounds, k.since = key, 0, o.env.Now()
 	if k.inquiry == nil {
-		k.alarm.NoLater(o.env.Host, o.env.Now()+timers.FirstPoll, func() { o.askAboutKept(s, idsInAQuestion) })
+		o.askAboutKeptIn(s, timers.FirstPoll)
 	}
 }
 
@@ -165,7 +165,8 @@ func (o *Outbox) release(s *stream, ask *wire.Ask, counted []wire.Answer) {
 		k.after, k.rounds = 0, k.rounds+1
 	}
 	k.inquiry = nil
-	o.env.After(&k.alarm, wait, func() { o.askAboutKept(s, idsInAQuestion) })
+	k.alarm.Stop()
+	o.askAboutKeptIn(s, wait)
 }
 
 func (o *Outbox) dropKept(s *stream, positions []uint64) {

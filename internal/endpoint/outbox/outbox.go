@@ -69,6 +69,8 @@ type Parts struct {
 	// Moved follows any change to what waits for a name. It must not change the outbox.
 	Moved  func(name string)
 	InCamp func() bool
+	// LacksHome reports whether a name's cell is down.
+	LacksHome func(name string) bool
 	// MembersClock is the time by some other device of the camp.
 	MembersClock func() (now wire.Date, heard bool)
 	// Breaks counts the times that the device has found that it went back, or replaces another.

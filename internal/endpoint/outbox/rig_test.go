@@ -86,6 +86,7 @@ func connect(t *testing.T) *rig {
 		LeaveMark:    func(wire.ID) {},
 		GaveUp:       func(string) {},
 		Moved:        func(string) {},
+		LacksHome:    func(string) bool { return false },
 		InCamp:       func() bool { return false },
 		MembersClock: func() (wire.Date, bool) { return 0, false },
 		BreakUndated: func() bool { return r.undated },

@@ -93,7 +93,7 @@ func TestRelaysThatHangHoldUpNoNewsOfAnotherCell(t *testing.T) {
 	r.open(r.Bundle)
 	r.shows("#safe", "2 of 2")
 	r.stop("c01-a", "c01-b")
-	r.shows("#alarms", "do not answer in c01")
+	r.shows("#alarms", "do not answer in c01.* Other cells pass it on")
 	r.shows("#devices", "Unknown: the devices of c01")
 	r.hung.Store(r.Relays["c01-a"].Addresses[0], true)
 	r.hung.Store(r.Relays["c01-b"].Addresses[0], true)

@@ -56,6 +56,8 @@ var frameTypes = [...]func() Frame{
 	44: blank[Records],
 	45: blank[PastRoster],
 	46: blank[RecordsOffered],
+	47: blank[Outages],
+	48: blank[Passing],
 	49: blank[RollRequest],
 	50: blank[Roll],
 	51: blank[RollQuery],

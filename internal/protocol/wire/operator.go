@@ -48,6 +48,8 @@ type Status struct {
 	// Release is as in Incarnation, and OldSpares counts the Spares that run an earlier one.
 	Release   int
 	OldSpares int64
+	// StandsInFor counts the devices of other cells that listen here, because their own are down.
+	StandsInFor int64
 }
 
 func (f *Status) Code(c *Coder) {
@@ -68,9 +70,12 @@ func (f *Status) Code(c *Coder) {
 	List(c, &f.Unreachable, 4096, func(name *string, c *Coder) { c.Name(name) })
 	c.Flags(&f.OnLostStores, &f.LacksRecords, &f.LacksCards)
 	codeHandOvers(c, &f.HandOvers)
-	if c.More() && (c.reading || f.Release != 0) {
+	if c.More() && (c.reading || f.Release != 0 || f.StandsInFor > 0) {
 		Int(c, &f.Release, math.MaxInt32)
 		c.Count(&f.OldSpares)
+	}
+	if c.More() && (c.reading || f.StandsInFor > 0) {
+		c.Count(&f.StandsInFor)
 	}
 }
 

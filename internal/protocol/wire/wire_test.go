@@ -95,6 +95,8 @@ func sample(number byte, random *rand.Rand) Frame {
 		f.From, f.Until = f.From[:1], f.Until[:1]
 	case *AnswersPage:
 		f.Until = f.Until[:1]
+	case *Passing: // each kind has its own fields
+		f.Kind, f.Reply, f.Patience, f.Card = Data, PassageNonce{}, 0, nil
 	case *Adoptions:
 		f.Items, f.Keys = f.Items[:1], f.Keys[:1]
 	}

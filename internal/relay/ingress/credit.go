@@ -17,6 +17,7 @@ type credit struct {
 	frames  int // other than those below
 	answers int // a recipient's, alone or in a Reply
 	refs    int // in a Want
+	passing int // bytes of passages
 	records int // may fall below zero, since a name's records come together
 
 	spareAnswersAt time.Duration // when answers may next be topped up
@@ -62,12 +63,14 @@ func (s *session) expected(p *mesh.Peer, answer wire.Frame) bool {
 		c.answers--
 	case *wire.Reply:
 		c.frames, c.answers = c.frames-1, c.answers-len(f.Answers)
+	case *wire.Passing:
+		c.passing -= f.Size()
 	case *wire.Want:
 		c.frames, c.refs = c.frames-1, c.refs-len(f.Refs)
 	default:
 		c.frames--
 	}
-	if min(c.frames, c.answers, c.refs) < 0 {
+	if min(c.frames, c.answers, c.refs, c.passing) < 0 {
 		return false
 	}
 	// In time a device asks every cell for freshness proofs, so spent credits must not pile up.

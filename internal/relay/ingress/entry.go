@@ -168,6 +168,8 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		pass = oneVouch([]wire.Vouch{f.Vouch}) && len(f.Bits) <= wire.MostShared/8
 	case *wire.Reply:
 		pass = in.isPlain(f)
+	case *wire.Passing:
+		pass = s.returnPassing(from, f)
 	case *wire.Rejected, *wire.ClaimStatus:
 	default:
 		pass = false

@@ -1,12 +1,15 @@
 // Package ingress is a relay's side of its devices' links. It admits a device by its card
 // (sessions.go), passes the device's requests to a cell and the answers back (entry.go), and
-// serves the device's own mailbox if that is here (greeting.go, recipient.go).
+// serves the device's own mailbox if that is here (greeting.go, recipient.go). While a cell is down it says so
+// (outages.go), and joins senders to that cell's devices (passing.go, standin.go).
 package ingress
 
 import (
 	"time"
 
 	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/admit"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/deliver"
@@ -51,8 +54,11 @@ type Ingress struct {
 	devices      int                   // counts them all
 	crowded      map[string]bool       // the names that have several; see copies.go
 	copied       map[string]copied
-	awaiting     []*session // that have looked up a name with no device
-	awaitedNames int        // in all their lists
+	awaiting     []*session    // that have looked up a name with no device
+	awaitedNames int           // in all their lists
+	outages      []wire.Outage // see outages.go
+	nextReview   host.Alarm    // of those
+	standIn      *standIn
 	surveys      []*survey
 	passed       *recent.Map[uint64, time.Duration] // when
 	gathering    *recent.Map[gatherKey, *gather]
@@ -75,6 +81,7 @@ func New(c Config) *Ingress {
 		bundled:   recent.New[gatherKey, bundled](rememberedLetters),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),
 	}
+	in.standIn = newStandIn(in)
 	in.mail.Observe(lateAnswers{in: in})
 	return in
 }

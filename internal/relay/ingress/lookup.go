@@ -27,7 +27,7 @@ func (s *session) enterLookup(f *wire.Lookup) {
 	// Most names that other cells keep do have a device, so those are awaited only once their owners have
 	// answered, or have left the device to ask again. The name's other keepers are then asked too.
 	_, repeated := in.gathering.Get(lookupKey(s.ticket, f.Name))
-	if !asks || repeated || in.cards.Keeps(f.Name) {
+	if !asks || repeated || in.cards.Keeps(f.Name) || in.lacksHome(f.Name) {
 		s.await(f.Name)
 	}
 	if asks && in.cards.CanAnswer(f.Name, in.ready()) {

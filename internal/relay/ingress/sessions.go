@@ -97,6 +97,7 @@ func (s *session) begin(f *wire.Hello) {
 	s.giveNameplate()
 	s.greet(f.Greeting)
 	s.in.welcome(s.contact, wire.None)
+	s.tellOfOutages()
 }
 
 // admit checks the card that a link shows, and returns the one by which its key holds the name.
@@ -167,6 +168,8 @@ func (s *session) Receive(frame wire.Frame) {
 		s.askOrPassOn(f, f.To, f.To == s.card.Name, len(f.IDs))
 	case *wire.Dispute:
 		s.askOrPassOn(f, f.To, !f.OfAnswer, 1)
+	case *wire.Passing:
+		s.takePassing(f)
 	case *wire.Knock:
 		s.takeKnock(f)
 	case *wire.FreshnessRequest:

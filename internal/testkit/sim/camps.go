@@ -99,10 +99,14 @@ func (n *Network) watchMembers(from, to *Device, f wire.Frame) {
 	case *wire.PouchPiece:
 		n.watchPouches(from, to, f)
 	case *wire.Delivered:
-		n.enterAnswer(from, f.Answer)
-		if ack := n.ackOf(f.Answer.Ref.ID, f.Answer.ToKey); ack != nil {
-			ack.nearby = true
-		}
+		n.enterNearbyAnswer(from, f.Answer)
+	}
+}
+
+func (n *Network) enterNearbyAnswer(from *Device, a wire.Answer) {
+	n.enterAnswer(from, a)
+	if ack := n.ackOf(a.Ref.ID, a.ToKey); ack != nil {
+		ack.nearby = true
 	}
 }
 

@@ -26,6 +26,7 @@ type ledger struct {
 	audits  int
 
 	thievesRoutes []wire.Route // of the letters that they have signed
+	acceptedCalls []wire.PassageNonce
 
 	slowRelays bool // one has spoken while its clock was behind
 
@@ -160,6 +161,8 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 		}
 		d.noteRoute(f.Letter.Route)
 		n.enter(d, &f.Letter)
+	case *wire.Passing:
+		n.watchPassing(d, f)
 	case *wire.Offer:
 		d.noteRoute(f.Route)
 	case *wire.Chunks, *wire.OfferClaim:

@@ -27,6 +27,8 @@ func TestFickle(t *testing.T) { runSeeds(t, Fickle) }
 
 func TestMoving(t *testing.T) { runSeeds(t, Moving) }
 
+func TestOutages(t *testing.T) { runSeeds(t, Outages) }
+
 func TestJourneys(t *testing.T) { runSeeds(t, Journeys) }
 
 func runSeeds(t *testing.T, scenario func(*testing.T, Config) *Network) {

@@ -43,7 +43,7 @@ import { host } from "./host.js";
  * @typedef {"phone" | "arrival"} Clock
  * @typedef {{state: "safe" | "help", time?: string, time_by?: Clock, text?: string, location?: Place}} Answer
  * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
- *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting", revoked?: boolean, unasked?: boolean, reason?: string, checked?: string}} Person
+ *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting" | "cell_down", revoked?: boolean, unasked?: boolean, reason?: string, checked?: string}} Person
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number, alerts: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
  *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean, put_away?: boolean, not_asked?: string[],

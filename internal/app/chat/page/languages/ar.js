@@ -60,6 +60,7 @@ export default {
     mail_lost: "ربما فُقدت إجابة لاحقة. يجري سؤال هاتفه من جديد.",
     new_phone: "جاءت هذه الإجابة من هاتفه السابق. يجري سؤال الهاتف الجديد.",
     order_unknown: "لا يُعرف أي إجاباته هي الأحدث. يجري سؤاله من جديد.",
+    cell_down: "تعطّلت خوادم هذا الجهاز، وقد تكون فيها إجابة أحدث. يجري سؤال هاتفه من جديد.",
     mail_waiting: "هناك رسائل أخرى منه في طريقها إلى هذا الجهاز، وقد تحمل إجابة أحدث.",
     not_receiving: "لا يمكن أن تصل إجابة أحدث إلى هذا الجهاز الآن.",
   },
@@ -453,6 +454,14 @@ export default {
       "رفضت الخوادم الرسائل التي حملها الساعي لأن قائمة الخوادم كانت منتهية: ستُرسل من جديد بقائمة أحدث.",
     "No reply to this device's pouch has come back for 36 hours, so its mail may not have left the camp: try another courier, or a stick.":
       "لم يعد الساعي بردّ منذ 36 ساعة، فربما لم تغادر رسائل هذا الجهاز المخيم: جرّب ساعيًا آخر أو ذاكرة USB.",
+    "This device's relays are down: it can send, but mail reaches it only while its sender is connected too, so keep it connected.":
+      "خوادم هذا الجهاز متوقفة: يستطيع الإرسال، لكن الرسائل لا تصله إلا إذا كان مرسلها متصلًا أيضًا، فأبقِه متصلًا.",
+    "This device's relays are down, and mail for it waits until they are back or replaced, because it is new or was restored.":
+      "خوادم هذا الجهاز متوقفة، وتنتظر رسائله حتى تعود أو تُستبدل، لأنه جديد أو مستعاد.",
+    "This device's relays are down, and no others pass its mail on yet, so it receives nothing.":
+      "خوادم هذا الجهاز متوقفة، ولا تمرّر خوادم أخرى رسائله بعد، فلا يصله شيء.",
+    "the recipient's relays are down, so it can arrive only while both devices are connected":
+      "خوادم المستلم متوقفة، فلا تصل الرسالة إلا والجهازان متصلان معًا",
     "no device is enrolled under that name": "لا يوجد جهاز مسجّل بهذا الاسم",
     "the recipient's device has been revoked or replaced": "أُلغي جهاز المستلم أو استُبدل",
     "the recipient's mailbox is full": "صندوق بريد المستلم ممتلئ",

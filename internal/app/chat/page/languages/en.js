@@ -62,6 +62,7 @@ export default {
     mail_lost: "A later answer may have been lost. Their phone is being asked again.",
     new_phone: "This answer came from their previous phone. The new one is being asked.",
     order_unknown: "It is not known which of their answers is the later. They are being asked again.",
+    cell_down: "This device's relays have been down, and may hold a newer answer. Their phone is being asked again.",
     mail_waiting: "More mail from them is on its way in, and may have a newer answer.",
     not_receiving: "A newer answer could not reach this device now.",
   },

@@ -1,0 +1,68 @@
+package rollcall_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func (s *scene) takeCallersCellDown() {
+	s.PowerDown(s.caller.Home()...)
+	s.Await("the caller to know", sim.OutageNotice, func() bool { return s.caller.Status().HomeDown })
+}
+
+func TestACallerWhoseCellIsDownDoubtsASafeUntilThatPhoneIsHeard(t *testing.T) {
+	for _, latest := range []rollcall.State{rollcall.Help, rollcall.Safe} {
+		t.Run(latest.String(), func(t *testing.T) {
+			s := newScene(t)
+			s.start(0)
+			s.awaitOwed()
+			s.answer(rollcall.Safe)
+			s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+			s.caller.Kill()
+			if latest == rollcall.Help {
+				s.answer(latest)
+				s.Await("it to be saved", time.Minute, func() bool { return s.at(s.her).Delivery == report.Saved })
+			}
+			s.her.Kill()
+			s.PowerDown(s.caller.Home()...)
+			s.Run(time.Minute)
+			s.caller.Start()
+			s.awaitRow(rollcall.Seen, rollcall.CellDown)
+			s.caller.Kill()
+			s.caller.Start()
+			s.Never("she is safe again, unheard", 5*time.Minute, func() bool { return s.row().State == rollcall.Safe })
+			s.her.Start()
+			s.awaitRow(latest, rollcall.NoDoubt)
+
+			s.her.Kill()
+			s.caller.Kill()
+			s.caller.Start()
+			s.Never("one outage is allowed for twice", 2*time.Minute, func() bool { return s.row().State != latest })
+		})
+	}
+}
+
+func TestARollCallThatStartsWhileItsCallersCellIsDownGetsItsAnswers(t *testing.T) {
+	s := newScene(t)
+	s.takeCallersCellDown()
+	s.start(0)
+	s.awaitOwed()
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+}
+
+func TestARollCallReachesSomeoneWhoseCellIsDownAndSaysWhyItHasNot(t *testing.T) {
+	s := newScene(t)
+	s.her.Kill()
+	s.PowerDown(s.her.Home()...)
+	s.start(0)
+	s.Await("the row to say why", 2*time.Minute, func() bool { return s.row().Reason == report.CellDownReason })
+	s.her.Start()
+	s.awaitOwed()
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+}
