@@ -1,6 +1,7 @@
 package rollcall_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,4 +66,31 @@ func TestARollCallReachesSomeoneWhoseCellIsDownAndSaysWhyItHasNot(t *testing.T) 
 	s.awaitOwed()
 	s.answer(rollcall.Safe)
 	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+}
+
+// A third of the people live in the cell that is down. Either the caller does too, or he does not.
+func TestALargeRollCallGetsThroughAnOutageOnASlowLink(t *testing.T) {
+	for _, whose := range []string{"the caller's", "another"} {
+		t.Run(whose, func(t *testing.T) {
+			t.Parallel()
+			n, caller, her := sim.Script(t, sim.Config{Cells: 3, Devices: 240, RollCalls: true, LeastCrowd: 32})
+			s := &scene{Network: n, caller: caller, her: her}
+			caller.Kill()
+			sim.Radio(caller, 256, 300*time.Millisecond)
+			caller.Start()
+			s.PowerDown(map[string]*sim.Device{"the caller's": caller, "another": her}[whose].Home()...)
+			s.Run(sim.OutageNotice)
+			others := slices.DeleteFunc(slices.Clone(s.Devices), func(d *sim.Device) bool { return d == caller })
+			var names []string
+			for _, d := range others {
+				names = append(names, d.Identity.Name)
+			}
+			s.start(0, names...)
+			s.Await("all to be reached", 30*time.Second, func() bool { return s.at(caller).Counts[rollcall.Reached] == len(names) })
+			for _, d := range others {
+				d.Do(func() { s.Must(d.RollCalls.Answer(s.id, false, "", nil)) })
+			}
+			s.Await("all to be safe", 30*time.Second, func() bool { return s.at(caller).Counts[rollcall.Safe] == len(names) })
+		})
+	}
 }
