@@ -373,3 +373,13 @@ That is the threat model's lost ack, which no mark can show. The checker knew a 
 
 In load 960108 an order was queued for a revoked name, and was lost with its sender's store. The next store's repeat was refused under an expired roster, and the script went on to a later order. A third store sent the first one afresh.
 The checker took its place from the send that had never left, of which neither end could know. It now goes by the first send that was seen saved, or whose id arrived anywhere.
+
+## A courier that the upgrade passed by
+
+In load 960204 a courier was started with 4.0.0, six seconds before the rig's last step of the upgrade, which restarts no courier. It then refused to delete a saved text, in the words of 4.0.0.
+The checker held it to the new rule. It now goes by the time at which a courier was started.
+
+## The start of a long text, with no gap
+
+In load 960113 a phone was replaced while it uploaded a text of 1.1 MB, which was never saved. Its recipient still had 168 kB of that after deleting everything.
+Such a part goes after three days (`TestPartOfABodyWhoseSenderIsGoneIsErased`), and the checker knew it as a cause, but looked only at senders with a gap. No later mail had passed this text, so there was none. It now looks at every sender that lost a folder.

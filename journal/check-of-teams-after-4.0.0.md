@@ -24,7 +24,7 @@ The tester had written none of them. The machine was very busy.
 - **A device that hears of its standby in the middle of a run.** A caller keeps nobody `safe` until her phone has answered again (`TestACallerThatWakesBesideItsStandbyKeepsNobodySafeUntilHerPhoneHasAnswered`).
   In simulations that were not kept, mail went on opening in both directions for two days, on a first phone and on a new one. A folder that was restored and later put back took no pouch's reply again.
 - **Random runs of teams** on fresh seeds, each of 20 runs: 21 seeds of all five tests, and 86 more of the cuts. Seed 93000009 gave the two finds around a cut.
-  In 93502001, a phone whose list showed no cut still asked about a removal that a cut had dropped, of someone who was out anyway. It was not traced, and no post goes astray by it.
+  In 93502001, a phone whose list showed no cut still asked about a removal that a cut had dropped, of someone who seemed to be out anyway. It has since been traced, and the question is right. She was on the phone's list, and `team list` hid her only because a phone's own dropped removal holds until it is settled. The cut had been voided meanwhile, so the list showed none.
 - **`cases/load`** with restores, new phones and copies broke no rule about teams: seed 93001, and 93002 with an upgrade from 4.0.0. Both reported deleted or expired messages under the checker of 4.0.0, and both records pass the one that knows the new rules of erasing.
 
 Camps were only read, as were the page's and the bindings' calls. Those go through the same functions of `device`.
@@ -36,5 +36,5 @@ Camps were only read, as were the page's and the bindings' calls. Those go throu
 | `TestAnUpdateUndoesNoChangeThatItsUserCouldNotSee` | Stricter. It still requires the same list, and now the refusal's words, an unchanged version and a repeat that works. |
 | `TestAnUpdateNamesNoRemovalThatItOnlyFetched` | As strict. A refusal stands where a remark did. |
 | `TestALateRemovalOfSomeoneWhoWasAppointedMeanwhileIsRepeated` | Stricter. The old one required the bug. |
-| `TestRandomCutsOfATeamBringNobodyBackAndEndInAgreement` | Too lax: its user settled any doubt about a cut, which would hide a removal that a phone should have repeated. Such a doubt now fails unless its signer has lost her place or her phone. It is rare: one in 120 runs. At first the new check also required the list to show a cut, which seed 93502001 broke. That clause is gone. A second reader found the rest stricter than before, and the needless question is [listed as open](open-without-a-test.md). |
+| `TestRandomCutsOfATeamBringNobodyBackAndEndInAgreement` | Too lax: its user settled any doubt about a cut, which would hide a removal that a phone should have repeated. Such a doubt now fails unless its signer has lost her place or her phone. It is rare: one in 120 runs. At first the new check also required the list to show a cut, which seed 93502001 broke. That clause is gone. A second reader found the rest stricter than before. |
 | `bug-client-team-remove-says-done-and-removes-nobody` | The added wait hid a needless refusal. The script is as it was, and passes. |

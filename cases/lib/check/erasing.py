@@ -67,7 +67,8 @@ class Erasing(Strict):
         return super().requeued(case) or ("it was erased, and is shown as abandoned" if is_abandoned else None)
 
     def are_unfinished_texts(self, e):
-        return len(e["bulk"]) <= sum(self.unfinished_texts(self.name(e["life"]), sender, e["t"]) for sender in {g["from"] for g in self.final[e["life"]]["gaps"]})
+        """Such a text makes a gap only once later mail has passed it, so every sender counts."""
+        return len(e["bulk"]) <= sum(self.unfinished_texts(self.name(e["life"]), sender, e["t"]) for sender in {self.name(life) for life in self.buried})
 
     def unsure_gap(self, e):
         lost = [states["abandoned"] for key, states in self.shown.items() if "abandoned" in states and key[1] == self.name(e["life"]) and key in self.place and self.was_erased(states["abandoned"][1], self.place[key])]
@@ -98,6 +99,8 @@ class Erasing(Strict):
                 self.broken["ERA-5 a text was erased without cause"].append((life, m))
 
     def runs_this_release(self, life, t):
+        if self.lives[life]["kind"] == "courier":  # it is started once, and the upgrade does not restart it
+            t = self.lives[life]["t"]
         return not self.of["upgraded"] or any(e["who"] in (self.name(life), "driftwood") and e["t"] < t for e in self.of["upgraded"])
 
     def abandoned_texts(self):
