@@ -18,3 +18,6 @@ A shorter wait would break the order that `TestARestoredPhoneWaitsForTheLastHold
 
 A move that cannot finish has the same effect. In `Harsh` 42002625 at 93be3169, a quota of a few letters kept a lost phone's letter from its new owners. They said "not yet", and a new phone's mail waited for that.
 In `Harsh` 44002451 at a1feb2e7, mail to a restored phone beside a liar came, whole, five minutes after the faults had healed. A replay that printed each wait showed the first case again: a lost store's text of 9.5 kB had no body at the two honest owners, and the liar said that it was mending it.
+
+**A second look.** Word of sound stores would not be enough. Two owners that lack a body, beside a third that mends it, are either two honest ones and a liar, or a liar, an honest one that never had it, and the last holder.
+The device sees the same in both. So any shorter wait buys time with order, and the wait stays. A move that only a lost phone's letters hold up no longer has this effect.
