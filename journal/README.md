@@ -14,6 +14,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [time-floor](time-floor.md): Two clocks enforce a roster's expiry, so that neither a clock turned back nor one glitch forwards defeats it.
 - [expiry-in-proofs](expiry-in-proofs.md): Relays' freshness proofs also say whether the roster has expired.
 - [roll](roll.md): A device hears from every relay each minute, through one combined MAC.
+- [one-question](one-question.md): A keep-alive is only the roll, and late answers bring few more questions.
 - [datagram-sweep](datagram-sweep.md): A device asks relays for a newer roster by datagram, and dials those that stay silent.
 - [one-search](one-search.md): Short commands and waking phones share one state machine for finding a roster.
 - [watching-mirrors](watching-mirrors.md): A device polls its mirrors all the time, as seldom as P3 allows.

@@ -305,6 +305,8 @@ func TestAMemberThatFloodsIsHungUpOn(t *testing.T) {
 				l.Send(f)
 			}
 		})
+		// Until then each would first ask its relays about the other, for a second.
+		s.Await("both to give up their relays", minute, func() bool { return len(a.Status().Connected)+len(b.Status().Connected) == 0 })
 		answers := count(s, liar, func(*wire.Delivered) bool { return true })
 		liar.Send(b, 100)
 		s.Run(5 * second)

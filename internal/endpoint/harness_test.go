@@ -135,6 +135,15 @@ func isMail(f wire.Frame) bool {
 	return false
 }
 
+// isProof is true for both frames that can be a freshness proof.
+func isProof(f wire.Frame) bool {
+	switch f.(type) {
+	case *wire.FreshnessProofs, *wire.Roll:
+		return true
+	}
+	return false
+}
+
 // faults are the ways in which a relay can fail without closing its links.
 var faults = map[string]func(*stage, *sim.Relay){
 	"paused": func(_ *stage, r *sim.Relay) { r.Pause() },

@@ -58,7 +58,8 @@ func TestAnOverloadedFleetRecovers(t *testing.T) {
 	waiting, dials := 8*second, 0
 	onDial(n, func() { waiting, dials = waiting+handshake, dials+1 })
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if _, ok := f.(*wire.FreshnessRequest); ok {
+		switch f.(type) {
+		case *wire.FreshnessRequest, *wire.RollRequest:
 			waiting += proofCost
 		}
 		return 0
@@ -181,6 +182,7 @@ func TestALargeCellDialsAReplacementSlowlyUnlessItNeedsIt(t *testing.T) {
 
 func TestRoutineFreshnessProofsRideWithMailOrGoAloneSoon(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 3, Devices: 30})
+	askAsRelease4(n.Devices...)
 	n.Run(2 * minute)
 	var untimed, ridden int
 	lastMail := make(map[[2]*world.Node]time.Duration)

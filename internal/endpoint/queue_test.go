@@ -16,8 +16,8 @@ func TestALinkThatSlowsDownKeepsItsPaths(t *testing.T) {
 		d := s.from
 		s.put(lte, d)
 		timed, checked := false, false
-		count(s, d, func(f *wire.FreshnessRequest) bool {
-			if !timed && !f.Untimed {
+		count(s, d, func(*wire.RollRequest) bool {
+			if !timed {
 				timed, d.Delay, d.Radio.Rate = true, 800*milli, 250
 			}
 			return false
@@ -63,12 +63,12 @@ func TestLiarsAreRefutedInTimeAtThirtyKilobits(t *testing.T) {
 			}
 		}
 		s.put(link{2 * second, 30}, d)
-		proofs := count[*wire.FreshnessProofs](s, d, nil)
+		proofs := count[*wire.Roll](s, d, nil)
 		s.Await("a proof", minute, func() bool { return *proofs > 0 })
 		for _, r := range home {
 			r.Hold.Set(true)
 			s.taps[r].Speak = func(l host.Link, f wire.Frame) {
-				if _, proof := f.(*wire.FreshnessProofs); !proof {
+				if !isProof(f) {
 					l.Send(f)
 				}
 			}

@@ -36,7 +36,7 @@ func TestLiarsThatDoleOutRostersDoNotRestartASweep(t *testing.T) {
 	for _, r := range captured {
 		r.Hold.Set(true)
 		sim.Meddle(r, func(l host.Link, f wire.Frame) {
-			if _, isWords := f.(*wire.FreshnessProofs); l.Peer() == d.Key && isWords {
+			if l.Peer() == d.Key && isProof(f) {
 				return
 			}
 			l.Send(f)

@@ -133,6 +133,7 @@ func TestAHomeRelayThatDroppedTheRollIsNotAskedAgainSoon(t *testing.T) {
 
 func TestARollSharesItsPacketsWithTheKeepAlive(t *testing.T) {
 	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		askAsRelease4(s.from)
 		s.put(lte, s.from)
 		var askedAt, rolledAt time.Duration
 		rolls, sharedUp, sharedDown := 0, 0, 0

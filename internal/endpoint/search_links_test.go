@@ -61,6 +61,14 @@ func (p plight) play(t *testing.T, cells int, l link) {
 }
 
 func (p plight) playOn(s *stage, cells int, l link) {
+	p.begin(s, cells, l)
+	published := s.Elapsed()
+	s.Await("the burn", minute, s.from.Current)
+	s.t.Log("it took", (s.Elapsed() - published).Round(second))
+}
+
+// begin ends as the burn is published.
+func (p plight) begin(s *stage, cells int, l link) {
 	var falseUpdate []byte
 	d, toLose := s.from, 0
 	honest := s.growAround(d, cells, p.liarsInCell, &falseUpdate)
@@ -93,9 +101,6 @@ func (p plight) playOn(s *stage, cells int, l link) {
 	}
 	s.Publish(honest)
 	falseUpdate, toLose = make([]byte, len(s.Bundle.Difference(old))-1), p.lost
-	published := s.Elapsed()
-	s.Await("the burn", minute, d.Current)
-	s.t.Log("it took", (s.Elapsed() - published).Round(second))
 }
 
 // growAround leaves a device alone in a network of so many cells, and returns a relay of another cell that does not lie.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -160,7 +161,9 @@ func TestARestoredSenderThatHearsNothingOfCancelsHoldsItsQueue(t *testing.T) {
 		t.Fatalf("in silence it is %+v", sent)
 	}
 	undo()
-	sim.AwaitDelivered(n, from.Send(to, 100))
+	later := from.Send(to, 100)
+	n.Await("its next question to be answered", timers.KeepAlive+sim.LookEvery, func() bool { return order.Outgoing().State != report.Queued })
+	sim.AwaitDelivered(n, later)
 	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
 		t.Errorf("it is %v, and was received: %v", state, order.Received)
 	}

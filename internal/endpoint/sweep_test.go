@@ -105,7 +105,7 @@ func TestADeadRelayIsTriedOnlyWhileAKeepAliveHasTheRadioAwake(t *testing.T) {
 		s.Confine(s.to.Home()[0])
 		s.Run(3 * minute)
 		var awake []time.Duration
-		count(s, s.from, func(*wire.FreshnessRequest) bool { awake = append(awake, s.Elapsed()); return false })
+		count(s, s.from, func(*wire.RollRequest) bool { awake = append(awake, s.Elapsed()); return false })
 		s.Run(minute)
 		*visits = nil
 		s.Run(10 * minute)

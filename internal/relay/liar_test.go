@@ -151,7 +151,7 @@ func TestLateFreshnessProofsDoNotPutOffTheSweep(t *testing.T) {
 	for _, r := range captured {
 		sim.Meddle(r, func(l host.Link, f wire.Frame) {
 			switch f.(type) {
-			case *wire.FreshnessProofs:
+			case *wire.FreshnessProofs, *wire.Roll:
 				if !frozen {
 					n.After(min(*retryTimeout, 17*second), func() { l.Send(f) })
 				}
@@ -175,9 +175,10 @@ func TestOneRelaysLateProofsDoNotRaiseTheRetryTimeout(t *testing.T) {
 	n, d, _ := sim.Script(t, sim.Config{Cells: 4})
 	retryTimeout := retryTimeoutOf(n, d)
 	sim.Meddle(d.Home()[0], func(l host.Link, f wire.Frame) {
-		if _, ok := f.(*wire.FreshnessProofs); ok {
+		switch f.(type) {
+		case *wire.FreshnessProofs, *wire.Roll:
 			n.After(300*time.Millisecond+*retryTimeout, func() { l.Send(f) })
-		} else {
+		default:
 			l.Send(f)
 		}
 	})

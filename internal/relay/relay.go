@@ -145,7 +145,7 @@ func New(config Config) (*Relay, error) {
 		Local:   func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
 		Claimed: func(from node.Origin, device roster.Key, f *wire.OfferClaim) { r.claims.TakeOffer(from, device, f) },
 	})
-	r.roll = roll.New(r.node, r.mesh, config.Key)
+	r.roll = roll.New(r.node, r.mesh, config.Key, r.replicator.Ready)
 	r.gate = admit.New(r.node, r.mesh)
 	r.ingress = ingress.New(ingress.Config{
 		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: deliver.New(r.node, r.mail), Ready: r.replicator.Ready,

@@ -25,6 +25,7 @@ const (
 	// FirstCopies are among the Copies too, but wait only for each other. So the last copies of a burst's first texts
 	// leave room for the first copies of the rest.
 	FirstCopies
+	Questions // keep-alives, and their repeats through other paths (rule 6)
 	classes
 )
 
@@ -35,7 +36,12 @@ var shares = [classes]pace.Share{
 	FirstCopies: {OneIn: pace.Copies.OneIn, Ceiling: pace.Copies.Ceiling, Burst: 5 * time.Second},
 	// The ceiling holds a link of 64 kbit/s to this share even if its rate is overestimated.
 	Background: {OneIn: 32, Ceiling: 250, Burst: 8 * time.Second},
+	// Three in the time of one keep-alive, however late their answers are, so that an overload does not feed itself.
+	Questions: {OneIn: 1, Ceiling: 3 * QuestionBytes / int(timers.KeepAlive/time.Second), Burst: 2 * timers.KeepAlive / 3},
 }
+
+// QuestionBytes is about what a keep-alive and its answer cost the link.
+const QuestionBytes = 260
 
 // PacketOverhead is what IP and TCP add to a write.
 const PacketOverhead = 52
@@ -94,8 +100,8 @@ func (b *Budget) Wait(class Class) time.Duration {
 		b.accounts[class].Reprice(shares[class], b.now(), b.Rate())
 	}
 	wait := b.accounts[class].Wait(shares[class], b.now())
-	if class == Retries {
-		return wait // only those through an overloaded relay are postponed
+	if class == Retries || class == Questions {
+		return wait // only retries through an overloaded relay are postponed
 	}
 	return max(wait, b.heldUntil-b.now())
 }

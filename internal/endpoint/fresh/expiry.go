@@ -60,7 +60,7 @@ func (m *Monitor) judgeExpiry(q *question) {
 		m.env.Keeper.HeardOfExpiry(true)
 	case q.onlyTime && q.current != 0 && q.expired != 0:
 		// If the third relay does not speak, the device's own clock decides between these two.
-		m.deciding.NoLater(m.env.Host, m.env.Now()+max(m.pickTimeout(), timers.SlowProof), func() { m.takeCurrent(q) })
+		m.deciding.NoLater(m.env.Host, m.env.Now()+max(m.proofTimeout(), timers.SlowProof), func() { m.takeCurrent(q) })
 	case q.onlyTime || q.referred || q.expired == 0 && !gate.Rebooted:
 	case gate.Cause == trust.Expired && callsExpired && !gate.ClockWrong:
 	default:

@@ -1,7 +1,7 @@
 // Package fresh makes sure that a device's roster is the newest (rule 6).
 //
-// Each keep-alive asks another cell for a freshness proof (proofs.go), which also says whether the
-// roster has expired (expiry.go). One cell may be seized too, so the device also searches every relay
+// Each keep-alive (keepalive.go) calls the roll, which is also a freshness proof (proofs.go), and says whether the
+// roster has expired (expiry.go). The relays that give a proof may be seized too, so the device also searches every relay
 // and mirror for a newer roster. That search is one state machine (search.go) with these parts:
 //
 //	roll.go     hears from nearly all relays at once, through one of them
@@ -39,6 +39,7 @@ type Monitor struct {
 	links *links.Set
 	hooks Hooks
 
+	keepAlives
 	proofs
 	expiry
 	search *search

@@ -126,11 +126,11 @@ func TestADeviceWithoutProofsAsksSparingly(t *testing.T) {
 	for trip, most := range map[time.Duration]int{quick: 80, thin: 62} {
 		r := settled(t, 4, trip)
 		r.proves, r.accepts = none, only(r.home()...)
-		before, keepAlives := len(sent[*wire.FreshnessRequest](r)), r.keepAlives
+		before, keepAlives := len(sent[*wire.FreshnessRequest](r)), r.kept
 		r.run(5 * minute)
 		requests := len(sent[*wire.FreshnessRequest](r)) - before
 		r.Expect(requests <= most && len(r.questions) <= openQuestions && len(r.roll.calls) <= openCalls, "%d requests, of which %d are kept", requests, len(r.questions))
-		r.Expect(r.keepAlives-keepAlives >= 7, "%d keep-alives for its neighbours", r.keepAlives-keepAlives)
+		r.Expect(r.kept-keepAlives >= 7, "%d keep-alives for its neighbours", r.kept-keepAlives)
 	}
 }
 
@@ -144,8 +144,8 @@ func TestADeviceWithoutProofsSoonTriesEachRelayAndBlamesNone(t *testing.T) {
 
 func TestADeviceWhoseHomeRefusesItAsksTheMirrorAtOnce(t *testing.T) {
 	r := start(t, 4, quick)
-	for _, l := range r.Dials[:3] {
-		r.set.Fail(r.set.Find(l))
+	for i := range 3 {
+		r.set.Fail(r.set.Find(r.Dials[i]))
 	}
 	r.Run(second)
 	r.Expect(len(r.Polls) == 1, "%d polls", len(r.Polls))

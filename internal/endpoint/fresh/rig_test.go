@@ -37,12 +37,13 @@ type rig struct {
 	gathering        time.Duration         // by which a roll is slower than a proof
 	claims           []byte                // what datagrams are told that the device lacks
 	ahead            uint64                // of the device's roster, the proofs' version
+	old              bool                  // the relays run 4.0.0
 	revoked          bool
 	proxied          bool // so no dial has a limit
 
 	dials, datagrams int // that have been taken up
 	read             map[*envtest.Link]int
-	keepAlives       int
+	kept             int // keep-alives
 }
 
 func all(roster.Key) bool  { return true }
@@ -75,7 +76,7 @@ func start(t *testing.T, cells int, trip time.Duration) *rig {
 		Opened: func(p *links.Path, _ bool) { r.AskThrough(p) }, Ready: func(*links.Path) {}, Lost: func([]*links.Path) {},
 		Demoted: func(*links.Path) {}, Detoured: func(string) {}, Tended: func() { r.ConsiderSweep() }, Changed: nothing,
 	})
-	r.Monitor = New(r.Env, r.set, Hooks{KeepingAlive: func(*links.Path) { r.keepAlives++ }, Regained: nothing, MayResume: nothing, Changed: nothing})
+	r.Monitor = New(r.Env, r.set, Hooks{KeepingAlive: func(*links.Path) { r.kept++ }, Regained: nothing, MayResume: nothing, Changed: nothing})
 	r.sweep, r.roll = r.search.sweep, r.search.roll
 	r.Changed = func(*roster.Bundle) {
 		r.HoldRosterBack()
@@ -84,8 +85,7 @@ func start(t *testing.T, cells int, trip time.Duration) *rig {
 		r.FollowRoster()
 	}
 	r.Start(false)
-	r.set.FollowRoster()
-	r.set.Tend()
+	r.set.Start()
 	return r
 }
 
@@ -93,7 +93,7 @@ func start(t *testing.T, cells int, trip time.Duration) *rig {
 func settled(t *testing.T, cells int, trip time.Duration) *rig {
 	r := start(t, cells, trip)
 	r.run(3 * minute)
-	for before := r.keepAlives; r.keepAlives == before; {
+	for before := r.kept; r.kept == before; {
 		r.run(10 * milli)
 	}
 	r.run(trip + 20*milli)
@@ -202,8 +202,11 @@ func (r *rig) takeFrame(l *envtest.Link, f wire.Frame) {
 			r.reply(l, r.trip, func(*links.Path) { r.TakeProofs(r.proofsFor(f)) })
 		}
 	case *wire.RollRequest:
-		if r.rolls(l.Key) {
+		if r.rolls(l.Key) && r.ahead == 0 {
 			roll := r.rollFor(f)
+			if !r.proves(l.Key) {
+				roll = r.rollFor(&wire.RollRequest{Version: f.Version, Nonce: f.Nonce, Itemised: f.Itemised})
+			}
 			r.reply(l, r.trip+r.gathering, func(p *links.Path) { r.TakeRoll(p, roll) })
 		}
 	}

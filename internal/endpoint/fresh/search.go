@@ -70,7 +70,7 @@ type search struct {
 func newSearch(m *Monitor) *search {
 	s := &search{env: m.env, links: m.links, monitor: m}
 	s.sweep = newSweep(m.env, m.links, &s.progress, s.stepBy)
-	s.roll = &roll{env: m.env, links: m.links, listener: s.sweep}
+	s.roll = &roll{env: m.env, links: m.links, listener: s.sweep, proves: m.takeRollAsProof}
 	s.guests = &guests{env: m.env, links: m.links, monitor: m, sweep: s.sweep}
 	s.mirrors = &mirrors{env: m.env, links: m.links, monitor: m, progress: &s.progress}
 	return s

@@ -38,12 +38,12 @@ func TestEachRelayOfALostSiteIsTriedInTimeAndInFewVolleys(t *testing.T) {
 }
 
 func TestASiteThatIsBackOnTheRollIsNotVisited(t *testing.T) {
-	for extra := range timedEvery { // a proof that times the link does not wait for the roll
+	for extra := range 4 {
 		r := settled(t, 20, quick)
 		r.gathering = wire.RollWait
 		r.loseSite()
 		r.run(3*minute + time.Duration(extra)*timers.KeepAlive)
-		for before := r.keepAlives; r.keepAlives == before; {
+		for before := r.kept; r.kept == before; {
 			r.run(10 * milli)
 		}
 		r.run(15 * second)
@@ -64,7 +64,7 @@ func TestARollThatADeadPathSwallowsCausesNoSweep(t *testing.T) {
 
 func TestAFailedKeepAliveIsRepeatedThroughAnotherPathThoughTheRanksHaveChanged(t *testing.T) {
 	r := settled(t, 4, quick)
-	r.proves = none
+	r.proves, r.rolls, r.rollFails = none, none, true
 	var dead *links.Path
 	r.hooks.KeepingAlive = func(p *links.Path) { dead = p }
 	for dead == nil {

@@ -135,7 +135,7 @@ func (l *Set) Tend() {
 		if l.short {
 			s.spareUntil = 0
 		}
-		if due(way, &s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil(), l.spareTunnel(s))) {
+		if due(way, &s.direct, max(s.spareUntil, s.heldUntil, l.banEnd(s), turn, l.connectingUntil(), l.spareTunnel(s))) {
 			l.dialHome(s)
 		}
 		if p := s.tunnel.path; p != nil && !p.Opened() && !slices.ContainsFunc(carriers, func(c *Path) bool { return c.relay.Key == p.via }) {
@@ -186,7 +186,7 @@ func (l *Set) redial(stale func(*Path) bool) {
 		if p := s.direct.path; p != nil && !p.Opened() && stale(p) {
 			l.Close(p)
 		}
-		s.direct.failures, s.direct.retryAt, s.tunnel.retryAt = 0, 0, 0
+		s.direct.failures, s.direct.retryAt, s.tunnel.retryAt, s.heldUntil = 0, 0, 0, 0
 	}
 }
 
@@ -213,6 +213,7 @@ func (l *Set) Fail(p *Path) {
 		l.noteTurnedAway(p.relay.Key)
 	}
 	if s := p.seat; s != nil {
+		l.holdThirdFor(0)
 		a := p.attempt()
 		s.noteStall(p, l.env.Now())
 		a.putOffUntil, a.dropped, a.unreachable = 0, p.state == shakingHands, !p.Opened()

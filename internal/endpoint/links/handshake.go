@@ -30,6 +30,7 @@ func (l *Set) connected(p *Path, proceed func()) {
 	trip = l.newest.trip
 	l.gauge.observeTrip(p, trip)
 	p.state, p.proceed = waiting, proceed
+	l.thirdAfterConnect(trip)
 	if !wasThin && l.budget.Thin() && trip > time.Second && !l.Connected() {
 		defer l.timeAfresh()
 	}

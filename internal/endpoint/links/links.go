@@ -41,6 +41,7 @@ type Set struct {
 
 	byLink    map[host.Link]*Path
 	seats     []*seat
+	third     *seat // see third.go
 	guests    []*Path
 	ranked    ranking
 	listening []*Path // closed, but for rosters
@@ -71,7 +72,7 @@ type Set struct {
 	shortSince time.Duration
 }
 
-// New returns a Set that dials nobody until FollowRoster and Tend are called.
+// New returns a Set that dials nobody until it is started.
 func New(env *env.Env, hooks Hooks) *Set {
 	if hooks.Ways == nil {
 		hooks.Ways = directly{env.Host}
@@ -149,6 +150,7 @@ func (l *Set) Opened(p *Path) {
 	if p.AtHome() {
 		hello.Greeting, hello.ReadsShared = l.hooks.Greeting(p.relay.Key), true
 		p.attempt().putOffUntil, p.attempt().unreachable = 0, false
+		l.thirdAfterOpening(p)
 	}
 	p.link.Send(hello)
 	p.awaitAnswer(p.slowAnswer())

@@ -124,6 +124,7 @@ type seat struct {
 	relay          roster.Relay
 	direct, tunnel attempt
 	connectTime    time.Duration // of its latest direct dial that connected
+	heldUntil      time.Duration // see third.go
 	leadWhenReady  bool          // so that a replacement takes its share of devices
 	spareUntil     time.Duration // it is not dialled before then, unless the device is short of relays
 	stallEnds      time.Duration // see stalled.go

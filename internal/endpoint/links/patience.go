@@ -40,6 +40,7 @@ func (l *Set) putOff(p *Path, wait time.Duration) {
 	if p.direct() {
 		a.failures = 0
 	}
+	l.thirdAfterPutOff(wait)
 	l.turns.refused(p)
 	l.Close(p)
 	l.Tend()

@@ -25,8 +25,16 @@ type rig struct {
 	changes int
 }
 
-// start returns a Set that has just dialled its home relays.
+// start returns a Set that has just dialled all its home relays.
 func start(t *testing.T) *rig {
+	r := startWithTwo(t)
+	r.holdThirdFor(0)
+	r.Tend()
+	return r
+}
+
+// startWithTwo returns one as it really starts.
+func startWithTwo(t *testing.T) *rig {
 	r := &rig{Rig: envtest.New(t, 6)}
 	r.Set = New(r.Env, Hooks{
 		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Greeting: func(roster.Key) *wire.Greeting { return nil },
@@ -34,8 +42,7 @@ func start(t *testing.T) *rig {
 		Demoted: func(*Path) {}, Detoured: func(string) {}, Tended: func() {}, Changed: func() { r.changes++ },
 	})
 	r.Changed = func(*roster.Bundle) { r.FollowRoster(); r.Tend() }
-	r.FollowRoster()
-	r.Tend()
+	r.Start()
 	return r
 }
 

@@ -15,6 +15,9 @@ const (
 // emit sends a frame, late if the modes say so.
 func (a *liar) emit(l *tapped, f wire.Frame) {
 	_, fresh := f.(*wire.FreshnessProofs)
+	if roll, ok := f.(*wire.Roll); ok {
+		fresh = roll.Proving != nil
+	}
 	shuffled := a.has(reorder) && a.oneIn(2)
 	switch {
 	case fresh || reassures(f) || !shuffled && !a.has(slow):

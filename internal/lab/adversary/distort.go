@@ -31,6 +31,9 @@ func (a *liar) distort(l *tapped, f wire.Frame) wire.Frame {
 		if a.has(freeze) {
 			return nil
 		}
+		if a.has(tamper) && f.Proving != nil { // it passes every tag off as one that calls the roster current
+			f.Proving.Plain, f.Proving.Held = nil, a.upTo(wire.LongestHeld)
+		}
 	case *wire.RollAnswer:
 		if a.has(tamper) {
 			clear(f.Tags)

@@ -11,7 +11,10 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-const rollLabel = "driftwood/2 roll\x00"
+const (
+	rollLabel    = "driftwood/2 roll\x00"
+	currentLabel = "driftwood/5 current\x00"
+)
 
 // Roll is a relay's word that it holds no roster newer than the version.
 //
@@ -19,6 +22,12 @@ const rollLabel = "driftwood/2 roll\x00"
 // That is the aggregate MAC of Katz and Lindell.
 func (p *Pair) Roll(nonce [12]byte, version uint64) wire.Tag {
 	return p.tag(rollLabel, nonce[:], number(version))
+}
+
+// Current stands in for Roll, and says more: the relay has caught up, holds exactly that version, and finds that it has not
+// expired. Only this tag counts towards a freshness proof.
+func (p *Pair) Current(nonce [12]byte, version uint64) wire.Tag {
+	return p.tag(currentLabel, nonce[:], number(version))
 }
 
 // A RollSigner makes a relay's tags. A relay needs a key for every device of the network, so it keeps the bare keys, in
@@ -35,19 +44,40 @@ func NewRollSigner(key ed25519.PrivateKey, remember int) *RollSigner {
 	return &RollSigner{NewPairs(key, 0), maphash.MakeSeed(), recent.New[uint64, [sha256.Size]byte](remember)}
 }
 
-// Roll is Pair.Roll, or zero for a key that is not sound. It also reports whether it had to derive the pair, which is slow.
-func (s *RollSigner) Roll(device roster.Key, nonce [12]byte, version uint64) (tag wire.Tag, derived bool) {
-	id := maphash.Bytes(s.seed, device[:])
+// Tag is Pair.Current or Pair.Roll, or zero for a key that is not sound. It also reports whether it had to derive the pair, which is slow.
+func (s *RollSigner) Tag(asker wire.Asker, version uint64, current bool) (tag wire.Tag, derived bool) {
+	id := maphash.Bytes(s.seed, asker.Device[:])
 	key, known := s.keys.Get(id)
 	if !known {
-		pair := s.pairs.derive(device)
+		pair := s.pairs.derive(asker.Device)
 		if pair == nil {
 			return wire.Tag{}, true
 		}
 		key = pair.key
 		s.keys.Put(id, key)
 	}
-	return (&Pair{key: key, pairs: s.pairs}).Roll(nonce, version), !known
+	pair := &Pair{key: key, pairs: s.pairs}
+	if current {
+		return pair.Current(asker.Nonce, version), !known
+	}
+	return pair.Roll(asker.Nonce, version), !known
+}
+
+// A RollKey is what a signer has derived for one device. It is as secret as the relay's own key.
+type RollKey struct {
+	Device roster.Key
+	Shared [sha256.Size]byte
+}
+
+// Known returns the key of a device that the signer remembers.
+func (s *RollSigner) Known(device roster.Key) (RollKey, bool) {
+	shared, known := s.keys.Get(maphash.Bytes(s.seed, device[:]))
+	return RollKey{device, shared}, known
+}
+
+// Remember takes a key that an earlier run of this relay derived.
+func (s *RollSigner) Remember(key RollKey) {
+	s.keys.Put(maphash.Bytes(s.seed, key.Device[:]), key.Shared)
 }
 
 // SumRoll is what a wire.Roll carries for the tags of the relays that are present.

@@ -99,7 +99,7 @@ const CopyDelay = 60 * time.Millisecond
 // MaxRetryTimeout is the longest wait that a device may ask for.
 const MaxRetryTimeout = time.Minute
 
-// Heartbeat is how long after a device's Hello or FreshnessRequest a relay sends it a Ping, and how
+// Heartbeat is how long after a device's Hello or keep-alive a relay sends it a Ping, and how
 // often after that. It is just longer than the device's keep-alives are apart, so that both wake
 // the radio together.
 const Heartbeat = 26 * time.Second

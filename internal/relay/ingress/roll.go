@@ -24,6 +24,9 @@ type rolling struct {
 func (s *session) enterRollRequest(f *wire.RollRequest) {
 	if s.rolls.Take(s.in.node.Host.Now(), rollEvery, rollBurst) && s.in.roll.Ask(s.card.Key, f, s.passRoll) {
 		s.awaitsRoll = true
+		if f.Proving { // it is the device's keep-alive
+			s.beat()
+		}
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 	MendedTable    = 'M' // replicate: cell and version of a removal after which the cell settled
 	NetworkTable   = 'N' // stamps: its one row is the network's fingerprint
 	PeerStampTable = 'P' // stamps: key of another relay
+	RollKeyTable   = 'Q' // roll: name of a cell, and a slot
 	TakeoverTable  = 'T' // replicate: one row for letters, and one for files
 	StageTable     = 't' // blobstore: sender's key, and blob
 	FinishedTable  = 'f' // replicate: key of a removed relay that has said that it is settled

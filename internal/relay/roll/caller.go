@@ -5,6 +5,7 @@ package roll
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -41,18 +42,22 @@ type call struct {
 
 	awaited   map[*mesh.Peer]int // their places in the roster; nil is this relay
 	tags      [][]wire.Tag       // by place, and then by Asker
-	news      bool               // there is something to report
+	plain     wire.Places        // those that have answered without calling the roster current
+	trips     []time.Duration    // of the answers so far, the quickest first
+	sentAt    time.Duration
+	news      bool // there is something to report
 	reporting host.Alarm
 }
 
 type request struct {
 	itemised bool
+	at       time.Duration
 	reply    func(*wire.Roll)
 }
 
-// New returns the Caller of the relay that has the key.
-func New(n *node.Node, m *mesh.Mesh, key ed25519.PrivateKey) *Caller {
-	return &Caller{node: n, mesh: m, witness: newWitness(n, key)}
+// New returns the Caller of the relay that has the key. Ready reports whether that relay has caught up.
+func New(n *node.Node, m *mesh.Mesh, key ed25519.PrivateKey, ready func() bool) *Caller {
+	return &Caller{node: n, mesh: m, witness: newWitness(n, key, ready)}
 }
 
 // Ask takes a device's request, and reports whether it will reply. It does so within wire.RollWait.
@@ -67,8 +72,13 @@ func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Ro
 		c.forming = c.newCall(f.Version)
 		c.leaving.Set(c.node.Host, c.node.Host.Now()+wire.FreshnessWait, c.send)
 	}
-	c.forming.Askers = append(c.forming.Askers, wire.Asker{Device: device, Nonce: f.Nonce})
-	c.forming.requests = append(c.forming.requests, request{f.Itemised, reply})
+	at := len(c.forming.Askers)
+	if f.Proving {
+		at = c.forming.Proving
+		c.forming.Proving++
+	}
+	c.forming.Askers = slices.Insert(c.forming.Askers, at, wire.Asker{Device: device, Nonce: f.Nonce})
+	c.forming.requests = slices.Insert(c.forming.requests, at, request{f.Itemised, c.node.Host.Now(), reply})
 	if f.Hurried { // calls are still no closer together, since each costs every relay two packets
 		c.leaving.NoLater(c.node.Host, c.sentAt+wire.FreshnessWait, c.send)
 	}
@@ -89,9 +99,9 @@ func (c *Caller) send() {
 
 // put sends a call to every relay.
 func (c *Caller) put(call *call) {
-	call.awaited, call.news = make(map[*mesh.Peer]int), true
+	call.awaited, call.news, call.sentAt = make(map[*mesh.Peer]int), true, c.node.Host.Now()
 	if call.Version != c.node.Version() {
-		call.report() // the seats have changed, so it names nobody
+		call.report(call.sentAt) // the seats have changed, so it names nobody
 		return
 	}
 	call.tags = make([][]wire.Tag, 3*len(c.node.Roster().Cells))
@@ -105,17 +115,17 @@ func (c *Caller) put(call *call) {
 		}
 	}
 	c.open = append(c.open, call)
-	c.reportAt(call, c.node.Host.Now(), reportTimes[:])
+	c.reportAt(call, reportTimes[:])
 }
 
-func (c *Caller) reportAt(call *call, sentAt time.Duration, times []time.Duration) {
+func (c *Caller) reportAt(call *call, times []time.Duration) {
 	if len(times) == 0 {
 		c.end(call)
 		return
 	}
-	call.reporting.Set(c.node.Host, sentAt+times[0], func() {
-		call.report()
-		c.reportAt(call, sentAt, times[1:])
+	call.reporting.Set(c.node.Host, call.sentAt+times[0], func() {
+		call.report(c.node.Host.Now())
+		c.reportAt(call, times[1:])
 	})
 }
 
@@ -141,36 +151,47 @@ func (c *Caller) TakeAnswer(from *mesh.Peer, f *wire.RollAnswer) {
 	delete(call.awaited, from)
 	if len(f.Tags) == len(call.Askers) {
 		call.tags[place], call.news = f.Tags, true
+		call.trips = append(call.trips, c.node.Host.Now()-call.sentAt)
+		if !f.Current {
+			call.plain.Add(place)
+		}
 	}
 	if len(call.awaited) == 0 {
-		call.report()
+		call.report(c.node.Host.Now())
 		c.end(call)
 	}
 }
 
 // report tells each device of all the answers so far.
-func (c *call) report() {
+func (c *call) report(now time.Duration) {
 	if !c.news {
 		return
 	}
 	c.news = false
-	var roll wire.Roll
+	var absent wire.Places
 	var present [][]wire.Tag
 	for place, tags := range c.tags {
 		if tags == nil {
-			roll.MarkAbsent(place)
+			absent.Add(place)
 		} else {
 			present = append(present, tags)
 		}
+	}
+	var usualTrip time.Duration
+	if len(c.trips) > 0 {
+		usualTrip = c.trips[len(c.trips)/2]
 	}
 	own := make([]wire.Tag, len(present))
 	for i, r := range c.requests {
 		for j, tags := range present {
 			own[j] = tags[i]
 		}
-		reply := &wire.Roll{Request: [2]byte(c.Askers[i].Nonce[:]), Absent: roll.Absent}
+		reply := &wire.Roll{Request: [2]byte(c.Askers[i].Nonce[:]), Absent: absent}
 		if len(own) > 0 {
 			reply.Tags = proof.SumRoll(own, r.itemised)
+		}
+		if i < c.Proving {
+			reply.Proving = &wire.RollProving{Plain: slices.Clone(c.plain), Held: min(now-r.at-usualTrip, wire.LongestHeld)}
 		}
 		r.reply(reply)
 	}

@@ -18,7 +18,7 @@ func BenchmarkAMillionDevices(b *testing.B) {
 	key := func(number int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", number)) }
 	tasks := make([]task, cells)
 	for cell := range tasks {
-		tasks[cell] = task{pairs: proof.NewRollSigner(key(-1), rememberedDevices), call: new(wire.RollQuery)}
+		tasks[cell] = task{keys: &cellKeys{loaded: proof.NewRollSigner(key(-1), rememberedDevices)}, call: new(wire.RollQuery)}
 		for i := range inCell {
 			tasks[cell].call.Askers = append(tasks[cell].call.Askers, wire.Asker{Device: roster.KeyOf(key(cell*inCell + i))})
 		}

@@ -13,7 +13,7 @@ import (
 
 func TestALiarsMadeUpDevicesTakeOnlyItsOwnShare(t *testing.T) {
 	r := envtest.New(t, 2)
-	w := newWitness(node.New(node.Services{Host: r.Host, Keeper: r.Keeper}), r.Identity.Key)
+	w := newWitness(node.New(node.Services{Host: r.Host, Store: r.Store, Keeper: r.Keeper}), r.Identity.Key, func() bool { return true })
 	liar, honest := r.Roster().Cells[0].Relays[0].Key, r.Roster().Cells[1].Relays[0].Key
 	made := uint64(0)
 	tags := func(from roster.Key, askers int) (given int) {

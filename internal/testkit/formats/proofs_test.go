@@ -64,6 +64,7 @@ func proofVectors() vectors {
 		"word":          pair.Freshness([12]byte(run(0xe0, 12)), 7),
 		"expiry":        pair.Expiry([12]byte(run(0xe0, 12)), 7),
 		"roll":          new(pair.Roll([12]byte(run(0xe0, 12)), 7))[:],
+		"roll.current":  new(pair.Current([12]byte(run(0xe0, 12)), 7))[:],
 		"invitation-id": new(invite.Secret(run(0xf0, 16)).ID())[:],
 		"blob.sealed":   new(sha256.Sum256(page))[:],
 

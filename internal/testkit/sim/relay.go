@@ -97,7 +97,7 @@ func (r *Relay) Start() {
 	r.caughtUp = false
 	layer := adversary.Stack(r.Hold.Layer, r.Layer)
 	if r.Honest() {
-		layer = adversary.Stack(layer, r.watchHandOns())
+		layer = adversary.Stack(layer, r.watchHandOns(), r.watchRoll())
 	} else {
 		liar, err := adversary.Hostile(r.key, r.Modes, adversary.Options{Known: n.Bundles, FloodRate: floodRate})
 		n.Must(err)
