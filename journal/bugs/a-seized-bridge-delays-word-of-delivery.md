@@ -9,6 +9,8 @@ So no path to an honest relay lasted for more than seconds. Each tunnel also end
 
 **Fix.** After a direct path has opened and never been welcomed, a tunnel that works is left alone for two minutes (`links/stalled.go`). The test's nine runs now take 5 to 29 s.
 
+Polls still took the paths in turn, so the first after the tunnels had opened could go to the liar. A path that is newer than the last poll now goes first. Of 90 runs, 6 take over 30 s, where 9 did, and one of those 81 s.
+
 **Not chosen.** Keeping the tunnel until the direct path is welcomed would give one relay two ranked paths, which no count of relays expects.
 
 **Test.** `TestASenderBehindASeizedBridgeSoonLearnsOfItsDeliveries`, whose limit is now one minute, and not two.

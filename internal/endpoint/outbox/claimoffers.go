@@ -88,7 +88,7 @@ func firstDue(claims *[]*claim, l line) *claim {
 func (x *claimer) offerAgain(c *claim, class budget.Class) {
 	s := c.message.stream
 	ways := x.outbox.transmitter.ways(s)
-	path := ways[(slices.Index(ways, c.via)+1)%len(ways)]
+	path := newerWay(ways, c.via, c.offeredAt, ways[(slices.Index(ways, c.via)+1)%len(ways)])
 	if entry := x.uploads.Entry(c.blob); c.via == nil && entry != nil {
 		path = entry
 	}

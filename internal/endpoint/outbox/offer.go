@@ -92,7 +92,7 @@ func (x *transmitter) poll(s *stream) {
 	if !w.hurried {
 		w.polls++
 	}
-	s.via, w.latest, w.hurried = ways[w.polls%len(ways)], try{at: x.env.Now()}, false
+	s.via, w.latest, w.hurried = newerWay(ways, s.via, w.latest.at, ways[w.polls%len(ways)]), try{at: x.env.Now()}, false
 	letters := sample(s.between(0, s.sent), 2)
 	isFirst := s.offer == nil && x.isFreshFromLastRun(letters[len(letters)-1])
 	cost := x.sendOffer(s, s.via, letters, 1)
@@ -101,6 +101,17 @@ func (x *transmitter) poll(s *stream) {
 	}
 	s.offer.refund = cost
 	x.links.Budget().Charge(budget.Background, cost)
+}
+
+// newerWay prefers a path that has opened since the last try, to another relay, to the one whose turn it is. The paths
+// that were tried before it may all have been stalled, or have led to a liar.
+func newerWay(ways []*links.Path, last *links.Path, triedAt time.Duration, inTurn *links.Path) *links.Path {
+	for _, p := range ways {
+		if last != nil && p.Welcomed() && p.Since() > triedAt && p.Relay().Key != last.Relay().Key {
+			return p
+		}
+	}
+	return inTurn
 }
 
 // isFreshFromLastRun reports whether a message's ack is likely to come soon, and has no way to this run until it is asked for.
