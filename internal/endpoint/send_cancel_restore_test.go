@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
