@@ -99,7 +99,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		}
 	case *wire.SlowDown:
 		if c.Role() == mesh.SeatedRelay {
-			r.gate.TakeSlowDown()
+			r.gate.TakeSlowDown(c.Link())
 			r.owner.TakeSlowDown(c.Link())
 		}
 	case *wire.RollQuery:
@@ -156,6 +156,8 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Return:
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
+	case *wire.SlowDown:
+		r.gate.TakeRest(p, f.Wait)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
 	case *wire.AnswersRequest:

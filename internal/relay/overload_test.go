@@ -9,8 +9,8 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/roster"
 )
 
 // A polledCore is a slow relay that reads as the real poller does: relays' links and devices' get equal time.
@@ -132,12 +132,12 @@ func TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload(t *testing.T) {
 	}
 }
 
-// The cell carries about 350 messages a second. Each quiet sender writes half of an equal share.
-func TestKnownQuietSendersWhoShareOneRelayDoNotWaitForBusyOnesAtTheOthers(t *testing.T) {
-	known.Bug(t, "In an overload, people who all reach only one relay can wait behind busier ones", "quiet senders' messages")
-	const pairs, quiet, seconds, step = 8, 40, 8, 20 * time.Millisecond
-	n, _, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 2*pairs + quiet})
-	restartPolled(n, 64*time.Microsecond)
+// unevenOverload has 8 busy senders reach two relays, and 40 quiet ones only the first. The cell carries about 350 messages a
+// second. It returns the quiet senders' messages, of which they write so many in each fiftieth of a second.
+func unevenOverload(t *testing.T, seconds time.Duration, quietAStep int, prepare func(*sim.Network, []*polledCore)) (n *sim.Network, ofQuiet []*sim.Message) {
+	const pairs, quiet, step = 8, 40, 20 * time.Millisecond
+	n, _, _ = sim.Script(t, sim.Config{Cells: 1, Devices: 2*pairs + quiet})
+	prepare(n, restartPolled(n, 64*time.Microsecond))
 	recipients, senders := n.Devices[:pairs], n.Devices[pairs:]
 	send := func(i int) *sim.Message { return senders[i].Send(recipients[i%pairs], 200) }
 	for i, d := range senders {
@@ -148,18 +148,53 @@ func TestKnownQuietSendersWhoShareOneRelayDoNotWaitForBusyOnesAtTheOthers(t *tes
 		}
 	}
 	n.Run(minute)
-	var ofQuiet []*sim.Message
 	for range seconds * second / step {
 		for i := range pairs {
 			send(i)
 		}
-		for range 3 {
+		for range quietAStep {
 			ofQuiet = append(ofQuiet, send(pairs+len(ofQuiet)%quiet))
 		}
 		n.Run(step)
 	}
+	return n, ofQuiet
+}
+
+func received(messages []*sim.Message) int {
+	return len(slices.DeleteFunc(slices.Clone(messages), func(m *sim.Message) bool { return !m.Received }))
+}
+
+// Each quiet sender writes half of an equal share.
+func TestQuietSendersWhoShareOneRelayDoNotWaitForBusyOnesAtTheOthers(t *testing.T) {
+	const seconds = 8
+	_, ofQuiet := unevenOverload(t, seconds, 3, func(*sim.Network, []*polledCore) {})
 	due := ofQuiet[:len(ofQuiet)*(seconds-2)/seconds]
-	if late := len(slices.DeleteFunc(slices.Clone(due), func(m *sim.Message) bool { return m.Received })); late > len(due)/100 {
+	if late := len(due) - received(due); late > len(due)/100 {
 		t.Errorf("%d of %d quiet senders' messages have waited for over 2 s", late, len(due))
+	}
+}
+
+// falseLine is a relay that hears from the liar, with each letter, that requests wait there.
+type falseLine struct {
+	host.Machine
+	liar roster.Key
+}
+
+func (m falseLine) Received(l host.Link, f wire.Frame) {
+	if _, forwarded := f.(*wire.Forward); forwarded && l.Peer() == m.liar {
+		m.Machine.Received(l, &wire.SlowDown{})
+	}
+	m.Machine.Received(l, f)
+}
+
+func TestARelayThatFeignsALineCannotIdleItsCell(t *testing.T) {
+	const seconds, least = 20, 350 * 3 / 4
+	n, _ := unevenOverload(t, seconds, 1, func(n *sim.Network, cores []*polledCore) {
+		for _, c := range cores {
+			c.Machine = falseLine{c.Machine, n.Relays[0].Key}
+		}
+	})
+	if moved := received(n.Messages) / seconds; moved < least {
+		t.Errorf("%d messages moved in a second", moved)
 	}
 }

@@ -143,6 +143,7 @@ func New(config Config) (*Relay, error) {
 	r.owner = owner.New(owner.Config{
 		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Replicator: r.replicator, Key: config.Key,
 		Local:   func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
+		Stored:  func(entry host.Link, sender string) { r.gate.NoteStored(entry, sender) },
 		Claimed: func(from node.Origin, device roster.Key, f *wire.OfferClaim) { r.claims.TakeOffer(from, device, f) },
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key, r.replicator.Ready)

@@ -48,6 +48,7 @@ type Gate struct {
 	windows map[*mesh.Peer]*window
 	queued  int // bytes
 	review  host.Alarm
+	shares  shares
 
 	reported  tally         // at the last report of a line
 	busyUntil time.Duration // by the reports that were believed
@@ -189,7 +190,7 @@ func (s *Sender) Warn() { s.gate.lineFor(request{}).warn(s) }
 func (s *Sender) submit(r request) {
 	g, l := s.gate, s.gate.lineFor(r)
 	l.warn(s)
-	if len(l.queues) == 0 && l.open() {
+	if len(l.queues) == 0 && l.open() && !l.rests() {
 		l.admit(s, r)
 		return
 	}

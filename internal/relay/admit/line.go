@@ -138,7 +138,7 @@ func (l *line) take(q *queue) request {
 
 // serve admits requests while the cell has room.
 func (l *line) serve() {
-	for len(l.queues) > 0 && (l.open() || l.letsQuietPass()) {
+	for len(l.queues) > 0 && (l.open() && (!l.rests() || l.queues[0].turn < l.turn) || l.letsQuietPass()) {
 		q := l.queues[0]
 		l.turn = max(l.turn, q.turn)
 		l.admit(q.sender, l.take(q))

@@ -3,6 +3,7 @@ package admit
 import (
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/timers"
 )
@@ -28,13 +29,16 @@ func (l *line) tellOwners() {
 		if w.peer != nil {
 			w.peer.Send(&wire.SlowDown{Wait: timers.OverloadReport})
 		} else {
-			l.gate.TakeSlowDown()
+			l.gate.TakeSlowDown(nil)
 		}
 	}
 }
 
-// TakeSlowDown takes a report that requests wait for this cell, here or at another relay.
-func (g *Gate) TakeSlowDown() {
+// TakeSlowDown takes a report that requests wait for this cell, at the relay on a link, or with nil here.
+func (g *Gate) TakeSlowDown(link host.Link) {
+	if e := g.entryOn(link); e != nil {
+		e.hasLine = true
+	}
 	last, now := g.reported, tally{g.node.Host.Now(), g.node.Counters.Stored}
 	span := now.at - last.at
 	if span < timers.OverloadReport/2 {

@@ -33,6 +33,8 @@ type window struct {
 	heardAt  time.Duration
 	quickest time.Duration
 	delay    time.Duration // of the last echo, beyond the quickest
+
+	rest, restUntil time.Duration // see shares.go
 }
 
 type echo struct {

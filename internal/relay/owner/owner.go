@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -29,6 +30,8 @@ type Config struct {
 	Key        ed25519.PrivateKey
 	// Local takes an answer for a device whose entry relay is this one.
 	Local func(ticket uint64, answer wire.Frame)
+	// Stored is told of each new letter, and of the link on which it came.
+	Stored func(entry host.Link, sender string)
 	// Claimed takes a claim on a blob.
 	Claimed func(from node.Origin, device roster.Key, f *wire.OfferClaim)
 }
@@ -41,6 +44,7 @@ type Owner struct {
 	mail       *mailbox.Store
 	replicator *replicate.Replicator
 	local      func(uint64, wire.Frame)
+	stored     func(host.Link, string)
 	claimed    func(node.Origin, roster.Key, *wire.OfferClaim)
 	pairs      *proof.Pairs
 	signatures pace.Ration
@@ -67,7 +71,7 @@ const rememberedSignings = 1 << 10
 // New returns an Owner.
 func New(c Config) *Owner {
 	return &Owner{
-		node: c.Node, mesh: c.Mesh, cards: c.Cards, mail: c.Mail, replicator: c.Replicator, local: c.Local, claimed: c.Claimed,
+		node: c.Node, mesh: c.Mesh, cards: c.Cards, mail: c.Mail, replicator: c.Replicator, local: c.Local, stored: c.Stored, claimed: c.Claimed,
 		pairs: proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
 	}
 }

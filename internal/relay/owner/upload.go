@@ -53,6 +53,9 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 		o.mail.TakeAnswer(f.Before, mailbox.Arrival{Date: l.After.Date, Named: true})
 		outcome = o.mail.Add(l, ref, sender, mailbox.ForUploads)
 	}
+	if outcome.New {
+		o.stored(from.Entry, l.From)
+	}
 	switch {
 	case outcome.Refusal != nil:
 		o.Reply(from, &wire.Delivered{Answer: outcome.Refusal.Answer})
