@@ -15,7 +15,7 @@ func (m *Mesh) NoteName(c *Contact, name string) {
 // reviewVisitor admits a visitor that has mail to move, as it does when its own cell is out of reach.
 func (m *Mesh) reviewVisitor(c *Contact, frame wire.Frame) {
 	switch frame.(type) {
-	case *wire.Upload, *wire.Offer, *wire.OfferClaim, *wire.Acknowledge, *wire.Prefer, *wire.Passing:
+	case *wire.Upload, *wire.Bundle, *wire.Offer, *wire.OfferClaim, *wire.Acknowledge, *wire.Prefer, *wire.Passing:
 		c.visitor = false
 		m.classify(c)
 	}
