@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/roster"
 )
@@ -63,6 +64,14 @@ func ConversationID(typed string) (string, error) {
 func (c Conversations) storedID(typed string) (string, error) {
 	id, err := ConversationID(typed)
 	teamID, isTeam := team.ParseID(id)
+	if _, slot := address.Split(id); err == nil && !isTeam && slot > 1 { // an earlier release may have begun one under a further device's name
+		return read(c.d, func() string {
+			if c.d.core.Index().Conversation(id).Order != 0 {
+				return id
+			}
+			return c.d.core.AddressOf(id)
+		})
+	}
 	if err != nil || !isTeam {
 		return id, err
 	}

@@ -115,6 +115,9 @@ func (d *Device) DeleteThrough(ctx context.Context, last uint64) error {
 	if err := d.deleteHidden(ctx, d.core.HiddenReceived, d.Delete, last); err != nil {
 		return err
 	}
+	if err := d.deleteOwnCopies(ctx, last); err != nil {
+		return err
+	}
 	var positions []uint64
 	for message, err := range d.Messages(0) {
 		if err != nil {

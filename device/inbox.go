@@ -43,13 +43,13 @@ func (d *Device) Inbox(after uint64, limit int) ([]Incoming, error) {
 	return read(d, func() []Incoming { return d.beforeHidden(after, d.core.Inbox(after, limit)) })
 }
 
-// Incoming returns the message at an inbox position.
+// Incoming returns the message at an inbox position. That may be one which the user has sent from another device.
 func (d *Device) Incoming(pos uint64) (Incoming, error) {
-	page, err := read(d, func() []Incoming { return d.core.Inbox(max(pos, 1)-1, 1) })
-	if len(page) == 0 || page[0].Pos != pos {
+	message, err := read(d, func() Incoming { message, _ := d.core.Incoming(pos); return message })
+	if message.Pos == 0 {
 		return Incoming{}, cmp.Or(err, ErrNoMessage)
 	}
-	return page[0], nil
+	return message, nil
 }
 
 // Messages yields the inbox from the first position above after to its end, holding only a few

@@ -24,7 +24,13 @@ func (c Conversations) Check(ctx context.Context, id string) (Conversation, erro
 	if found.Team.ID != "" {
 		names = found.Team.Everyone()
 	}
-	fresh := c.d.refreshKeys(ctx, names)
+	devices, _ := read(c.d, func() (devices []string) {
+		for _, name := range names {
+			devices = append(devices, c.d.core.DevicesOf(name)...)
+		}
+		return devices
+	})
+	fresh := c.d.refreshKeys(ctx, devices)
 	found, err = c.Find(id)
 	found.Protected.Unchecked = !fresh
 	return found, err

@@ -20,11 +20,13 @@ type (
 	// at both ends; its Cursor, from which to go on; From; Sent, by the sender's clock; and Body. It is Late if it was sent before a
 	// message that is ahead of it, and has no Body if it is Unreadable. It also has when it was Received,
 	// its sender's DisplayName, and any ReplyTo and Location. A post has the id of its Team and the
-	// TeamState, and is Unlisted if its sender is not on that team's list.
+	// TeamState, and is Unlisted if its sender is not on that team's list. From is a person, and Device says if
+	// she wrote on a further device. A conversation also has what the user has sent To someone from another of hers.
 	Incoming = report.Incoming
 	// Outgoing is a message in the outbox: its Pos, ID, To, State, Sent and Size, the Relays
 	// whose receipts counted (only in the event that reports Saved), and the Reason why it
-	// waits, if one is known. It may have a Team, a Post, a ReplyTo and a Location.
+	// waits, if one is known. It may have a Team, a Post, a ReplyTo and a Location. If either end has several devices
+	// it has Copies, and is delivered once one of its recipient's has it. A queued one may be listed apart, as a CopyOf it.
 	Outgoing = report.Outgoing
 	// Unreadable says what became of a message in a format that its recipient does not know.
 	Unreadable = report.Unreadable

@@ -2,6 +2,7 @@ package device
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -23,6 +24,8 @@ func Warning(s Status, now time.Time) string {
 		return "This device has seen two different rosters under one version: the network's key may be stolen. Tell your operator now, by another channel."
 	case s.Copied:
 		return "A copy of this device runs on another machine, and takes some of its mail. If that is not yours, ask your operator to replace this device now. If it is, stop it and delete it. This warning ends a day after the copy was last seen."
+	case slices.ContainsFunc(s.Devices, func(d PersonsDevice) bool { return d.New }) && s.CanSend:
+		return "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key: on the page, or with 'driftwood contacts YOUR-NAME --confirm KEY'."
 	case s.Expired && !s.ClockWrong:
 		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
 	case s.Pouches.Warning != "":

@@ -21,7 +21,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(scratch)
-	m.Run()
+	runTests(m)
 }
 
 // The test cache doesn't see what a child process reads, so the tests look at each source themselves.

@@ -13,7 +13,7 @@ var core = [][]string{
 	{"roster"},
 	{"internal/protocol/wire", "internal/protocol/scale"},
 	{"internal/protocol/host", "internal/protocol/card", "internal/protocol/blob", "internal/protocol/firstboot", "internal/protocol/pace", "internal/protocol/pasted"},
-	{"internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe", "internal/protocol/legacy", "internal/protocol/camp", "internal/protocol/keytree", "internal/protocol/deal"},
+	{"internal/protocol/address", "internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe", "internal/protocol/legacy", "internal/protocol/camp", "internal/protocol/keytree", "internal/protocol/deal"},
 	{"internal/protocol/label", "internal/protocol/stamp", "internal/protocol/letter", "internal/protocol/nameplate", "internal/protocol/pouch"},
 	{"internal/relay", "internal/endpoint"},
 }

@@ -176,7 +176,12 @@ func rehearse(t *testing.T, in installation) {
 		t.Error("the old phone still shows its mail")
 	}
 
+	r.play("Another device")
+	r.run("driftwood send --dir %s chen 'to both' --wait delivered", folder("standby"))
+	r.awaitInbox(folder("chen-laptop"), "Everyone is out. Stand down.", "to both") // a restored caller asks every device that it finds
+
 	r.play("Leaver")
+	r.eventually("nor can her laptop", func() bool { return !r.status(folder("chen-laptop")).CanSend })
 	r.eventually("the leaver cannot send", func() bool { return !r.status(folder("new-phone")).CanSend })
 
 	for heading := range r.runbooks {

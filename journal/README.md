@@ -63,6 +63,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [invitations](invitations.md): An invitation holds a secret that the enroller redeems through any relay.
 - [cards-at-scale](cards-at-scale.md): Three cells keep a first card, and every relay keeps every revocation.
 - [display-names](display-names.md): The desk seals a display name to its own phone, which passes it on in mail.
+- [people](people.md): Each of a person's devices is a name of its own, and senders that find one late catch it up.
 - [forward-secrecy](forward-secrecy.md): A phone erases the key of each message that it takes. A ratchet would lose saved mail at a restore.
 - [curve-libraries](curve-libraries.md): Deterministic sealing through `crypto/hpke` stays, and so does curve25519-voi.
 

@@ -13,6 +13,7 @@ type Contact struct {
 	Teams       string // the ids of those that it is in, one a line
 	Key         string // as that device's Status has it; empty if the name has no device
 	KeyChanged  bool   // the name has passed to another device, and the user has not confirmed its key
+	Devices     *DeviceList
 }
 
 // NextContact returns the first contact whose name comes after after, or nil.
@@ -21,7 +22,7 @@ func (d *Device) NextContact(after string) (*Contact, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &Contact{contact.Name, contact.DisplayName, contact.DeskName, strings.Join(contact.Teams, "\n"), contact.Key, contact.KeyChanged}, nil
+		return &Contact{contact.Name, contact.DisplayName, contact.DeskName, strings.Join(contact.Teams, "\n"), contact.Key, contact.KeyChanged, deviceList(contact.Devices)}, nil
 	}
 	return nil, nil
 }

@@ -37,6 +37,8 @@ type RollCall struct {
 	DisplayName, DeskName string // the caller's
 	CallerRevoked         bool   // answers wait for the caller's next phone
 	Owed                  bool   // the user should answer
+	AnsweredOn            string // another of her devices, if she has answered there
+	HelpElsewhere         bool   // only that one can end her call for help
 	Answers               *AnswerList
 	Delivery              string // of the last of those: queued, saved, delivered, cancelled or abandoned; empty with none
 }
@@ -56,7 +58,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		Help: in(device.Help), NotReached: in(device.NotReached), Reached: in(device.Reached), Seen: in(device.Seen),
 		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown), LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked,
-		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: delivery,
+		Owed: r.Owed, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Answers: answerList(r.Answers...), Delivery: delivery,
 		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
 		PutAway: r.PutAway, Alerts: int64(r.Alerts), NotAsked: strings.Join(r.NotAsked, " "),
 	}, nil
@@ -86,6 +88,7 @@ type Answer struct {
 	TimeBy   string // empty for the relays' time; "phone" for her phone's; "arrival" if it is when the answer came
 	Text     string
 	Location *Location // or nil
+	Device   string    // that gave it, if she has several
 }
 
 // An AnswerList has the oldest first.
@@ -94,7 +97,7 @@ type AnswerList struct{ items []*Answer }
 func answerList(answers ...device.Answer) *AnswerList {
 	list := new(AnswerList)
 	for _, a := range answers {
-		list.items = append(list.items, &Answer{a.State.String(), millis(a.Time), a.TimeBy.String(), a.Text, (*Location)(a.Location)})
+		list.items = append(list.items, &Answer{a.State.String(), millis(a.Time), a.TimeBy.String(), a.Text, (*Location)(a.Location), a.Device})
 	}
 	return list
 }

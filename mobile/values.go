@@ -14,7 +14,9 @@ type Incoming struct {
 	MessageID  string // the same at both ends
 	Cursor     string // to store once it is handled; see Resume
 	From       string
-	Sent       int64 // by the sender's clock
+	Device     string // that it was written on, unless that is its sender's first
+	To         string // only in a conversation, for what the user has sent from another of her devices
+	Sent       int64  // by the sender's clock
 	Body       []byte
 	Expires    int64  // when it is erased, or 0 for never
 	Late       bool   // it was sent before a message that is ahead of it
@@ -44,7 +46,7 @@ type Incoming struct {
 
 func incoming(m device.Incoming) *Incoming {
 	return &Incoming{
-		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
+		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Device: m.Device, To: m.To, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
 		OrderUnknown: m.OrderUnknown, MayRepeat: m.MayRepeat,
 		Received: millis(m.Received), DisplayName: m.DisplayName, DeskName: m.DeskName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
@@ -84,6 +86,10 @@ type Outgoing struct {
 	Location *Location // or nil
 	Code     string    // of a refusal, in the answer to SendToList
 
+	DeviceCopies int64 // how many, if either end has several devices; see DeviceCopyAt
+	CopyOf       int64 // the position of the message that this is one device's copy of, or 0
+	copies       []device.Copy
+
 	Attachments int64 // how many; see AttachmentAt
 	attachments []device.Attachment
 }
@@ -97,6 +103,7 @@ func outgoing(o device.Outgoing, err error) (*Outgoing, error) {
 		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason, NoDevice: o.NoDevice,
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, Expires: millis(o.Expires), Erased: o.Erased,
 		Place: localapi.WhereaboutsOf(o.Where).Place, PlaceSince: millis(o.Where.Since),
+		DeviceCopies: int64(len(o.Copies)), CopyOf: int64(o.CopyOf), copies: o.Copies,
 		TeamID: o.Team, PostID: o.Post, ReplyTo: o.ReplyTo, Location: (*Location)(o.Location),
 		Attachments: int64(len(o.Attachments)), attachments: o.Attachments,
 	}, nil
@@ -113,7 +120,9 @@ type Gap struct {
 // Status describes a device.
 type Status struct {
 	Name, Network, Cell      string
-	Key                      string // the id of its key, for contacts and operators to compare
+	Key                      string      // the id of its key, for contacts and operators to compare
+	Address                  string      // that others write to; it differs from Name on a further device
+	Devices                  *DeviceList // the user's
 	Version, Expires         int64
 	CanSend, Expired, CutOff bool
 	Restored, Copied         bool   // its folder went back, or runs on another machine too
@@ -135,7 +144,7 @@ func status(s device.Status, err error) (*Status, error) {
 		return nil, err
 	}
 	return &Status{
-		Name: s.Name, Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
+		Name: s.Name, Address: s.Address, Devices: deviceList(s.Devices), Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
 		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, HomeDown: s.HomeDown, Connected: strings.Join(s.Connected, " "),
 		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked, BridgesCautious: s.Ways.Cautious,
 		Unsaved: int64(s.Unsaved), Undelivered: int64(s.Undelivered), InboxPos: int64(s.InboxPos), OutboxPos: int64(s.OutboxPos),

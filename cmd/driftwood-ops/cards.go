@@ -32,6 +32,7 @@ type enrolCommand struct {
 	jsonFlag
 	Out      string   `default:"." placeholder:"DIR" help:"Write each NAME.pass here."`
 	Replace  bool     `help:"Give a known name to a new device. Its old device is cut off."`
+	Another  bool     `help:"The one request is for a person's further device. Its name is hers with the number of her first free slot, as in amina--2."`
 	Again    bool     `help:"With --replace, repeat a replacement that has written its pass. Its device keeps the name."`
 	Yes      bool     `help:"With --replace, do not ask about mail that waits for an old device."`
 	Direct   bool     `help:"The new device may call relays directly, even if its name was dealt bridges with --only."`
@@ -49,6 +50,9 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	requests, err := readRequests(c.Requests)
 	if err != nil {
 		return err
+	}
+	if c.Another && (len(requests) > 1 || c.Replace) {
+		return cli.Usagef("--another takes one request, and replaces nothing")
 	}
 	trusted, err := keyIDs("--trust", c.Trust)
 	if err != nil {
@@ -83,6 +87,10 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 		e.Meanwhile, e.CheckPass = spreading.Go, passes.check
 		if c.Replace {
 			e.Own = e.own
+		}
+		if c.Another {
+			outcomes, err = e.EnrolInto(ctx, e.bundle, requests[0])
+			return nil, err
 		}
 		// A replacement that has come as far as outcomes may have passes, and only the operator may repeat that.
 		outcomes, err = e.Enrol(ctx, e.bundle, requests, desk.Leave{Replace: c.Replace, Again: c.Again, Trusted: trusted})

@@ -74,24 +74,16 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if sameFile(sheet, c.List) {
 		return cli.Usagef("%s would be overwritten with the invitations: give another folder with --out", c.List)
 	}
-	e, err := c.openToSign(ctx)
+	e, err := c.openToInvite(ctx)
 	if err != nil {
 		return err
-	}
-	// An invitation dies when its name's serial rises, so it must not count from one that may turn out to be a thief's.
-	if added := holder.Unlisted(e.bundle.Roster, e.own); len(added) > 0 {
-		return fmt.Errorf("nobody was invited, because roster %d has the enroller %s, which your own does not. "+
-			"If your officers signed it, run driftwood-ops status --accept %[1]d", e.bundle.Roster.Version, added[0])
-	}
-	if err := e.client.CheckClock(ctx, e.bundle); err != nil {
-		return fmt.Errorf("nobody was invited: %w", err)
 	}
 	if err := c.checkIDs(e.bundle, list); err != nil {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
-	inviteAll := e.Invite
+	offer := desk.Offer{Life: c.ValidFor, Web: c.Web}
 	if c.Web {
-		if inviteAll, err = e.webInviter(ctx, c.siteNotes(), names); err != nil {
+		if offer.Usable, err = e.browserAddresses(ctx, c.siteNotes(), names); err != nil {
 			return fmt.Errorf("nobody was invited: %w", err)
 		}
 	}
@@ -101,7 +93,7 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := forEach("Checking the folder", len(names), func(i int) error { return invitationHandout(c.Out, names[i]).check() }); err != nil {
 		return fmt.Errorf("nobody was invited: %w", err)
 	}
-	invitations, err := inviteAll(ctx, e.bundle, names, c.ValidFor, func(taken desk.Taken) (bool, error) {
+	invitations, err := e.InviteWith(ctx, e.bundle, names, offer, func(taken desk.Taken) (bool, error) {
 		if c.Replace {
 			e.remarkWaiting(ctx, slices.Concat(taken.Working, taken.Revoked, taken.Joining))
 		}
@@ -139,6 +131,22 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		err = cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Web: inv.Web, Expires: inv.Expires})
 	}
 	return err
+}
+
+func (f *deskFlags) openToInvite(ctx context.Context) (*enroller, error) {
+	e, err := f.openToSign(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// An invitation dies when its name's serial rises, so it must not count from one that may turn out to be a thief's.
+	if added := holder.Unlisted(e.bundle.Roster, e.own); len(added) > 0 {
+		return nil, fmt.Errorf("nobody was invited, because roster %d has the enroller %s, which your own does not. "+
+			"If your officers signed it, run driftwood-ops status --accept %[1]d", e.bundle.Roster.Version, added[0])
+	}
+	if err := e.client.CheckClock(ctx, e.bundle); err != nil {
+		return nil, fmt.Errorf("nobody was invited: %w", err)
+	}
+	return e, nil
 }
 
 // checkIDs counts a revoked name too, whose next phone gets its waiting mail, and one with an invitation that a leaver may hold.

@@ -89,7 +89,7 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 	if err := c.confirm(len(names)); err != nil {
 		return err
 	}
-	return errors.Join(e.revoke(ctx, c.jsonFlag, names, c.Wipe), unconfirmed(register))
+	return errors.Join(e.revokePeople(ctx, c.jsonFlag, names, c.Wipe), unconfirmed(register))
 }
 
 func (c *leaversCommand) confirm(leavers int) error {
@@ -128,6 +128,13 @@ func (c *leaversCommand) everyone(register *desk.Register, e *enroller) (map[str
 	}
 	for _, name := range slices.Concat(register.Holders, register.Unsure) {
 		present[name] = true
+	}
+	for name, of := range register.Further {
+		present[of] = present[of] || present[name]
+		delete(present, name)
+	}
+	for _, name := range register.Duty { // no staff list has those
+		present[name] = false
 	}
 	return present, err
 }

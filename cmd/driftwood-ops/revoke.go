@@ -34,13 +34,14 @@ type revokeCommand struct {
 	jsonFlag
 	Wipe  bool     `help:"Also tell the device to erase its keys and its mail, when it next reaches a relay."`
 	Web   bool     `help:"Revoke every web device, after listing them, and withdraw every invitation for one. It is for a seized site."`
+	Only  bool     `help:"Revoke only a person's first device, and leave her others working. A further one, such as amina--2, always goes alone."`
 	Yes   bool     `short:"y" help:"With --web, do not ask."`
-	Names []string `arg:"" optional:"" name:"name" help:"The devices' names."`
+	Names []string `arg:"" optional:"" name:"name" help:"The people, each of whom loses every device; or single devices."`
 }
 
 func (*revokeCommand) Help() string {
 	return "Mail that waits for the device is sent again to its replacement (enrol --replace) by the senders that still have it.\n\n" +
-		cli.Example("driftwood-ops revoke --dir desk --roster v48.roster amina")
+		cli.Example("driftwood-ops revoke --dir desk --roster v48.roster amina", "driftwood-ops revoke --dir desk --roster v48.roster --only amina")
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
@@ -57,8 +58,26 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if c.Web {
 		return c.revokeWeb(ctx, e)
 	}
-	return e.revoke(ctx, c.jsonFlag, c.Names, c.Wipe)
+	if c.Only {
+		return e.revoke(ctx, c.jsonFlag, c.Names, c.Wipe)
+	}
+	return e.revokePeople(ctx, c.jsonFlag, c.Names, c.Wipe)
 }
+
+// revokePeople looks for their further devices only afterwards, so that no other cell delays the first.
+func (e *enroller) revokePeople(ctx context.Context, out jsonFlag, names []string, wipe bool) error {
+	failure := e.revoke(ctx, out, names, wipe)
+	if errors.Is(failure, errNobodyRevoked) {
+		return failure
+	}
+	further, unread, err := e.FurtherDevices(ctx, e.bundle, names, wipe)
+	if further = slices.DeleteFunc(further, func(name string) bool { return slices.Contains(names, name) }); len(further) > 0 {
+		err = e.revoke(ctx, out, further, wipe)
+	}
+	return errors.Join(failure, unread, err)
+}
+
+var errNobodyRevoked = errors.New("nobody was revoked")
 
 func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wipe bool) error {
 	// Nothing may delay a revocation, and the relays keep the mail all the same.
@@ -68,7 +87,7 @@ func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wip
 		return e.Revoke(ctx, e.bundle, names, wipe)
 	})
 	if err != nil {
-		return fmt.Errorf("nobody was revoked:\n%w", err)
+		return fmt.Errorf("%w:\n%w", errNobodyRevoked, err)
 	}
 	dealt := e.bridgesKnown(ctx)
 	defer remarkKnownBridges(dealt, names)

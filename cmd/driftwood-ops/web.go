@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
@@ -30,10 +29,8 @@ func remarkOnCertificates(ctx context.Context, client ops.Client, r *roster.Rost
 	}
 }
 
-type inviter = func(context.Context, *roster.Bundle, []string, time.Duration, func(desk.Taken) (bool, error)) ([]*invite.Invitation, error)
-
-// webInviter sends nobody to a site that may be in other hands, or that she must not be seen to call.
-func (e *enroller) webInviter(ctx context.Context, notes ops.SiteNotes, names []string) (inviter, error) {
+// browserAddresses says which of the relays' addresses an invitation to the web app may name. It sends nobody to a site that may be in other hands, or that she must not be seen to call.
+func (e *enroller) browserAddresses(ctx context.Context, notes ops.SiteNotes, names []string) (usable func(address string) bool, err error) {
 	web := e.bundle.Roster.Web
 	if web.Site == "" {
 		return nil, desk.ErrNoSite
@@ -62,10 +59,7 @@ func (e *enroller) webInviter(ctx context.Context, notes ops.SiteNotes, names []
 	for _, warning := range state.Warnings {
 		cli.Remarkf("Warning: %s.", text.Safe(warning))
 	}
-	certificates := client.Certificates(ctx, e.bundle.Roster)
-	return func(ctx context.Context, b *roster.Bundle, names []string, life time.Duration, replace func(desk.Taken) (bool, error)) ([]*invite.Invitation, error) {
-		return e.InviteWeb(ctx, b, names, life, replace, certificates.Usable)
-	}, nil
+	return client.Certificates(ctx, e.bundle.Roster).Usable, nil
 }
 
 var errSiteIsBridge = errors.New("a bridge and the web app's site must not share a host, since whoever holds the site can take every web device over")

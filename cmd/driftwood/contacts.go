@@ -58,6 +58,9 @@ func (c *contactsCommand) Run(ctx context.Context) error {
 			if contact.KeyChanged {
 				line += "  (NEW KEY)"
 			}
+			for _, d := range contact.Devices {
+				line += "\n    " + describeDevice(d)
+			}
 			_, err := fmt.Fprintln(out, line)
 			return err
 		})
@@ -65,10 +68,22 @@ func (c *contactsCommand) Run(ctx context.Context) error {
 	return errors.Join(err, out.Flush())
 }
 
+// describeDevice leaves out a new one's key, so that confirming it takes asking for it.
+func describeDevice(d localapi.PersonsDevice) string {
+	line := d.Name + ", key " + d.Key
+	if d.New {
+		line = d.Name + " (NEW KEY)"
+	}
+	if !d.Joined.IsZero() {
+		line += ", since " + localTime(d.Joined)
+	}
+	return line
+}
+
 // warnOfNewKey is for someone who has just written to a name.
 func warnOfNewKey(sent localapi.Outgoing) {
 	if sent.KeyChanged {
-		cli.Remarkf("Warning: the name %s has passed to another device. Ask that person, by another way, for the key that 'driftwood status' shows, "+
+		cli.Remarkf("Warning: the name %s has passed to another device, or has one more. Ask that person, by another way, for the key that 'driftwood status' shows there, "+
 			"and run 'driftwood contacts %[1]s --confirm KEY'.", sent.To)
 	}
 }

@@ -194,7 +194,9 @@ func (f format) printMessages(messages []localapi.Message) error {
 
 func printMessage(w io.Writer, m localapi.Message) {
 	var heading string
-	if in := m.Incoming; in != nil {
+	if in := m.Incoming; in != nil && in.To != "" {
+		heading = fmt.Sprintf("%s  %s  (to %s, sent from %s)", in.ID, localTime(in.Sent), text.Safe(in.To), cmp.Or(in.Device, in.From))
+	} else if in != nil {
 		heading = fmt.Sprintf("%s  %s  %s", in.ID, localTime(in.Sent), shownSender(*in))
 	} else {
 		sent, state := m.Outgoing, m.Outgoing.State
@@ -272,7 +274,7 @@ func shownSender(m localapi.Incoming) string {
 		from += " (NOT ON THIS TEAM'S LIST)"
 	}
 	if m.KeyChanged {
-		from += " (NEW KEY: this name has passed to another device)"
+		from += " (NEW KEY: this name has passed to another device, or has one more)"
 	}
 	if m.Late {
 		from += " (late: sent before their messages above)"

@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"strings"
 
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
@@ -57,7 +58,7 @@ func (c *outboxCommand) Run(ctx context.Context) error {
 func (c *outboxCommand) list(ctx context.Context, client *localapi.Client, filter string, out io.Writer) error {
 	return localapi.Each(ctx, client, http.MethodGet, fmt.Sprint("/v1/outbox?after=", c.After, filter), nil, func(o localapi.Outgoing) error {
 		c.After = o.Pos
-		if c.Undelivered && o.State != "queued" && o.State != "saved" {
+		if c.Undelivered && o.State != "queued" && o.State != "saved" && o.Copies == nil {
 			return nil
 		}
 		return c.printOutgoing(out, o)
@@ -85,6 +86,8 @@ func (f format) printOutgoing(w io.Writer, o localapi.Outgoing) error {
 		line = fmt.Sprintf("%-9s  %s  #%d  %s  %s", o.State, o.ID, o.Pos, localTime(o.Sent), o.To)
 	}
 	switch {
+	case o.CopyOf != 0:
+		line += fmt.Sprintf(", a copy of #%d", o.CopyOf)
 	case o.Automatic && o.Team != "":
 		line += ": automatic, about the list of " + o.TeamID
 	case o.Automatic:
@@ -104,6 +107,9 @@ func (f format) printOutgoing(w io.Writer, o localapi.Outgoing) error {
 	line = text.Safe(line)
 	if o.Post == "" { // a list of many has one line for each
 		line += describeAttachments(o.Attachments)
+		for _, c := range o.Copies {
+			line += "\n    " + text.Safe(strings.TrimSuffix(fmt.Sprintf("%-9s  %s: %s", c.State, c.Device, c.Reason), ": "))
+		}
 	}
 	_, err := fmt.Fprintln(w, line)
 	return err

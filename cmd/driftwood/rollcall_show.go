@@ -126,6 +126,11 @@ func shownRollCall(r localapi.RollCall) string {
 	if r.Revoked {
 		shown += "\n    " + callerRevoked
 	}
+	if r.HelpElsewhere {
+		shown += "\n    you have called for HELP on " + r.AnsweredOn + ", and only that device can end the call"
+	} else if r.AnsweredOn != "" {
+		shown += "\n    you have answered on " + r.AnsweredOn
+	}
 	if r.Owed {
 		shown += "\n    you owe an answer: driftwood rollcall answer " + r.ID + " safe (or help)"
 	}
@@ -139,6 +144,9 @@ func shownAnswer(a localapi.Answer, shownTime func(time.Time) string) string {
 func shownDetails(d localapi.Details, shownTime func(time.Time) string) (shown string) {
 	if !d.Time.IsZero() {
 		shown = "  " + shownTime(d.Time) + clockRemarks[d.TimeBy]
+	}
+	if d.Device != "" {
+		shown += "  on " + d.Device
 	}
 	if d.Location != nil {
 		shown += "  " + geoLink(d.Location)

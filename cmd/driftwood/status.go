@@ -57,6 +57,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		s.Name, s.Network, s.Cell, s.Key, s.Version, s.Expires.Local().Format(time.RFC3339), sending,
 		cmp.Or(strings.Join(s.Connected, " "), unconnected),
 		s.Undelivered, s.Unsaved, s.InboxPos, protections[s.Protection])
+	for _, d := range s.Devices {
+		if d.Name != s.Name {
+			fmt.Printf("also       %s\n", describeDevice(d))
+		}
+	}
 	printLending(s.Lending)
 	if s.Bridges > 0 {
 		fmt.Printf("bridges    %s\n", describeBridges(s.Ways))

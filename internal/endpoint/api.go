@@ -28,7 +28,7 @@ func (e *Endpoint) Send(to string, body []byte, key string, done func(report.Out
 
 // SendWith is Send with more terms than a key.
 func (e *Endpoint) SendWith(to string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
-	e.outbox.Send(proof.MessageID{}, to, body, terms, done)
+	e.outbox.Send(proof.MessageID{}, e.cards.AddressOf(to), body, terms, done)
 }
 
 // Cancel takes back a message that has not left the device, and calls done once that is on disk.
@@ -38,7 +38,7 @@ func (e *Endpoint) Cancel(pos uint64, done func(report.Outgoing, error)) { e.out
 func (e *Endpoint) GiveUp(pos uint64, done func(report.Outgoing, error)) { e.outbox.GiveUp(pos, done) }
 
 // Saving reports whether any message is not saved yet, and has no known reason to wait.
-func (e *Endpoint) Saving() bool { return e.outbox.Saving() }
+func (e *Endpoint) Saving() bool { return e.outbox.Saving() || e.people.Busy() }
 
 // Searched reports whether the device has lately looked everywhere for a newer roster. If not it does so, and
 // Status.Checked is false until then.
@@ -57,7 +57,7 @@ func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
 
 // SentUnder reports whether a send to a name, alone or in a list, would store nothing because its key has been used.
 func (e *Endpoint) SentUnder(key, to string, listed bool) bool {
-	return e.outbox.SentUnder(key, to, listed)
+	return e.outbox.SentUnder(key, e.cards.AddressOf(to), listed)
 }
 
 // KeyUsed reports whether a message to one name or team was sent under the key.

@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/text"
@@ -14,7 +15,7 @@ func (e *Endpoint) MatchContacts(query text.Query, after string, limit int) (fou
 	slices.Sort(names)
 	names = slices.Compact(names)
 	for _, last = range names[:min(len(names), limit)] {
-		if query.Matches(last + " " + e.teams.Person(last).DisplayName) {
+		if e.cards.AddressOf(last) == last && query.Matches(last+" "+e.teams.Person(last).DisplayName) {
 			contact, _ := e.Contact(last)
 			found = append(found, contact)
 		}
@@ -24,21 +25,31 @@ func (e *Endpoint) MatchContacts(query text.Query, after string, limit int) (fou
 
 // ConfirmKey clears a contact's KeyChanged if key is its present one, and calls done once that is on disk.
 func (e *Endpoint) ConfirmKey(name, key string, done func(error)) {
-	if contact, _ := e.cards.Contact(name); contact.KeyChanged {
-		e.index.Changed(name)
+	contact, _ := e.Contact(e.cards.AddressOf(name))
+	if contact.KeyChanged {
+		e.index.Changed(contact.Name)
+	}
+	for _, d := range contact.Devices {
+		if strings.EqualFold(d.Key, strings.TrimSpace(key)) {
+			name = d.Name
+		}
+	}
+	if contact.Name == e.people.Own() {
+		e.env.Store.Sync(func() { e.env.Notify(report.Event{Kind: report.StatusChanged}) })
 	}
 	e.cards.ConfirmKey(name, key, done)
 }
 
 func (e *Endpoint) cardChanged(name string) {
+	e.people.CardChanged(name)
 	e.rollCalls.CardChanged(name)
 	e.outbox.FollowCard(name)
 	e.members.FollowCard(name)
 	e.standIn.FollowCard(name)
 	if contact, _ := e.cards.Contact(name); contact.KeyChanged {
-		e.index.Changed(name)
+		e.index.Changed(e.cards.AddressOf(name))
 		if contact.Key != "" {
-			e.teams.NewPhone(name)
+			e.teams.NewDevice(e.cards.AddressOf(name), name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -36,10 +38,17 @@ func (e *Endpoint) SetTimer(conversation string, life time.Duration) error {
 	}
 	// The time puts it above settings that a restored phone has forgotten, and the count above those of a faster clock.
 	note.Setting = label.Setting{Life: life, Version: max(timer.Version+1, uint64(e.timerTime().UnixMilli()))}
-	e.index.SetTimer(conversation, index.Timer{Setting: note.Setting, By: self, Since: wire.DateOf(e.timerTime())})
-	for _, name := range others {
-		if name != self {
+	e.index.SetTimer(conversation, index.Timer{Setting: note.Setting, By: e.people.Own(), Since: wire.DateOf(e.timerTime())})
+	for _, address := range lists.Without(slices.Clone(others), e.people.Own()) {
+		for _, name := range e.people.Devices(address) {
 			e.outbox.TellTimer(name, note)
+		}
+	}
+	for i, siblings := 0, e.people.Readers(); i < len(siblings) && others != nil; i++ {
+		if note.Team != "" {
+			e.outbox.TellTimer(siblings[i], note)
+		} else {
+			e.outbox.TellTimer(siblings[i], note, label.Field{Kind: label.OwnCopy, Value: []byte(conversation)})
 		}
 	}
 	return nil
@@ -65,7 +74,7 @@ func (e *Endpoint) timerTime() time.Time {
 // only an older one, or runs a release without them, the message gets the timer here.
 func (e *Endpoint) heedTimer(m *rows.Message) {
 	note, told := m.Fields.Timer()
-	conversation, maySet := m.Peer, true
+	conversation, maySet := cmp.Or(m.To, m.Person()), true
 	id, inTeam := team.ParseID(note.Team)
 	if ref, isPost := m.Fields.Team(label.Post); isPost {
 		id, inTeam = ref.ID, true
@@ -77,13 +86,13 @@ func (e *Endpoint) heedTimer(m *rows.Message) {
 	isInReach := note.Version < uint64(e.timerTime().Add(label.LongestLife).UnixMilli()) // or nobody could outbid it
 	switch {
 	case told && maySet && isInReach && note.Version > 0 && note.Replaces(timer.Setting):
-		e.index.SetTimer(conversation, index.Timer{Setting: note.Setting, By: m.Peer, Since: wire.DateOf(e.timerTime()), Own: timer.Own})
+		e.index.SetTimer(conversation, index.Timer{Setting: note.Setting, By: m.Person(), Since: wire.DateOf(e.timerTime()), Own: timer.Own})
 	case note.Version >= timer.Version || m.Fields.Automatic() || m.Fields.Has(label.RollCall):
 	default:
 		if timer.Since != 0 && m.WrittenAt > timer.Since { // it may have been on its way for days
 			m.TimerLife = timer.Life
 		}
-		if told || timer.Life != 0 {
+		if (told || timer.Life != 0) && !m.IsOwnCopy() {
 			e.remindOfTimer(m.Peer, conversation, timer.Setting)
 		}
 	}
@@ -94,7 +103,7 @@ func (e *Endpoint) remindOfTimer(name, conversation string, setting label.Settin
 	note := label.TimerNote{Setting: setting}
 	if id, isTeam := team.ParseID(conversation); isTeam {
 		shown := e.teams.Describe(id)
-		if !slices.Contains(shown.Managers, e.env.Identity.Name) || !slices.Contains(shown.Everyone(), name) {
+		if !slices.Contains(shown.Managers, e.env.Identity.Name) || !slices.Contains(shown.Everyone(), e.cards.AddressOf(name)) {
 			return
 		}
 		note.Team = conversation

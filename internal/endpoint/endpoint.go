@@ -16,6 +16,7 @@
 //	fetch       gets those that received letters name
 //	expiry      erases messages whose time is up
 //	index       finds mail by conversation, recipient, post or text
+//	people      knows which devices each person has
 //	teams       keeps and spreads the lists of teams
 //	neighbours  passes rosters between devices
 //	lending     lends the device's uplink to its camp, or borrows one
@@ -48,6 +49,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/nearbymail"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
 	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/people"
 	"tideline.example/driftwood/internal/endpoint/pouches"
 	"tideline.example/driftwood/internal/endpoint/recovery"
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -59,6 +61,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -114,6 +117,7 @@ type Endpoint struct {
 	standIn    *standin.Service
 	index      *index.Index
 	teams      *teams.Set
+	people     people.Set
 	shelf      *shelf.Shelf
 	rollCalls  RollCalls
 }
@@ -164,6 +168,7 @@ func New(config Config) (*Endpoint, error) {
 	}
 	e.index.Build(salvaged)
 	e.outbox.Load()
+	e.people.Load()
 	if restored {
 		e.outbox.Restored()
 	}
@@ -180,6 +185,7 @@ func New(config Config) (*Endpoint, error) {
 		e.ways.Start(config.Brief)
 		e.links.Start()
 		e.teams.Start()
+		e.people.Start()
 		e.nearby.FollowCamp()
 		e.pouches.Review()
 	}
@@ -202,6 +208,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 				e.cards.ResumeSearches()
 				e.outbox.Connected()
 				e.teams.Connected()
+				e.people.Connected()
 			}
 			e.fresh.AskThrough(p)
 			e.outbox.Resume()
@@ -234,7 +241,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	e.cards = directory.New(e.env, e.links, config.Card, directory.Hooks{
 		OwnCardChanged: e.reportStatus,
 		CardChanged:    e.cardChanged,
-		WritesTo:       func(name string) bool { return e.outbox.WritesTo(name) },
+		WritesTo:       func(name string) bool { return e.outbox.WritesTo(name) || e.people.MayBeSlot(name) },
 		Denied:         func(name, reason string) bool { return e.outbox.Denied(name, reason) },
 		Prepare:        func(c *card.Card) directory.Preparation { return e.outbox.Prepare(c) },
 	})
@@ -243,24 +250,27 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Incoming:  func(pos uint64) (report.Incoming, bool) { return e.inbox.Find(pos) },
 		Outgoing:  e.Outgoing,
 		RollCall:  func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, true) },
+		Address:   e.cards.Address,
 		LargeBody: e.shelf.Read,
 	})
 	e.grants = e.newGrants(config.Encapsulate)
 	e.outbox = outbox.New(e.env, outbox.Parts{
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants, Fresh: e.fresh,
+		People:       &e.people,
 		LeastCrowd:   config.LeastCrowd,
 		Ended:        e.rollCalls.Ended,
 		MakeWay:      e.rollCalls.MakeWay,
 		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },
 		GaveUp:       func(name string) { e.nearby.StartAfresh(name); e.standIn.StartAfresh(name) },
-		Moved:        func(name string) { e.nearby.FollowMail(name); e.standIn.FollowMail(name) },
+		Moved:        func(name string) { e.nearby.FollowMail(name); e.standIn.FollowMail(name); e.people.MailMoved() },
 		LacksHome:    func(name string) bool { return e.standIn.LacksHome(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
 		InCamp:       func() bool { return !e.Camp().IsZero() },
 		Breaks:       func() uint64 { return e.inbox.History().Breaks() },
 		BreakUndated: func() bool { return e.inbox.History().BreakUndated() },
 	})
-	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Wrote: e.index.Wrote, Joined: e.index.Raise, Inbox: func() teams.Inbox {
+	e.openPeople(counts)
+	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Devices: e.people.Others, Wrote: e.index.Wrote, Joined: e.index.Raise, Inbox: func() teams.Inbox {
 		return teams.Inbox{
 			Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy(),
 			Greeted: e.inbox.History().Greeted(),
@@ -272,6 +282,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.outbox.WentBack()
 			e.grants.WentBack()
 			e.pouches.WentBack()
+			e.people.WentBack()
 			e.teams.WentBack()
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
@@ -279,17 +290,17 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Changed:      e.reportStatus,
 		Report:       e.outbox.Report,
 		MeetsSenders: e.meetsSenders,
-		Reported:     e.outbox.TakeReport,
+		Reported:     func(from string, r label.Report) { e.outbox.TakeReport(from, r); e.people.TakeReport(from, r) },
 		Post:         e.teams.TakePost,
 		TeamNews:     e.teams.TakeNews,
 		Deal:         e.ways.TakeMessage,
 		Annotate:     e.teams.Annotate,
 		Timer:        e.heedTimer,
-		Taking:       e.rollCalls.Take,
+		Taking:       func(m *rows.Message, by wire.KeyID) { e.people.Take(m, by); e.rollCalls.Take(m, by) },
 		Gap: func(from string) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {
-				e.index.Raise(from)
+				e.index.Raise(e.cards.AddressOf(from))
 			}
 		},
 		RollCall: func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, false) },

@@ -39,7 +39,7 @@ func (e *Endpoint) PostFor(names []string, body []byte, terms report.Terms) (pro
 // It answers for each, and then calls done.
 func (e *Endpoint) SendListed(post proof.MessageID, names []string, body []byte, terms report.Terms, answer func(name string, sent report.Outgoing, err error), done func()) {
 	e.outbox.PrepareEach(names, func(name string) {
-		e.outbox.Send(post, name, body, terms, func(sent report.Outgoing, err error) { answer(name, sent, err) })
+		e.outbox.Send(post, e.cards.AddressOf(name), body, terms, func(sent report.Outgoing, err error) { answer(name, sent, err) })
 	}, func() { e.Sync(done) })
 }
 
@@ -48,5 +48,6 @@ func (e *Endpoint) Contact(name string) (report.Contact, bool) {
 	contact, met := e.cards.Contact(name)
 	person := e.teams.Person(name)
 	contact.DisplayName, contact.Teams = person.DisplayName, person.Teams
+	contact = e.withDevices(contact)
 	return contact, met || person.Teams != nil
 }

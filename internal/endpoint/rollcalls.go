@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/people"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -21,9 +22,10 @@ type RollCalls interface {
 	Gap(from string)
 	WentBack()
 	CardChanged(name string)
-	MakeWay(name string) error // comes before a user's message to the name enters the outbox, and may refuse it
-	CarriedTime(time.Time)     // comes before the mail of a pouch, with a time that relays had reached
-	Review()                   // the device's status may have changed
+	Joined(address, name string) // a device gets an address's mail from now on
+	MakeWay(name string) error   // comes before a user's message to the name enters the outbox, and may refuse it
+	CarriedTime(time.Time)       // comes before the mail of a pouch, with a time that relays had reached
+	Review()                     // the device's status may have changed
 }
 
 // Mail is the parts of an endpoint that roll calls use.
@@ -32,6 +34,7 @@ type Mail struct {
 	Outbox  *outbox.Outbox
 	Cards   *directory.Directory
 	Links   *links.Set
+	Persons *people.Set
 	Offline bool
 
 	Hindrance    func() Hindrance
@@ -44,7 +47,7 @@ type Mail struct {
 
 func (e *Endpoint) mail() Mail {
 	return Mail{
-		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Offline: e.offline,
+		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Persons: &e.people, Offline: e.offline,
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
 		InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock, HomeDown: e.standIn.HomelessSince,
 	}
@@ -89,6 +92,7 @@ func (noRollCalls) Mark(*rows.Message, bool) report.RollCallMark { return report
 func (noRollCalls) Gap(string)                                   {}
 func (noRollCalls) WentBack()                                    {}
 func (noRollCalls) CardChanged(string)                           {}
+func (noRollCalls) Joined(string, string)                        {}
 func (noRollCalls) MakeWay(string) error                         { return nil }
 func (noRollCalls) Review()                                      {}
 func (noRollCalls) CarriedTime(time.Time)                        {}

@@ -22,6 +22,7 @@ func (e *Endpoint) newGrants(encapsulate letter.Encapsulator) *grants.Set {
 }
 
 func (e *Endpoint) protectionChanged(name string) {
+	name = e.cards.AddressOf(name)
 	if e.index.Conversation(name).Order != 0 {
 		e.index.Changed(name)
 	}
@@ -30,11 +31,15 @@ func (e *Endpoint) protectionChanged(name string) {
 	}
 }
 
-// protectionOf goes by the weakest member of a team, since each has a copy of every post.
+// protectionOf goes by the weakest member of a team, since each has a copy of every post. So it does by the weakest device, at either end.
 func (e *Endpoint) protectionOf(c *report.Conversation) report.Secrecy {
-	names := []string{c.ID}
+	addresses := []string{c.ID}
 	if c.Team.ID != "" {
-		names = lists.Without(c.Team.Everyone(), e.env.Identity.Name)
+		addresses = lists.Without(c.Team.Everyone(), e.people.Own())
+	}
+	var names []string
+	for _, address := range addresses {
+		names = append(names, e.people.Devices(address)...)
 	}
 	all, anyHeard := report.Secrecy{Sending: len(names) > 0, Receiving: true, NotBefore: e.grants.NotBefore()}, false
 	for i := 0; i < len(names) && (all.Sending || all.Receiving); i++ {
@@ -43,7 +48,12 @@ func (e *Endpoint) protectionOf(c *report.Conversation) report.Secrecy {
 		}
 		if all.Receiving {
 			heard, protected := e.inbox.Protected(names[i])
-			all.Receiving, anyHeard = protected || !heard, anyHeard || heard
+			all.Receiving, anyHeard = (protected && e.people.ProtectedAll(names[i])) || !heard, anyHeard || heard
+		}
+	}
+	for _, sibling := range e.people.Readers() {
+		if all.Sending {
+			all.Sending, all.Asked = e.grants.Protects(sibling)
 		}
 	}
 	all.Receiving = all.Receiving && anyHeard

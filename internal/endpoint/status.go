@@ -13,6 +13,7 @@ import (
 // Status is the device's view of itself.
 type Status struct {
 	Name, Network, Cell string
+	Address             string // that others write to; it differs from Name on a person's further devices
 	Key                 string // the id of this device's key, for contacts and operators to compare
 	Version             uint64
 	Sum                 [32]byte
@@ -46,6 +47,7 @@ type Status struct {
 	SecondOfferBytes     uint64        // spent both ways on what was offered again
 	RoomWanted           int64         // the free bytes that it would take to receive a message which waits for them
 
+	Devices []report.PersonsDevice // the user's, if she has had several
 	Camp    report.Camp
 	Pouches report.Pouches
 
@@ -67,6 +69,8 @@ func (e *Endpoint) Status() Status {
 	unsaved, undelivered := e.outbox.Waiting()
 	status := Status{
 		Name:             e.env.Identity.Name,
+		Address:          e.people.Own(),
+		Devices:          e.people.Describe(e.people.Own()),
 		Key:              card.FormatKeyID(e.env.Identity.KeyID()),
 		Network:          e.env.Roster().Network,
 		Cell:             e.env.Home().Name,

@@ -10,18 +10,19 @@ import (
 
 // Contact is a name that the device has written to, heard from or looked up, or shares a team with.
 type Contact struct {
-	Name        string   `json:"name"`
-	DisplayName string   `json:"display_name"`
-	DeskName    string   `json:"desk_name,omitempty"`
-	Teams       []string `json:"teams"`
-	Key         string   `json:"key,omitempty"`
-	KeyChanged  bool     `json:"key_changed"`
+	Name        string          `json:"name"`
+	DisplayName string          `json:"display_name"`
+	DeskName    string          `json:"desk_name,omitempty"`
+	Teams       []string        `json:"teams"`
+	Key         string          `json:"key,omitempty"`
+	KeyChanged  bool            `json:"key_changed"`
+	Devices     []PersonsDevice `json:"devices,omitempty"`
 }
 
 func (s *server) contacts(c *call) error {
 	for contact, err := range s.device.Contacts().Find(c.query.Get("match"), "") {
 		if err == nil {
-			shown := Contact{contact.Name, shownAs(contact.Name, contact.DisplayName), contact.DeskName, []string{}, contact.Key, contact.KeyChanged}
+			shown := Contact{contact.Name, shownAs(contact.Name, contact.DisplayName), contact.DeskName, []string{}, contact.Key, contact.KeyChanged, mapped(contact.Devices, personsDevice)}
 			for _, id := range contact.Teams {
 				shown.Teams = append(shown.Teams, teamName(id))
 			}

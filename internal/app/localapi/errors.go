@@ -85,6 +85,7 @@ var knownErrors = []struct {
 	{device.ErrRollCallEnded, "rollcall_ended", http.StatusConflict},
 	{device.ErrRollCallOpen, "rollcall_open", http.StatusConflict},
 	{device.ErrNeedsHelp, CodeNeedsHelp, http.StatusConflict},
+	{device.ErrHelpElsewhere, "help_elsewhere", http.StatusConflict},
 	{device.ErrBadRollCall, "bad_request", http.StatusBadRequest},
 	{device.ErrNoBridgeLink, "bad_link", http.StatusUnprocessableEntity},
 	{device.ErrDamagedBridgeLink, "bad_link", http.StatusUnprocessableEntity},

@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"cmp"
 	"time"
 	"unicode/utf8"
 
@@ -37,6 +38,8 @@ type Incoming struct {
 	ID           string    `json:"id"`
 	Cursor       string    `json:"cursor"`
 	From         string    `json:"from"`
+	Device       string    `json:"device,omitempty"` // that it was written on, unless that is its sender's first
+	To           string    `json:"to,omitempty"`     // only in a conversation, for what the user has sent from another device
 	Sent         time.Time `json:"sent"`
 	Size         int       `json:"size"`
 	Expires      time.Time `json:"expires,omitzero"`
@@ -63,9 +66,10 @@ type Incoming struct {
 // incoming leaves out a body that is larger than maxBody.
 func incoming(m device.Incoming, maxBody uint64) Incoming {
 	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
+	in.Device, in.To = m.Device, m.To
 	in.OrderUnknown, in.MayRepeat = m.OrderUnknown, m.MayRepeat
 	in.DeskName, in.Nearby, in.CardConfirmed = m.DeskName, m.Nearby, m.CardConfirmed.UTC()
-	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(m.From, m.Team, m.Order, m.ReplyTo, m.Location)
+	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(cmp.Or(m.To, m.From), m.Team, m.Order, m.ReplyTo, m.Location)
 	in.Attachments, in.RollCall = attachments(m.Attachments), RollCallMark(m.RollCall)
 	if m.Team != "" {
 		in.TeamState, in.Unlisted = m.TeamState.String(), m.Unlisted
@@ -99,6 +103,8 @@ type Outgoing struct {
 	OldReason  bool      `json:"old_reason,omitempty"`  // it is from an earlier run
 	NoDevice   bool      `json:"no_device,omitempty"`   // it waits until a device holds its recipient's name
 	Post       string    `json:"post,omitempty"`
+	Copies     []Copy    `json:"copies,omitempty"`
+	CopyOf     uint64    `json:"copy_of,omitempty"` // the position of the message that this is one device's copy of
 	Content
 	Body // only in a conversation
 }
@@ -112,6 +118,7 @@ func outgoing(o device.Outgoing) Outgoing {
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, ExpiresIn: seconds(o.ExpiresIn), Expires: o.Expires.UTC(),
 		Erased: o.Erased, OldReason: o.OldReason, NoDevice: o.NoDevice, Post: o.Post, Content: content(o.To, o.Team, o.Order, o.ReplyTo, o.Location),
 	}
+	sent.Copies, sent.CopyOf = mapped(o.Copies, copyOf), o.CopyOf
 	sent.Attachments, sent.Where = attachments(o.Attachments), WhereaboutsOf(o.Where)
 	return sent
 }
@@ -130,40 +137,42 @@ func gap(g device.Gap) Gap {
 
 // Status describes the device.
 type Status struct {
-	Name          string    `json:"name"`
-	Key           string    `json:"key"`
-	Network       string    `json:"network"`
-	Version       uint64    `json:"version"`
-	Expires       time.Time `json:"expires"`
-	CanSend       bool      `json:"can_send"`
-	Mismatch      bool      `json:"mismatch,omitempty"` // the relays speak no version that it does
-	Release       string    `json:"release"`            // of the program; those up to 4.0.0 leave it out
-	Protocol      int       `json:"protocol"`           // the newest version that the program speaks
-	Format        int       `json:"format"`             // of the folder; releases up to 3.0.0 leave it out
-	Cause         string    `json:"cause,omitempty"`
-	Cell          string    `json:"cell"`
-	Connected     []string  `json:"connected"`
-	Expired       bool      `json:"expired"`
-	CutOff        bool      `json:"cut_off"`
-	HomeDown      bool      `json:"home_down,omitempty"`
-	CellsDown     []string  `json:"cells_down,omitempty"`
-	ClockWrong    bool      `json:"clock_wrong"`
-	ClockOffsetMS int64     `json:"clock_offset_ms"`
-	Revoked       bool      `json:"revoked"`
-	Alarm         bool      `json:"alarm"`
-	Restored      bool      `json:"restored"`
-	Copied        bool      `json:"copied"`
-	Unsaved       int       `json:"unsaved"`
-	Undelivered   int       `json:"undelivered"`
-	InboxPos      uint64    `json:"inbox_pos"`
-	OutboxPos     uint64    `json:"outbox_pos"`
-	Protection    string    `json:"protection"`       // none, passphrase or key
-	Lending       Lending   `json:"lending,omitzero"` // not in events, since it changes with every byte
-	RoomWanted    int64     `json:"room_wanted,omitempty"`
-	Damage        Damage    `json:"damage,omitzero"`
-	Camp          Camp      `json:"camp,omitzero"`
-	Pouches       Pouches   `json:"pouches,omitzero"`
-	Warning       string    `json:"warning,omitempty"`
+	Name          string          `json:"name"`
+	Address       string          `json:"address"` // that others write to
+	Devices       []PersonsDevice `json:"devices,omitempty"`
+	Key           string          `json:"key"`
+	Network       string          `json:"network"`
+	Version       uint64          `json:"version"`
+	Expires       time.Time       `json:"expires"`
+	CanSend       bool            `json:"can_send"`
+	Mismatch      bool            `json:"mismatch,omitempty"` // the relays speak no version that it does
+	Release       string          `json:"release"`            // of the program; those up to 4.0.0 leave it out
+	Protocol      int             `json:"protocol"`           // the newest version that the program speaks
+	Format        int             `json:"format"`             // of the folder; releases up to 3.0.0 leave it out
+	Cause         string          `json:"cause,omitempty"`
+	Cell          string          `json:"cell"`
+	Connected     []string        `json:"connected"`
+	Expired       bool            `json:"expired"`
+	CutOff        bool            `json:"cut_off"`
+	HomeDown      bool            `json:"home_down,omitempty"`
+	CellsDown     []string        `json:"cells_down,omitempty"`
+	ClockWrong    bool            `json:"clock_wrong"`
+	ClockOffsetMS int64           `json:"clock_offset_ms"`
+	Revoked       bool            `json:"revoked"`
+	Alarm         bool            `json:"alarm"`
+	Restored      bool            `json:"restored"`
+	Copied        bool            `json:"copied"`
+	Unsaved       int             `json:"unsaved"`
+	Undelivered   int             `json:"undelivered"`
+	InboxPos      uint64          `json:"inbox_pos"`
+	OutboxPos     uint64          `json:"outbox_pos"`
+	Protection    string          `json:"protection"`       // none, passphrase or key
+	Lending       Lending         `json:"lending,omitzero"` // not in events, since it changes with every byte
+	RoomWanted    int64           `json:"room_wanted,omitempty"`
+	Damage        Damage          `json:"damage,omitzero"`
+	Camp          Camp            `json:"camp,omitzero"`
+	Pouches       Pouches         `json:"pouches,omitzero"`
+	Warning       string          `json:"warning,omitempty"`
 	Ways
 }
 
@@ -194,7 +203,7 @@ func expired(e device.Event) Expired {
 // StatusOf is the JSON form of a device's status.
 func StatusOf(s device.Status) Status {
 	return Status{
-		Name: s.Name, Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
+		Name: s.Name, Address: s.Address, Devices: mapped(s.Devices, personsDevice), Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
 		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff, Ways: waysOf(s.Ways),
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp), Pouches: Pouches(s.Pouches),

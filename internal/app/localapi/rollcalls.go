@@ -42,11 +42,13 @@ type RollCall struct {
 	LateHelp    bool     `json:"late_help,omitempty"`
 	NotAsked    []string `json:"not_asked,omitempty"` // they have joined its team since
 
-	Owed     bool     `json:"owed"`
-	Seen     bool     `json:"seen"`
-	Answers  []Answer `json:"answers,omitempty"`
-	Delivery string   `json:"delivery,omitempty"` // of the last of those
-	Revoked  bool     `json:"revoked,omitempty"`  // the caller's phone is
+	Owed          bool     `json:"owed"`
+	Seen          bool     `json:"seen"`
+	Answers       []Answer `json:"answers,omitempty"`
+	Delivery      string   `json:"delivery,omitempty"`       // of the last of those
+	Revoked       bool     `json:"revoked,omitempty"`        // the caller's phone is
+	AnsweredOn    string   `json:"answered_on,omitempty"`    // another of the user's devices
+	HelpElsewhere bool     `json:"help_elsewhere,omitempty"` // and only that one can end her call for help
 
 	Code string `json:"code,omitempty"` // CodeTimeout, if a wait ran out
 }
@@ -72,6 +74,7 @@ type Answer struct {
 type Details struct {
 	Time     time.Time `json:"time,omitzero"`
 	TimeBy   string    `json:"time_by,omitempty"` // phone or arrival, unless it is the relays'
+	Device   string    `json:"device,omitempty"`  // that gave it, if she has several
 	Text     string    `json:"text,omitempty"`
 	Location *Location `json:"location,omitempty"`
 }
@@ -123,7 +126,7 @@ func rollCallOf(r device.RollCall) RollCall {
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
 		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, Alerts: r.Alerts, NotAsked: r.NotAsked,
-		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
+		Owed: r.Owed, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {
 		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}
@@ -135,7 +138,7 @@ func rollCallOf(r device.RollCall) RollCall {
 }
 
 func rollCallAnswer(a device.Answer) Answer {
-	return Answer{a.State.String(), Details{a.Time.UTC(), a.TimeBy.String(), a.Text, (*Location)(a.Location)}}
+	return Answer{a.State.String(), Details{a.Time.UTC(), a.TimeBy.String(), a.Device, a.Text, (*Location)(a.Location)}}
 }
 
 func rollCallPerson(p device.Person) Person {

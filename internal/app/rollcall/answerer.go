@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	if err := checkText(text); err != nil {
 		return err
 	}
+	if other, isHelp := s.elsewhere(c); isHelp && !help && !needsHelp(c, p) {
+		return fmt.Errorf("%w (%s)", ErrHelpElsewhere, other)
+	}
 	a := answer{tag: s.tagging, help: help, text: text, follows: slices.Concat(p.helps[:min(len(p.helps), mostNamed)], p.answers.ids(func(answer) bool { return true }))}
 	if place != nil {
 		if err := place.Check(); err != nil {
@@ -46,6 +50,7 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	p.answers = append(p.answers[max(len(p.answers)+1-mostKept, 0):], a)
 	p.seen, p.unsure, p.withdrawn, c.putAway = true, false, false, false
 	s.savePeer(c, p)
+	s.tellSiblings(c, p, s.Persons.Siblings()...)
 	if d := (duty{c.id, p.name}); len(p.answers) == 1 {
 		s.settle(d) // the answer says that she has seen it
 	}

@@ -92,25 +92,36 @@ func (q Question) check() error {
 
 // newcomers returns those of some names that a call has yet to ask, in order.
 func (s *Set) newcomers(c *call, names []string) (added []string, err error) {
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+	for _, name := range s.addresses(names) {
 		if err := roster.CheckName(name); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if name != c.caller && (c.asked == 0 || !s.peer(c, name).stored) {
+		if name != s.Persons.Own() && (c.asked == 0 || !s.peer(c, name).stored) {
 			added = append(added, name)
 		}
 	}
-	if len(s.listing(c))+len(added) > MaxPeople && len(added) > 0 {
+	if c.rows()+len(added) > MaxPeople && len(added) > 0 {
 		return nil, fmt.Errorf("%w: it can ask up to %d people", ErrInvalid, MaxPeople)
 	}
 	return added, nil
 }
 
+// addresses returns those of some names, in order.
+func (s *Set) addresses(names []string) []string {
+	all := make([]string, len(names))
+	for i, name := range names {
+		all[i] = s.Cards.AddressOf(name)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// rows counts people.
 func (c *call) rows() (count int) {
 	for _, inState := range c.counts {
 		count += inState
 	}
-	return count
+	return count - c.further
 }
 
 func (s *Set) findMine(typed string) (*call, error) {
@@ -152,8 +163,9 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 		return err
 	}
 	var silent []*peer
+	folded := s.foldsOf(c).byAddress
 	for p := range s.peers(c, "") {
-		if open && p.silent() {
+		if open && p.silent() && (p.doubt() != NoDoubt || !folded[p.person()].hasAnswered()) {
 			silent = append(silent, p)
 		}
 	}
@@ -246,7 +258,7 @@ func (s *Set) Newcomers(typed string, names []string) []string {
 	}
 	return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool {
 		_, hasRow := slices.BinarySearchFunc(s.listing(c), name, listed.compare)
-		return hasRow || name == c.caller
+		return hasRow || name == s.Persons.Own()
 	})
 }
 
@@ -257,7 +269,7 @@ func (s *Set) Delete(typed string) error {
 	case err != nil:
 		return err
 	case c.mine && s.phase(c) != Open && c.counts[Help] > 0:
-		return fmt.Errorf("%w: %d of the %d", ErrNeedsHelp, c.counts[Help], c.rows())
+		return fmt.Errorf("%w: %d of the %d", ErrNeedsHelp, c.counts[Help]+s.foldsOf(c).shift[Help], c.rows())
 	case s.mends(c) && needsHelp(c, s.peer(c, c.caller)):
 		return fmt.Errorf("%w: you do, and this device could not say so again to a caller who has lost that", ErrNeedsHelp)
 	}
@@ -309,6 +321,7 @@ func (s *Set) forget(c *call) {
 		s.Env.Store.Delete(peerKey(c.id, p.name))
 		s.settle(duty{c.id, p.name})
 	}
+	s.forgetWords(c, true)
 	c.watch.alarm.Stop()
 	c.expiring.Stop()
 	s.Env.Store.Delete(callKey(c.id))

@@ -69,8 +69,10 @@ func (s *Set) enlist(c *call, given, added []string, blank peer) {
 	for _, name := range added {
 		p := blank
 		p.name, p.unsure, p.unplaced, p.inherited = name, c.recovered || incomplete, incomplete, incomplete
+		further := p
 		s.savePeer(c, &p)
 		s.owe(duty{c.id, name}, aloud)
+		s.enlistDevices(c, name, further, aloud)
 	}
 	if incomplete {
 		c.unplaced += len(added)
@@ -96,6 +98,9 @@ func (s *Set) placeByList(c *call, given []string) {
 	var placed census
 	var named, all []string
 	for p := range s.peers(c, "") {
+		if p.address != "" {
+			continue
+		}
 		if !p.unplaced {
 			placed = placed.with(c.salt, p.name)
 			continue

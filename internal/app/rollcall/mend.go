@@ -112,7 +112,7 @@ func (s *Set) WentBack() {
 		if c.restored, c.uncounted = c.mine, c.mine; c.mine {
 			c.era, c.eraOfOutage = s.newEra(), false
 		}
-		c.counts, c.unplaced = [states]int{}, 0 // a repair may have cost rows
+		c.counts, c.unplaced, c.further, c.folds = [states]int{}, 0, 0, nil // a repair may have cost rows
 		all := slices.Collect(s.peers(c, ""))
 		told := witnessesAmong(all)
 		for _, p := range all {

@@ -34,7 +34,9 @@ func (s *Set) doubtSafety(c *call, since time.Time) {
 	c.era, c.outageMs, c.eraOfOutage = s.newEra(), max(since.UnixMilli(), 1), true
 	s.save(c)
 	for _, p := range slices.Collect(s.peers(c, "")) {
-		if counting := p.counting(); counting != nil && !counting.help {
+		// A device that has not answered may have called for help there, while another of hers says "safe".
+		hasSiblings := s.foldsOf(c).byAddress[p.person()] != nil
+		if counting := p.counting(); (counting != nil && !counting.help) || (counting == nil && hasSiblings && !p.revoked) {
 			p.unsure = true
 			s.savePeer(c, p)
 			s.owe(duty{c.id, p.name}, quietly)

@@ -31,7 +31,8 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	news, isRepeat := false, false
 	switch {
 	case field == nil:
-	case n == nil || m.Peer == s.Env.Identity.Name:
+	case n == nil || m.Person() == s.Persons.Own():
+		s.takeWord(m, field, by)
 		news = len(m.Body) > 0
 	case n.kind == lostNote:
 		s.restateTo(m.Peer)
@@ -106,6 +107,9 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 		}
 		s.add(c)
 	}
+	if !news && n.kind == questionNote && m.Fields.Has(label.RollCall) { // no "safe" of hers counts, or she would not be reminded
+		s.forgetWords(c, false)
+	}
 	c.keepWarrant(n)
 	c.noteReminder(n.tag)
 	c.takeCensus(n)
@@ -162,9 +166,14 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	}
 	p := s.peer(c, m.Peer)
 	p.unasked = p.unasked || (!p.stored && !c.recovered && c.unknown() == 0)
+	isNewRow := !p.stored
+	if isNewRow {
+		p.address = m.Address
+		s.completePerson(c, p)
+	}
 	p.withdrawn = false // she has the call after all
 	s.placeByNote(c, p, n)
-	if !p.stored && !p.unasked && c.closedMs > erasedMs {
+	if isNewRow && !p.unasked && c.closedMs > erasedMs {
 		s.owe(duty{c.id, p.name}, aloud) // she had no row when the others were told
 	}
 	s.followCard(c, p)
@@ -174,7 +183,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	}
 	if by == p.key {
 		p.reached, p.seen = true, p.seen || n.seen || n.kind == answerNote
-	} else if !p.stored {
+	} else if isNewRow {
 		s.owe(duty{c.id, p.name}, quietly) // she has a newer phone, which may never have been asked
 	}
 	a := n.answer
@@ -254,6 +263,7 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 		}
 	case m.Cancelled && n.kind == answerNote:
 		s.withdraw(c, p, n.answer.id, pos)
+		defer s.tellSiblings(c, p, s.Persons.Siblings()...)
 	case n.kind == answerNote:
 		p.deliveredAway = !s.outlook.linked
 	}
@@ -290,6 +300,6 @@ func (s *Set) Mark(m *rows.Message, sent bool) report.RollCallMark {
 	return report.RollCallMark{
 		ID: idOf(c.caller, n.salt).String(), State: state,
 		Kind:   cmp.Or(map[noteKind]string{questionNote: "question", closeNote: "close"}[n.kind], n.answer.state().String()),
-		Caller: c.caller, Topic: about.topic, Team: about.team, Started: time.UnixMilli(about.startMs).UTC(),
+		Caller: s.Cards.AddressOf(c.caller), Topic: about.topic, Team: about.team, Started: time.UnixMilli(about.startMs).UTC(),
 	}
 }

@@ -34,6 +34,7 @@ type call struct {
 	counts      [states]int
 	census      census
 	unplaced    int     // of its rows
+	further     int     // of its rows, those of people's further devices
 	began       reading // by its caller's own clock, to measure its age
 	carried     reading // by the relays that last answered a pouch
 	uses        []use
@@ -53,6 +54,7 @@ type call struct {
 	mine      bool
 	oldRules  bool               // release 3.0.0 gave its rows their states
 	listing   []listed           // in order of name; nil until it is needed
+	folds     *folds             // likewise
 	hindrance endpoint.Hindrance // as last announced
 	outage    int                // the last of this run that it has allowed for
 	expiring  host.Alarm
@@ -110,6 +112,9 @@ func (c *call) Code(w *wire.Coder) {
 		w.Count(&c.outageMs)
 		w.Flags(&c.eraOfOutage)
 	}
+	if w.More() {
+		wire.Int(w, &c.further, math.MaxInt32)
+	}
 }
 
 // alert notes something that the user must not miss.
@@ -134,6 +139,7 @@ type peer struct {
 	withdrawn bool       // the user has cancelled the question to her, or her own latest answer
 
 	// At the caller:
+	address   string // that it belongs to, if it is a further device
 	state     State  // under which it is counted
 	askedAt   uint64 // the position of the first question to its present phone
 	reached   bool
@@ -189,6 +195,9 @@ func (p *peer) Code(c *wire.Coder) {
 		c.Uint(&p.closing)
 		c.Flags(&p.unclosed, new(bool), &p.wordless, &p.deliveredAway) // the second is of release 4.0.0
 	}
+	if c.More() {
+		c.Name(&p.address)
+	}
 }
 
 // counting is the answer that gives her her state, or nil. Whoever took a phone that was then revoked or replaced may have
@@ -240,8 +249,9 @@ func (p *peer) judge() State {
 
 // listed is what paging needs of a peer, so that a page of a large table reads only its own rows.
 type listed struct {
-	name  string
-	state State
+	name    string
+	state   State
+	further bool
 }
 
 func (l listed) compare(name string) int { return strings.Compare(l.name, name) }
@@ -275,7 +285,7 @@ func (s *Set) peers(c *call, from string) iter.Seq[*peer] {
 func (s *Set) listing(c *call) []listed {
 	if c.listing == nil {
 		for p := range s.peers(c, "") {
-			c.listing = append(c.listing, listed{p.name, p.state})
+			c.listing = append(c.listing, listed{p.name, p.state, p.address != ""})
 		}
 	}
 	return c.listing
@@ -285,16 +295,21 @@ func (s *Set) listing(c *call) []listed {
 func (s *Set) savePeer(c *call, p *peer) {
 	if p.stored {
 		c.counts[p.state] = max(c.counts[p.state]-1, 0)
+	} else if p.address != "" {
+		c.further++
 	}
 	p.state, p.stored = p.judge(), true
 	c.counts[p.state]++
 	at, found := slices.BinarySearchFunc(c.listing, p.name, listed.compare)
 	if found {
 		c.listing[at].state = p.state
+	} else if c.listing != nil && p.address != "" { // these come one by one, and must not each have the table read again
+		c.listing = slices.Insert(c.listing, at, listed{p.name, p.state, true})
 	} else {
 		c.listing = nil
 	}
 	record.Put(s.Env.Store, peerKey(c.id, p.name), p)
+	s.refold(c, p)
 	s.save(c)
 }
 

@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -112,7 +113,10 @@ type Call struct {
 	Seen     bool
 	Answers  []Answer
 	Delivery report.State // of the last of those
-	Revoked  bool         // the caller's phone is, so answers wait for her next one
+	// AnsweredOn names another of the user's devices, on which she has answered. Only that one can end a HelpElsewhere.
+	AnsweredOn    string
+	HelpElsewhere bool
+	Revoked       bool // the caller's phone is, so answers wait for her next one
 }
 
 // An Answer is Help or Safe.
@@ -122,6 +126,7 @@ type Answer struct {
 	TimeBy   Clock
 	Text     string
 	Location *label.Location
+	Device   string // that gave it, in the table of a caller who knows several of hers
 	Key      string // if it is not empty, giving the answer again stores nothing new
 }
 
@@ -174,7 +179,7 @@ func (all answers) describe(c *call) (described []Answer) {
 
 func (s *Set) describe(c *call) Call {
 	d := Call{
-		ID: c.id.String(), Caller: c.caller, Mine: c.mine, Text: c.question, Team: c.team, Started: time.UnixMilli(c.startMs),
+		ID: c.id.String(), Caller: s.Cards.AddressOf(c.caller), Mine: c.mine, Text: c.question, Team: c.team, Started: time.UnixMilli(c.startMs),
 		Phase: s.phase(c), ClosingText: c.closingText, Asked: c.asked, PutAway: c.putAway, Alerts: c.alerts,
 	}
 	if c.untilMs != 0 {
@@ -186,13 +191,14 @@ func (s *Set) describe(c *call) Call {
 	if c.mine {
 		d.Unknown, d.Recovered, d.TextCut, d.Hindrance = c.unknown(), c.recovered, c.isCut(), s.hindranceOf(c)
 		for state, count := range c.counts {
-			d.Counts[State(state).despite(d.Hindrance)] += count
+			d.Counts[State(state).despite(d.Hindrance)] += count + s.foldsOf(c).shift[state]
 		}
 		d.LateHelp, d.Unconfirmed, d.Uncounted = c.lateHelp && c.counts[Help] > 0, c.unconfirmed, s.isUncounted(c)
 		return d
 	}
 	p := s.peer(c, c.caller)
-	d.Owed = d.Phase == Open && (len(p.answers) == 0 || p.unsure)
+	d.AnsweredOn, d.HelpElsewhere = s.elsewhere(c)
+	d.Owed = d.Phase == Open && ((len(p.answers) == 0 && d.AnsweredOn == "") || p.unsure)
 	d.Revoked = p.revoked
 	d.Seen, d.Answers = p.seen, p.answers.describe(c)
 	if len(p.answers) > 0 && !s.owes(duty{c.id, p.name}) { // or the caller may have lost it
@@ -252,7 +258,7 @@ func (s *Set) Names(typed string, wanted []State) (names []string, err error) {
 			continue
 		}
 		for _, p := range s.listing(c) {
-			if p.state.despite(hindrance) == state {
+			if !p.further && s.stateOf(c, p.name, p.state).despite(hindrance) == state {
 				names = append(names, p.name)
 			}
 		}
@@ -268,15 +274,17 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 	}
 	hindrance := s.hindranceOf(c)
 	for _, name := range names {
-		p := s.peer(c, name)
-		row := Person{Name: name, State: p.judge(), Answers: p.answers.describe(c), Doubt: c.doubtOf(p), Revoked: p.revoked, Unasked: p.unasked}
-		if shown := row.State.despite(hindrance); shown != row.State {
-			row.State, row.Doubt = shown, NotReceiving
-		}
-		row.Checked = s.checked(name)
+		rows := s.rowsOf(c, name)
+		p := rows[0]
+		row := Person{Name: name, State: s.stateOf(c, name, p.judge()), Answers: p.answers.describe(c), Doubt: c.doubtOf(p), Revoked: p.revoked, Unasked: p.unasked}
 		if counting := p.counting(); counting != nil {
 			row.Answer = new(counting.describe(c))
 		}
+		row.addDevices(c, rows)
+		if shown := row.State.despite(hindrance); shown != row.State {
+			row.State, row.Doubt = shown, NotReceiving
+		}
+		row.Checked = s.checked(p.name)
 		if row.State == NotReached {
 			row.Reason = s.progress(p).Reason
 		}
@@ -286,6 +294,26 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 		people = append(people, row)
 	}
 	return people, nil
+}
+
+// addDevices gives a person's row what her other devices have said, after the deciding one.
+func (row *Person) addDevices(c *call, rows []*peer) {
+	if len(rows) == 1 {
+		return
+	}
+	if row.Answers = nil; row.Answer != nil {
+		row.Answer.Device = rows[0].name
+	}
+	for _, p := range rows {
+		for _, a := range p.answers.describe(c) {
+			a.Device = p.name
+			row.Answers = append(row.Answers, a)
+		}
+		if !p.revoked {
+			row.Doubt = cmp.Or(row.Doubt, c.doubtOf(p))
+		}
+	}
+	slices.SortStableFunc(row.Answers, func(a, b Answer) int { return a.Time.Compare(b.Time) })
 }
 
 // An UnsentError says that a message of a call has ended without being delivered.
@@ -319,6 +347,7 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 	for _, p := range some {
 		sent := s.progress(p)
 		switch {
+		case sent.State == report.Saved && !s.owes(duty{c.id, p.name}) && s.hasReachedSibling(c, p):
 		case c.unconfirmed && !p.reached && !p.revoked:
 			return "", false, fmt.Errorf("%s has not been told: %w", p.name, errUnconfirmed)
 		case p.isUntold() && c.mine && c.closedMs != 0: // she was never asked

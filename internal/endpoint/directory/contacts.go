@@ -2,6 +2,7 @@ package directory
 
 import (
 	"strings"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -20,12 +21,16 @@ type acquaintance struct {
 	last    roster.Key   // that held the name when the device last looked
 	met     []roster.Key // ends with that of the last message or, before any, of the first card
 	changed bool         // the name has passed to another key, and the user has not checked that
+	since   time.Time    // when the device first saw it held
 }
 
 func (a *acquaintance) code(c *wire.Coder) {
 	c.Fixed(a.last[:])
 	wire.List(c, &a.met, mostKeysMet, func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 	c.Flags(&a.changed)
+	if c.More() {
+		c.Time(&a.since)
+	}
 }
 
 // followHolder notes a name's first key, and each one after it.
@@ -33,7 +38,7 @@ func (d *Directory) followHolder(name string, e *entry) {
 	switch now := e.view.Holder; {
 	case now == nil || now.Key == e.last || name == d.env.Identity.Name:
 	case e.met == nil:
-		e.last, e.met = now.Key, []roster.Key{now.Key}
+		e.last, e.met, e.since = now.Key, []roster.Key{now.Key}, d.env.Host.Clock().Wall
 	default:
 		e.last, e.changed = now.Key, true
 		d.env.Log.Warn("a contact's name has passed to another device", "name", name)

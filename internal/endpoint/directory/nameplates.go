@@ -51,9 +51,17 @@ func (d *Directory) TakeNameplate(name string, encoded []byte) {
 		return
 	}
 	if signer, good := plate.Signer(d.env.Roster(), name); good {
-		d.plates.Put(name, heldPlate{plate, signer})
-		record.Put(d.env.Store, record.Key(rows.NameplateTable, name), &heldPlate{plate, signer})
+		d.keepNameplate(name, heldPlate{plate, signer})
+		// She may only ever write from a further device. A seat's plate names its dispatcher, and not the desk.
+		if of := d.AddressOf(name); of != name && !d.IsSeat(name) && plate.Signed.After(d.Nameplate(of).Signed) {
+			d.keepNameplate(of, heldPlate{plate, signer})
+		}
 	}
+}
+
+func (d *Directory) keepNameplate(name string, plate heldPlate) {
+	d.plates.Put(name, plate)
+	record.Put(d.env.Store, record.Key(rows.NameplateTable, name), &plate)
 }
 
 // ShowNameplate offers this device's plate for a message to a name, unless that name's phone has had it lately.

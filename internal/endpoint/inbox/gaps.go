@@ -90,6 +90,7 @@ func (in *Inbox) addGap(from string, unsure bool) {
 
 func (in *Inbox) addGapAfter(pos uint64, from string, unsure bool) {
 	in.hooks.Gap(from)
+	from = in.cards.AddressOf(from)
 	gap := report.Gap{From: from, After: pos, At: in.env.Host.Clock().Wall.Truncate(time.Second), Unsure: unsure}
 	var last report.Gap
 	record.Get(in.env.Store, rows.PositionKey(rows.GapTable, in.counts.Gaps()), gapRecord{&last})

@@ -25,7 +25,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
 		in.addUnreadable(m)
-	case isReport && m.Fields.Has(label.Timer):
+	case isReport && (m.Fields.Has(label.Timer) || m.Fields.Has(label.Devices)):
 	case isReport:
 		var r label.Report
 		record.Read(value, &r)
@@ -65,7 +65,11 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	in.noteOld(m)
 	in.planExpiry(pos, m)
 	in.env.Store.Put(rows.PositionKey(rows.InboxTable, pos), wire.Marshal(make([]byte, 0, len(m.Body)+128), m))
-	in.answers.tell(report.Event{Kind: report.Received, Incoming: in.describe(pos, m), Conversation: m.Conversation()})
+	if m.IsOwnCopy() {
+		in.answers.tell(report.Event{Kind: report.ConversationChanged, Conversation: m.Conversation()})
+	} else {
+		in.answers.tell(report.Event{Kind: report.Received, Incoming: in.describe(pos, m), Conversation: m.Conversation()})
+	}
 	return pos
 }
 
@@ -99,9 +103,16 @@ func (in *Inbox) revealed(table byte, pos uint64) {
 // List returns at most limit messages after a position. It shows only what is on disk, so a
 // position never changes its meaning.
 func (in *Inbox) List(after uint64, limit int) (received []report.Incoming) {
-	in.expiry.Page(rows.InboxTable, after, in.synced, limit, func(pos uint64, m *rows.Message) {
-		received = append(received, in.describe(pos, m))
-	})
+	for more := true; more; {
+		more = false
+		in.expiry.Page(rows.InboxTable, after, in.synced, limit-len(received), func(pos uint64, m *rows.Message) {
+			if after = pos; m.IsOwnCopy() {
+				more = true
+			} else {
+				received = append(received, in.describe(pos, m))
+			}
+		})
+	}
 	return received
 }
 
@@ -195,7 +206,7 @@ func (in *Inbox) Expire(pos uint64) {
 	default:
 		in.erase(pos, &m)
 		in.env.Store.Sync(func() {
-			in.env.Notify(report.Event{Kind: report.Expired, Incoming: report.Incoming{Pos: pos, ID: m.Incoming(pos).ID, From: m.Peer}})
+			in.env.Notify(report.Event{Kind: report.Expired, Incoming: report.Incoming{Pos: pos, ID: m.Incoming(pos).ID, From: m.Person()}})
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -219,6 +220,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 			from.gapAfter = 0 // the copy may take the next one
 		}
 		in.noteWay(h)
+		in.attribute(m, address.Of(h.from))
 		if readable(m) {
 			in.hooks.Taking(m, h.from.KeyID())
 		}

@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"cmp"
+
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -68,6 +70,7 @@ func (in *Inbox) ReadKept() {
 		case read.Fields.Has(label.Erased):
 			in.noteErased(&read, pos-1)
 		default:
+			in.attribute(&read, cmp.Or(read.Address, in.cards.AddressOf(read.Peer)))
 			in.admit(&read, nil) // first, so that its attachments stay held
 		}
 		in.erase(pos, &m)

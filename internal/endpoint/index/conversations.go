@@ -79,8 +79,8 @@ func (x *Index) noteMessage(e *entry) bool {
 	if !found && e.post != noPost && !e.toTeam() {
 		return false
 	}
-	s.last, s.wrote = max(s.last, e.order), s.wrote || e.sent()
-	if !e.sent() && e.order > s.read {
+	s.last, s.wrote = max(s.last, e.order), s.wrote || !e.isNews()
+	if e.isNews() && e.order > s.read {
 		s.unread++
 	}
 	x.save(e.conversation, s, max(s.rank, e.order))
@@ -92,7 +92,7 @@ func (x *Index) noteRemoval(e *entry) {
 	if !found {
 		return
 	}
-	if !e.sent() && e.order > s.read {
+	if e.isNews() && e.order > s.read {
 		s.unread = max(s.unread-1, 0)
 	}
 	rank := s.rank
@@ -196,7 +196,7 @@ func (x *Index) markRead(id string, through uint64) (moved bool) {
 			if order <= s.read {
 				break
 			}
-			if p.table == rows.InboxTable {
+			if p.table == rows.InboxTable && !p.own {
 				s.unread = max(s.unread-1, 0)
 			}
 		}

@@ -7,7 +7,6 @@
 package index
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -27,6 +26,8 @@ type Hooks struct {
 	Outgoing func(pos uint64) (report.Outgoing, bool)
 	// RollCall says what a sent message is to a roll call.
 	RollCall func(*rows.Message) report.RollCallMark
+	// Address is the device's own.
+	Address func() string
 	// LargeBody reads a sent body that is kept as a blob, or returns nil.
 	LargeBody func(blob.Secret) []byte
 }
@@ -63,15 +64,23 @@ type entry struct {
 	abandoned    bool
 	hidden       bool // see erased.go
 	blank        bool
+	own          bool // it is in the inbox, and the user has sent it from another device
 }
 
 func entryOf(table byte, pos uint64, m *rows.Message) entry {
-	return entry{table, pos, m.Order, m.ID, m.Post, longID(m), m.Peer, m.Conversation(), m.Cancelled, m.Lost, m.Hidden(), m.Blank}
+	peer := m.Person()
+	if m.Lead != 0 {
+		peer = m.Peer
+	}
+	return entry{table, pos, m.Order, m.ID, m.Post, longID(m), peer, m.Conversation(), m.Cancelled, m.Lost, m.Hidden(), m.Blank, table == rows.InboxTable && m.IsOwnCopy()}
 }
 
-func longID(m *rows.Message) label.PostID { return cmp.Or(m.PostID, m.LongID) }
+func longID(m *rows.Message) label.PostID { return m.UsersID() }
 
 func (e *entry) sent() bool { return e.table == rows.OutboxTable }
+
+// isNews reports whether the message counts as unread until it is read.
+func (e *entry) isNews() bool { return !e.sent() && !e.own }
 
 // toTeam reports whether the message is one of the letters of a post, which share an entry of its timeline.
 func (e *entry) toTeam() bool { return e.sent() && e.conversation != e.peer }
@@ -100,7 +109,7 @@ func (x *Index) list(e *entry, first bool) bool {
 	if e.conversation == "" || e.toTeam() && !first {
 		return false
 	}
-	record.Put(x.store, timelineKey(e.conversation, e.order), &place{e.table, e.pos, e.id, e.longID})
+	record.Put(x.store, timelineKey(e.conversation, e.order), &place{e.table, e.pos, e.id, e.longID, e.own})
 	return x.noteMessage(e)
 }
 

@@ -44,7 +44,7 @@ func (x *Index) countLostUnread(id string, s summary) (n int) {
 		x.lost.suspects[id] = suspects
 	}
 	for _, e := range suspects {
-		if e.order > s.read && x.store.Get(timelineKey(id, e.order)) != nil && x.store.Get(rows.PositionKey(e.table, e.pos)) == nil {
+		if !e.own && e.order > s.read && x.store.Get(timelineKey(id, e.order)) != nil && x.store.Get(rows.PositionKey(e.table, e.pos)) == nil {
 			n++
 		}
 	}
@@ -58,7 +58,7 @@ func (x *Index) unreadable(id string, above uint64, isSuspect func(key []byte) b
 			break
 		}
 		if key := rows.PositionKey(p.table, p.pos); p.table == rows.InboxTable && isSuspect(key) && x.store.Get(key) == nil {
-			lost = append(lost, entry{table: p.table, pos: p.pos, order: order, conversation: id})
+			lost = append(lost, entry{table: p.table, pos: p.pos, order: order, conversation: id, own: p.own})
 		}
 	}
 	return lost
@@ -91,7 +91,7 @@ func (x *Index) ForgetReceived(positions []uint64) {
 func (x *Index) received(pick func(pos uint64) bool) (picked []entry) {
 	for key, p := range record.Values[place](x.store, []byte{rows.TimelineTable}, nil) {
 		if p.table == rows.InboxTable && pick(p.pos) {
-			picked = append(picked, entry{table: p.table, pos: p.pos, order: ^record.Number(key), conversation: string(key[1 : len(key)-9])})
+			picked = append(picked, entry{table: p.table, pos: p.pos, order: ^record.Number(key), conversation: string(key[1 : len(key)-9]), own: p.own})
 		}
 	}
 	return picked

@@ -215,7 +215,7 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 	tally = report.Post{ID: hex.EncodeToString(id[:]), Recipients: int(p.left + p.erased), Cancelled: int(p.cancelled)}
 	x.undelivered(p.first-1, func(pos uint64) bool {
 		switch sent, onDisk := x.hooks.Outgoing(pos); {
-		case pos > p.last, onDisk && sent.Post != tally.ID:
+		case pos > p.last, onDisk && sent.Post != tally.ID, !onDisk && x.isCopy(pos):
 		case sent.State == report.Queued:
 			tally.Queued++
 			if x.store.Get(rows.PositionKey(rows.CancelledTable, pos)) != nil {
@@ -243,6 +243,32 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 	return tally, true
 }
 
+// isCopy reports whether a message is for a further device. No post's tally has it.
+func (x *Index) isCopy(pos uint64) bool {
+	var m rows.Message
+	return record.Get(x.store, rows.PositionKey(rows.OutboxTable, pos), &m) && m.Lead != 0
+}
+
+// isIn also counts a delivered message as queued while the first of its copies is. The others are then listed by themselves.
+func isIn(sent report.Outgoing) func(report.State) bool {
+	return func(state report.State) bool {
+		return sent.State == state || (state == report.Queued && sent.State == report.Delivered && len(sent.Copies) > 0 && sent.Copies[0].State == state)
+	}
+}
+
+// SentTo lists the positions of at most so many messages to an address, or with none to anyone, after a position.
+func (x *Index) SentTo(address string, after uint64, limit int) (positions []uint64) {
+	prefix := []byte{rows.OutboxTable}
+	if address != "" {
+		prefix = rows.NamePrefix(rows.RecipientTable, address)
+	}
+	x.positions(prefix, after, func(pos uint64) bool {
+		positions = append(positions, pos)
+		return len(positions) < limit
+	})
+	return positions
+}
+
 // Sent returns up to limit sent messages that pass a filter, after a position. It reads the narrowest
 // index that the filter allows.
 func (x *Index) Sent(f report.Filter, after uint64, limit int) (page []report.Outgoing) {
@@ -253,7 +279,7 @@ func (x *Index) Sent(f report.Filter, after uint64, limit int) (page []report.Ou
 	post, room := hex.EncodeToString(postID[:]), limit
 	visit := func(pos uint64) bool {
 		sent, found := x.hooks.Outgoing(pos)
-		if found && (f.To == "" || sent.To == f.To) && (f.Post == "" || sent.Post == post) && (len(f.States) == 0 || slices.Contains(f.States, sent.State)) {
+		if found && (f.To == "" || sent.To == f.To) && (f.Post == "" || sent.Post == post) && (len(f.States) == 0 || slices.ContainsFunc(f.States, isIn(sent))) {
 			page = append(page, sent)
 			room--
 		}

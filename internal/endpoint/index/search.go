@@ -100,7 +100,7 @@ func (s *Search) look(table byte, key, value []byte) (read int) {
 	}
 	var m rows.Message
 	record.Read(value, &m)
-	if m.Erased || s.conversation != "" && m.Conversation() != s.conversation {
+	if m.Erased || m.Conversation() == "" || s.conversation != "" && m.Conversation() != s.conversation {
 		return 0
 	}
 	text := cmp.Or(m.Post, m.ID)
@@ -118,7 +118,7 @@ func (s *Search) look(table byte, key, value []byte) (read int) {
 	if m.Order == 0 {
 		m.Order = s.index.oldOrder(table, pos)
 	}
-	s.hits = append(s.hits, hit{m.Conversation(), m.Order, place{table, pos, m.ID, longID(&m)}})
+	s.hits = append(s.hits, hit{m.Conversation(), m.Order, place{table, pos, m.ID, longID(&m), false}})
 	return read
 }
 

@@ -30,6 +30,7 @@ type place struct {
 	pos    uint64
 	id     proof.MessageID
 	longID label.PostID // the id that users see, unless it is a short one from before release 3
+	own    bool         // as in entry
 }
 
 func (p *place) Code(c *wire.Coder) {
@@ -38,7 +39,7 @@ func (p *place) Code(c *wire.Coder) {
 	c.Fixed(p.id[:])
 	long := p.longID != label.PostID{}
 	if c.More() {
-		c.Flags(&long)
+		c.Flags(&long, &p.own)
 	}
 	if long {
 		c.Fixed(p.longID[:])
@@ -123,7 +124,7 @@ func (x *Index) quote(reply *report.Message) (q report.Quote) {
 	files := m.Incoming.Attachments
 	q.From, q.HasLocation, q.RollCall = m.Incoming.From, m.Incoming.Location != nil, m.RollCall
 	if at.table == rows.OutboxTable {
-		q.From, q.HasLocation, files = x.env.Identity.Name, m.Outgoing.Location != nil, m.Outgoing.Attachments
+		q.From, q.HasLocation, files = x.hooks.Address(), m.Outgoing.Location != nil, m.Outgoing.Attachments
 	}
 	if len(files) > 0 {
 		q.FileName, q.FileType = files[0].Name, files[0].Type

@@ -24,30 +24,33 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 		o.repeat(use, to, body, terms, done)
 		return
 	}
+	route := o.parts.People.Route(to)
+	devices := route.all(to)
 	keys, err := o.keysFor(to, listed, body, terms)
 	if err == nil {
-		err = o.mayAccept(to, body, terms, 1)
+		err = o.mayAccept(to, body, terms, len(devices))
 	}
 	if err == nil {
 		err = roster.CheckName(to)
 	}
 	if err == nil {
-		err = o.makeWay(to)
+		err = o.makeWay(devices...)
 	}
 	if err != nil {
 		done(report.Outgoing{}, err)
 		return
 	}
-	m := o.enter(to, parcel{body: body, fields: append(o.fieldsIn(to, terms), o.onceField(to, terms)...), post: post})
+	m := o.enterLead(route, to, parcel{body: body, fields: slices.Concat(o.fieldsIn(to, terms), o.onceField(to, terms), route.Fields), post: post})
 	if terms.Key != "" {
 		o.remember(m.pos, &m.row, to, body, terms, keys...)
 	}
+	o.enterCopies(route, m)
 	o.parts.Index.EndDraft(to, terms)
 	o.env.Store.Sync(func() {
 		if listed { // it may have no conversation to tell of it
 			o.announce(m, report.Progressed)
 		}
-		done(o.describe(m), nil)
+		done(o.describeSend(m), nil)
 	})
 }
 
@@ -119,6 +122,9 @@ type parcel struct {
 	post   proof.MessageID // zero unless it goes to a list or a team
 	postID label.PostID    // for a team
 	salt   letter.Salt     // for a team; otherwise each message draws its own
+
+	shared   rows.Shared
+	original *rows.Message // that it is a copy of
 }
 
 // fieldsOf is for terms that have passed mayAccept.
@@ -150,6 +156,9 @@ func (o *Outbox) enter(to string, p parcel) *message {
 	m := &message{pos: o.parts.Counts.NextOutbox(), row: rows.Message{
 		Peer: to, SentMs: o.nowMs(), Size: len(p.body), Fields: fields, Post: p.post, PostID: p.postID,
 	}}
+	if m.row.Shared, m.row.Salt = p.shared, p.saltStart(); p.original != nil {
+		m.row.SentMs, m.row.Size = p.original.SentMs, p.original.Size
+	}
 	m.salt = cmp.Or(p.salt, o.newSalt())
 	if crowd != nil {
 		m.inCrowd, m.salt, m.row.SentMs = true, cmp.Or(p.salt, crowd.salt), crowd.sentMs

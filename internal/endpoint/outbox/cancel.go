@@ -18,13 +18,14 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 		done(report.Outgoing{}, report.ErrNoMessage)
 		return
 	case row.Cancelled:
-	case m == nil || m.left:
+	case m == nil || o.mayHaveLeft(m):
 		done(o.describeRow(pos, &row), report.ErrLeft)
 		return
 	default:
 		row.Cancelled = true
 		o.cancel(m)
 		o.parts.LeaveMark(cancelMark(m.ref.ID))
+		o.cancelCopies(m)
 	}
 	o.env.Store.Sync(func() {
 		if stored, found := o.rowAt(pos); found {
@@ -38,6 +39,7 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 // Such a text is abandoned and not cancelled, since relays may have had all of it unseen. So is a restored message that awaits word of a cancel.
 func (o *Outbox) GiveUp(pos uint64, done func(report.Outgoing, error)) {
 	row, _ := o.rowAt(pos) // a message that has ended waits until that is on disk
+	o.giveUpCopies(pos, &row)
 	if m := o.waiting[pos]; m != nil && !row.Cancelled && pos <= o.synced && m.left && m.stage < acknowledged && m.holdsBack() {
 		o.endAsAbandoned(m)
 		o.reportGivenUp(m)

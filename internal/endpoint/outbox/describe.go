@@ -8,8 +8,8 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
-// describeRow describes any message of the outbox. One that does not wait, and has no stored fate, is shown as abandoned.
-func (o *Outbox) describeRow(pos uint64, row *rows.Message) report.Outgoing {
+// describeOne describes any message of the outbox, without regard to its copies. One that does not wait, and has no stored fate, is shown as abandoned.
+func (o *Outbox) describeOne(pos uint64, row *rows.Message) report.Outgoing {
 	if m := o.waiting[pos]; m != nil {
 		return o.describe(m)
 	}
@@ -65,7 +65,7 @@ func (o *Outbox) describeClaims(m *message, sent *report.Outgoing) {
 // announce tells the user of a message's progress or of why it waits, if it is on disk and still waits.
 func (o *Outbox) announce(m *message, kind report.EventKind) {
 	if m.pos <= o.synced && o.waiting[m.pos] == m {
-		o.env.Notify(report.Event{Kind: kind, Outgoing: o.describe(m)})
+		o.notify(kind, o.describe(m), &m.row)
 	}
 }
 

@@ -16,14 +16,16 @@ func (o *Outbox) Delete(pos uint64) error {
 	case !found || pos > o.synced:
 		return report.ErrNoMessage
 	case m == nil || !m.stream.has(m):
-		o.remove(pos, &row)
+		if o.remove(pos, &row); !o.eraseCopies(row.Copies) {
+			return report.ErrHidden
+		}
 		return nil
 	case row.Fields.Automatic() || row.Fields.Has(label.RollCall): // teams and roll calls count on these
 		return report.ErrStillNeeded
-	case !m.left && !row.Erased && !o.hasLeft(row.Post):
+	case !o.mayHaveLeft(m) && row.Lead == 0 && !row.Erased && !o.hasLeft(row.Post):
 		return report.ErrQueued
 	}
-	if o.erase(m); !m.row.Blank {
+	if o.erase(m); !o.eraseCopies(row.Copies) || !m.row.Blank {
 		return report.ErrHidden
 	}
 	return nil
@@ -55,7 +57,7 @@ func isSpent(row *rows.Message) bool { return isTransient(row) || row.Erased && 
 
 // isTransient reports whether a message is the program's own, and of no interest once it is delivered.
 func isTransient(row *rows.Message) bool {
-	return isTimerNotice(row) || row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
+	return isTimerNotice(row) || isHintNote(row) || row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
 }
 
 func (o *Outbox) remove(pos uint64, row *rows.Message) {
@@ -78,7 +80,7 @@ func (o *Outbox) remove(pos uint64, row *rows.Message) {
 // startLife starts a message's life, if it has one that has yet to start. The caller stores the row.
 func (o *Outbox) startLife(pos uint64, row *rows.Message) (started bool) {
 	life := row.Fields.Life()
-	if life == 0 || row.ExpiresMs != 0 || row.Erased {
+	if life == 0 || row.ExpiresMs != 0 || row.Erased || row.Lead != 0 { // a copy goes with its lead
 		return false
 	}
 	row.ExpiresMs = o.parts.Expiry.Begin(life)
@@ -144,5 +146,6 @@ func (o *Outbox) Expire(pos uint64) {
 	} else {
 		o.remove(pos, &row)
 	}
+	o.eraseCopies(row.Copies)
 	o.env.Store.Sync(func() { o.env.Notify(report.Event{Kind: report.Expired, Outgoing: o.describeRow(pos, &row)}) })
 }

@@ -5,7 +5,7 @@
 // seal.go), takes their recipients' answers (answers.go), and reports how far each has come (progress.go). When a name
 // passes to another phone, it first asks what the old one took (inquiry.go). Neighbours and pouches carry letters too
 // (carry.go), and what a neighbour acknowledges is kept until the owners know of that (kept.go). A message can be erased before
-// it is delivered (erase.go, blank.go).
+// it is delivered (erase.go, blank.go). A person's further devices get copies of it (further.go).
 //
 // The transmitter stores nothing. It schedules (transmitter.go) the uploads of letters (upload.go) and of their copies
 // (copy.go), and checks receipts (receipts.go). It tries again when those are late (retry.go, offer.go), or when links
@@ -56,6 +56,8 @@ type Parts struct {
 	Shelf  *shelf.Shelf
 	Grants *grants.Set
 	Fresh  Freshness
+	People People
+
 	// LeastCrowd, unless it is zero, is the fewest names whose letters are sealed together. A simulation has few devices.
 	LeastCrowd int
 	// Ended follows a message that is delivered, cancelled or abandoned, in the same transaction.
@@ -190,16 +192,23 @@ func (o *Outbox) RepeatBytes() uint64 { return o.transmitter.repeatBytes }
 
 // List returns at most limit sent messages after a position.
 func (o *Outbox) List(after uint64, limit int) (sent []report.Outgoing) {
-	o.parts.Expiry.Page(rows.OutboxTable, after, o.synced, limit, func(pos uint64, row *rows.Message) {
-		sent = append(sent, o.describeRow(pos, row))
-	})
+	for more := true; more; {
+		more = false
+		o.parts.Expiry.Page(rows.OutboxTable, after, o.synced, limit-len(sent), func(pos uint64, row *rows.Message) {
+			if after = pos; o.isListed(pos, row) {
+				sent = append(sent, o.describeRow(pos, row))
+			} else {
+				more = true
+			}
+		})
+	}
 	return sent
 }
 
 // Find returns one sent message.
 func (o *Outbox) Find(pos uint64) (report.Outgoing, bool) {
 	row, found := o.rowAt(pos)
-	if !found || pos > o.synced || o.parts.Expiry.Hides(rows.OutboxTable, pos, &row) {
+	if !found || pos > o.synced || o.parts.Expiry.Hides(rows.OutboxTable, pos, &row) || !o.isListed(pos, &row) {
 		return report.Outgoing{}, false
 	}
 	return o.describeRow(pos, &row), true

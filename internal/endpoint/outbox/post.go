@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -24,12 +26,14 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 		o.repeat(use, ref.String(), body, terms, done)
 		return
 	}
+	route := o.parts.People.Route(to...)
+	devices := route.all(to...)
 	keys, err := o.keysFor(ref.String(), false, body, terms)
 	if err == nil {
-		err = o.mayAccept(ref.ID.String(), body, terms, len(to))
+		err = o.mayAccept(ref.ID.String(), body, terms, len(devices))
 	}
 	if err == nil {
-		err = o.makeWay(to...)
+		err = o.makeWay(devices...)
 	}
 	if err != nil {
 		done(report.Outgoing{}, err)
@@ -37,15 +41,21 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 	}
 	// The letters share a salt, from which each member works out the same id for the post.
 	p := parcel{body: body, fields: append(o.fieldsIn(ref.ID.String(), terms), label.TeamField(label.Post, ref)), salt: o.newSalt()}
-	p.fields = append(p.fields, o.onceField(ref.ID.String(), terms)...)
+	p.fields = slices.Concat(p.fields, o.onceField(ref.ID.String(), terms), route.Fields)
 	p.postID = label.NamePost(o.env.Identity.Name, proof.MessageID(p.salt[:]), p.fields, body)
 	p.post = p.postID.Short()
 	first := o.parts.Counts.Outbox() + 1
-	o.enterEach(to, p)
+	leads := make([]*message, len(to))
+	o.asCrowd(len(to), func() {
+		for i, name := range to {
+			leads[i] = o.enterLead(route, name, p)
+		}
+	})
 	if terms.Key != "" {
 		row, _ := o.rowAt(first)
 		o.remember(first, &row, ref.String(), body, terms, keys...)
 	}
+	o.enterCopies(route, leads...)
 	o.parts.Index.EndDraft(ref.String(), terms)
 	o.env.Store.Sync(func() {
 		sent, _ := o.Find(first)
@@ -58,18 +68,18 @@ func (o *Outbox) SendAutomatic(to []string, body []byte, fields ...label.Field) 
 	if o.MayAccept(len(body), len(to)) != nil {
 		return
 	}
-	o.enterEach(to, parcel{body: body, fields: fields})
-}
-
-func (o *Outbox) enterEach(to []string, p parcel) {
 	o.asCrowd(len(to), func() {
 		for _, name := range to {
-			o.enter(name, p)
+			o.enter(name, parcel{body: body, fields: fields})
 		}
 	})
 }
 
 // SendFields queues a message that MayKeep has allowed, and returns its position. The post is as in Send.
 func (o *Outbox) SendFields(post proof.MessageID, to string, body []byte, fields label.Fields) (pos uint64) {
-	return o.enter(to, parcel{body: body, fields: fields, post: post}).pos
+	p := parcel{body: body, fields: fields, post: post}
+	if of := o.parts.Cards.AddressOf(to); of != to {
+		p.shared.Address = of
+	}
+	return o.enter(to, p).pos
 }

@@ -113,7 +113,7 @@ func (o *Outbox) showSaved(m *message) {
 	o.unsaved--
 	saved := o.describe(m)
 	saved.Relays, m.relays = m.relays, nil
-	o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: saved})
+	o.notify(report.Progressed, saved, &m.row)
 }
 
 // retract stores that a message is not saved after all, and tells a user who has heard that it was.
@@ -196,6 +196,7 @@ func (o *Outbox) end(m *message, row rows.Message) {
 	if firstOfPost {
 		o.startLivesOf(row.Post)
 	}
+	o.followDelivery(m.pos, &row)
 	m.dropFormerAcks()
 	if len(m.nearbyAcks) > 0 && !row.Cancelled {
 		o.keep(m)
@@ -214,7 +215,7 @@ func (o *Outbox) end(m *message, row rows.Message) {
 		if o.waiting[m.pos] == m { // or it has been recalled since
 			delete(o.waiting, m.pos)
 		}
-		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describeRow(m.pos, &row)})
+		o.notify(report.Progressed, o.describeOne(m.pos, &row), &row)
 	})
 	o.parts.Moved(row.Peer)
 	o.parts.Index.Ended(m.pos)

@@ -58,7 +58,7 @@ func (o *Outbox) TakeReport(from string, r label.Report) {
 	o.env.Store.Sync(func() {
 		rows.Page(o.env.Store, rows.OutboxTable, o.synced-min(o.synced, recent), o.synced, recent, func(pos uint64, row *rows.Message) {
 			if row.ID == r.Message && row.Peer == from {
-				o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describeRow(pos, row)})
+				o.notify(report.Progressed, o.describeOne(pos, row), row)
 			}
 		})
 	})

@@ -82,6 +82,7 @@ func connect(t *testing.T) *rig {
 	r.Outbox = New(r.Env, Parts{
 		Links: set, Counts: counts, Shelf: shelved, Fresh: &r.gate, Breaks: func() uint64 { return r.breaks },
 		Grants:       grants.New(r.Env, set, nil, grants.Hooks{MayUpload: func() bool { return false }}),
+		People:       loners{},
 		Ended:        func(uint64, *rows.Message) {},
 		LeaveMark:    func(wire.ID) {},
 		GaveUp:       func(string) {},
@@ -290,3 +291,10 @@ const (
 	cancelled = report.Cancelled
 	abandoned = report.Abandoned
 )
+
+// loners are people with one device each.
+type loners struct{}
+
+func (loners) Route(...string) Route { return Route{} }
+func (loners) Counts(string) bool    { return true }
+func (loners) Retired(string) bool   { return false }

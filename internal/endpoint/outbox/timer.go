@@ -21,15 +21,15 @@ func (o *Outbox) fieldsIn(conversation string, terms report.Terms) label.Fields 
 }
 
 // TellTimer queues a notice of a conversation's timer, unless the same is on its way.
-func (o *Outbox) TellTimer(to string, note label.TimerNote) {
+func (o *Outbox) TellTimer(to string, note label.TimerNote, more ...label.Field) {
 	isSame := func(m *message) bool {
 		told, _ := m.row.Fields.Timer()
-		return isTimerNotice(&m.row) && told == note
+		return isTimerNotice(&m.row) && told == note && m.row.Fields.OwnCopyTo() == label.Fields(more).OwnCopyTo()
 	}
 	if s := o.streams[to]; s != nil && slices.ContainsFunc(s.queue, isSame) {
 		return
 	}
-	o.report(to, label.Report{}, note.Field())
+	o.report(to, label.Report{}, append(more, note.Field())...)
 }
 
 func isTimerNotice(row *rows.Message) bool {

@@ -13,6 +13,8 @@ type Contact struct {
 	// KeyChanged says that the name has passed to another device, and that the user has not
 	// confirmed its key. That is mostly a new phone, but a stolen enroller can do it too.
 	KeyChanged bool
+	// Devices lists the live ones, if she has had several. Key is then that of the first that is New, or else of the first.
+	Devices []PersonsDevice
 }
 
 // ErrOtherKey reports a key that is not the one that holds a name.

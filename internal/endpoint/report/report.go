@@ -117,6 +117,13 @@ type Outgoing struct {
 	Location *label.Location
 
 	Attachments []Attachment
+
+	// Copies has one for each device, if either end has several. State is then Delivered once one of the recipient's has the message,
+	// and Saved once it is saved for each of those.
+	Copies []Copy
+	// CopyOf is the position of the message that this is a copy of, for the device in To. A copy is listed only while it is
+	// queued and that message is not.
+	CopyOf uint64
 }
 
 // Incoming is a message in the inbox.
@@ -126,8 +133,11 @@ type Incoming struct {
 	// Cursor names the message together with all that the inbox has had before it. Going on from it never skips mail.
 	Cursor string
 	From   string
-	Sent   time.Time // by the sender's clock
-	Body   []byte    // nil unless it is Readable
+	Device string // that it was written on, unless that is its sender's first
+	// To is set only in a conversation, for what the user herself has written there on another device. That is in no listing of the inbox.
+	To   string
+	Sent time.Time // by the sender's clock
+	Body []byte    // nil unless it is Readable
 
 	Expires time.Time // when it is erased; zero for never
 

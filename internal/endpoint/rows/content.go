@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -29,22 +30,25 @@ func (m *Message) ShownID() []byte {
 	if m.PostID != (label.PostID{}) {
 		return m.PostID[:]
 	}
+	if note, _ := m.Fields.Copy(); len(note.ID) > 0 {
+		return note.ID
+	}
 	if m.LongID != [16]byte{} {
 		return m.LongID[:]
 	}
 	return m.ID[:]
 }
 
-// Conversation is the id of the team that a message was posted to, or else its peer. An automatic
-// message has none.
+// Conversation is the id of the team that a message was posted to, or else its person. An automatic
+// message has none, nor has a further device's copy in the outbox.
 func (m *Message) Conversation() string {
-	if m.Fields.Automatic() {
+	if m.Fields.Automatic() || m.Lead != 0 || (m.Address != "" && m.Post != proof.MessageID{} && m.Fields.Has(label.RollCall)) {
 		return ""
 	}
 	if team := m.team(); team != "" {
 		return team
 	}
-	return m.Peer
+	return cmp.Or(m.To, m.Person())
 }
 
 func (m *Message) team() string {

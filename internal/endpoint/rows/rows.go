@@ -102,6 +102,8 @@ type Message struct {
 
 	Skipped uint64 // a bit for each attachment; see Skips
 
+	Shared
+
 	// In the inbox:
 	ReceivedMs   int64
 	WrittenAt    wire.Date // by the relays' time, or zero; not stored
@@ -173,9 +175,9 @@ func (m *Message) Code(c *wire.Coder) {
 		c.Fixed(m.Letter[:])
 	}
 	long, trailed, underWay := m.LongID != [16]byte{}, m.Trail != [8]byte{}, m.SaltToSend != letter.Salt{}
-	timed := m.TimerLife != 0
+	timed, shared := m.TimerLife != 0, !m.Shared.isZero()
 	if c.More() {
-		c.Flags(&long, &trailed, &m.Nearby, &underWay, &m.Erased, &m.Blank, &timed)
+		c.Flags(&long, &trailed, &m.Nearby, &underWay, &m.Erased, &m.Blank, &timed, &shared)
 	}
 	if long {
 		c.Fixed(m.LongID[:])
@@ -192,6 +194,9 @@ func (m *Message) Code(c *wire.Coder) {
 	if timed {
 		label.CodeLife(c, &m.TimerLife)
 	}
+	if shared {
+		m.Shared.code(c)
+	}
 }
 
 // Life is how long after its delivery a received message is erased, or zero for never.
@@ -205,7 +210,7 @@ func (m *Message) Hidden() bool { return m.Erased && !m.Lost }
 
 // Incoming describes a row of the inbox.
 func (m *Message) Incoming(pos uint64) report.Incoming {
-	in := report.Incoming{Pos: pos, ID: hex.EncodeToString(m.ShownID()), From: m.Peer, Sent: time.UnixMilli(m.SentMs), Late: m.Late}
+	in := report.Incoming{Pos: pos, ID: hex.EncodeToString(m.ShownID()), From: m.Person(), Device: m.device(), To: m.To, Sent: time.UnixMilli(m.SentMs), Late: m.Late}
 	in.OrderUnknown, in.MayRepeat = m.OrderUnknown, m.MayRepeat
 	in.Expires, in.Received = timeOf(m.ExpiresMs), timeOf(m.ReceivedMs)
 	in.Order, in.Team, in.Unlisted = m.Order, m.team(), m.Unlisted
@@ -225,11 +230,14 @@ func (m *Message) Outgoing(pos uint64, state report.State) report.Outgoing {
 		state = report.Cancelled
 	}
 	sent := report.Outgoing{
-		Pos: pos, ID: hex.EncodeToString(m.ShownID()), To: m.Peer, State: state, Sent: time.UnixMilli(m.SentMs), Size: m.Size,
+		Pos: pos, ID: hex.EncodeToString(m.ShownID()), To: m.Person(), State: state, Sent: time.UnixMilli(m.SentMs), Size: m.Size,
 		Automatic: m.Fields.Automatic(), ExpiresIn: m.Fields.Life(), Expires: timeOf(m.ExpiresMs),
 		Order: m.Order, Team: m.team(), Post: m.post(), ReplyTo: m.replyTo(), Location: m.Fields.Location(),
 	}
 	sent.Attachments = m.sentAttachments(state)
+	if m.Lead != 0 {
+		sent.To, sent.CopyOf = m.Peer, m.Lead
+	}
 	if ref, isNews := m.Fields.Team(label.TeamNews); isNews {
 		sent.Team = ref.String()
 	}

@@ -144,7 +144,7 @@ func (s *Set) nowMs() int64 { return max(s.env.Keeper.Now().UnixMilli(), 0) }
 
 // askDelay is for a list that a post has named.
 func (s *Set) askDelay(h *held, poster string) time.Duration {
-	if slices.Equal(h.list.Managers, []string{poster}) || slices.Equal(h.list.Managers, []string{s.self()}) { // no copy can be on its way
+	if slices.Equal(h.list.Managers, []string{poster}) || slices.Equal(h.list.Managers, []string{s.device()}) { // no copy can be on its way
 		return 0
 	}
 	return askAfter + time.Duration(s.env.Chance.Uint64N(uint64(2*askAfter)))

@@ -144,13 +144,13 @@ func covers(all, some []*team.Change) bool {
 func (s *Set) isOrphaned(list, merged *team.List) bool {
 	return list.Managers != nil && !slices.ContainsFunc(list.Managers, func(name string) bool {
 		byLostPhone := func(c *team.Change) bool { return c.Signer() == name && s.hasEndedKey(c) }
-		return name == s.self() || merged.Manages(name) || !slices.ContainsFunc(merged.Changes, byLostPhone)
+		return name == s.device() || merged.Manages(name) || !slices.ContainsFunc(merged.Changes, byLostPhone)
 	})
 }
 
 func (s *Set) askManagers(list *team.List, wanted team.Ref) {
 	for _, manager := range list.Managers {
-		if manager != s.self() && s.cards.Usable(manager) != nil {
+		if manager != s.device() && s.cards.Usable(manager) != nil {
 			s.want(wanted, manager, 0)
 		}
 	}
@@ -206,7 +206,7 @@ func (s *Set) Settle(typed string, doubt uint64, take bool) (report.Team, error)
 		}
 	case take:
 		s.believe(h, same[0], merged)
-	case manages && merged.Manages(s.self()): // others may have taken it, so she undoes it
+	case manages && merged.Manages(s.device()): // others may have taken it, so she undoes it
 		err = s.publish(before, merged, merged.Overturning(before), 0)
 	case manages: // it would void her undoing, so she signs only that she declines it
 		err = s.publish(before, before, merged.Declining(before), 0)

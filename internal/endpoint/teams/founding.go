@@ -131,7 +131,7 @@ func (s *Set) knownOf(h *held) *team.List {
 
 // checkFarewells refuses a first list that its members' phones would not take, since it cannot follow their removal.
 func (s *Set) checkFarewells(h *held, base *team.List, u team.Update) error {
-	if !base.Manages(s.self()) {
+	if !base.Manages(s.device()) {
 		return fmt.Errorf("%w, and this device does not manage %s", report.ErrNotManager, h.ref.ID)
 	}
 	var out []string

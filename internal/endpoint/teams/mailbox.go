@@ -55,7 +55,7 @@ func (s *Set) Connected() {
 func (h *held) isShared() bool { return len(h.list.Managers) > 1 }
 
 func (s *Set) isManagedByAnother(h *held) bool {
-	return slices.ContainsFunc(h.list.Managers, func(name string) bool { return h.list.Changes != nil && name != s.self() })
+	return slices.ContainsFunc(h.list.Managers, func(name string) bool { return h.list.Changes != nil && name != s.device() })
 }
 
 // CatchUp is for a caller who is about to use a team's list. The result reports whether the device has judged all that its relays held

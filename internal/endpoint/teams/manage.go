@@ -29,7 +29,7 @@ func (s *Set) Shown() Shown {
 		shown[id] = h.list
 	}
 	for _, n := range s.kept {
-		if id := n.ref.ID; id.Founder == s.self() && (shown[id] == nil || shown[id].Changes == nil) {
+		if id := n.ref.ID; id.Founder == s.device() && (shown[id] == nil || shown[id].Changes == nil) {
 			shown[id] = s.knownOf(s.get(id))
 		}
 	}
@@ -109,6 +109,9 @@ func (s *Set) plan(list *team.List, u team.Update, cutoff uint64) ([]*team.Chang
 }
 
 func (s *Set) findToUpdate(typed string, u team.Update) (*held, error) {
+	if s.isFurther() {
+		return nil, report.ErrNotFirstDevice
+	}
 	find := s.find
 	if u.Replace {
 		find = s.findToSet
@@ -117,7 +120,7 @@ func (s *Set) findToUpdate(typed string, u team.Update) (*held, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case h.hasFarewell() || !h.list.Manages(s.self()):
+	case h.hasFarewell() || !h.list.Manages(s.device()):
 		return nil, fmt.Errorf("%w, and this device does not manage %s", report.ErrNotManager, h.ref.ID)
 	case h.list.Changes == nil && (ends(u) || !u.Replace):
 		return nil, fmt.Errorf("%w: %s", report.ErrNoTeam, h.ref.ID)
@@ -146,7 +149,7 @@ func (s *Set) findToSet(typed string) (*held, error) {
 		return s.get(s.Spelled(id)), nil
 	}
 	own := s.get(s.Spelled(team.ID{Name: id.Name, Founder: s.self()}))
-	others := slices.DeleteFunc(s.named(typed), func(h *held) bool { return h == own || !h.open() || !h.list.Manages(s.self()) })
+	others := slices.DeleteFunc(s.named(typed), func(h *held) bool { return h == own || !h.open() || !h.list.Manages(s.device()) })
 	switch {
 	case len(others) == 0:
 		return own, nil
@@ -203,7 +206,7 @@ func (s *Set) Leave(typed string) (report.Team, error) {
 		return report.Team{}, err
 	case h.state == report.Left || h.state == report.Removed:
 		return s.describe(h), nil
-	case h.state == report.Accepted && h.list.Manages(s.self()):
+	case h.state == report.Accepted && h.list.Manages(s.device()):
 		return report.Team{}, fmt.Errorf("%w: a manager can end it or remove herself, but not leave it", report.ErrBadTeam)
 	}
 	if h.open() {
@@ -227,7 +230,7 @@ func (s *Set) Post(typed string, body []byte, terms report.Terms, done func(repo
 	if h.state == report.Invited {
 		s.save(report.Accepted, h.list)
 	}
-	s.outbox.Post(h.ref, s.audience(h), body, terms, done)
+	s.outbox.Post(h.ref, s.addresses(s.audience(h)), body, terms, done)
 }
 
 // Audience returns a team's id and its other members, for a roll call. It refuses what Post would.

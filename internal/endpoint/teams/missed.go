@@ -78,7 +78,7 @@ func (s *Set) noteLate(h *held, n *news, sent []*team.Change) {
 	}
 }
 
-func (s *Set) manages(h *held) bool { return h.state == report.Accepted && h.list.Manages(s.self()) }
+func (s *Set) manages(h *held) bool { return h.state == report.Accepted && h.list.Manages(s.device()) }
 
 // mend has a manager's device sign what a list needs, and what takes nobody's choice.
 func (s *Set) mend(h *held) {
@@ -123,7 +123,7 @@ func (s *Set) readmit(h *held, n *news) {
 
 // isAskedAbout reports whether the user is asked about a miss. One who is no manager is asked only about a removal that she had made as one.
 func (s *Set) isAskedAbout(h *held, m team.Miss) bool {
-	return !m.Sure && (s.manages(h) || (m.Verb == team.Remove && m.Signer == s.self()))
+	return !m.Sure && (s.manages(h) || (m.Verb == team.Remove && m.Signer == s.device()))
 }
 
 // missesInDoubt describes those. Their id is not the list's version, which is that of its newcomers.

@@ -54,7 +54,7 @@ func (s *Set) noteNewcomers(h *held, n *news, list *team.List) {
 		*u = unwitnessed{}
 	}
 	gained := slices.DeleteFunc(list.Others(s.self()), h.list.Has)
-	if len(gained) == 0 || n.confirmed || h.list.Manages(s.self()) { // a manager is a witness herself
+	if len(gained) == 0 || n.confirmed || h.list.Manages(s.device()) { // a manager is a witness herself
 		return
 	}
 	if u.changes == nil {
@@ -179,7 +179,7 @@ func (s *Set) isAskingWitnesses(h *held) bool {
 func (s *Set) settleNewcomers(h *held, take bool) error {
 	doubt, _ := s.newcomersInDoubt(h)
 	switch u := &h.unwitnessed; {
-	case !take && h.state == report.Accepted && h.list.Manages(s.self()):
+	case !take && h.state == report.Accepted && h.list.Manages(s.device()):
 		return s.publish(h.list, h.list, team.Update{Remove: doubt.Added()}, 0)
 	case !take:
 		u.shunned, u.asked = append(u.shunned, doubt.Added()...), false

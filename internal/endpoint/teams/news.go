@@ -140,6 +140,11 @@ func (s *Set) newsOf(id team.ID) (found []*news) {
 
 // TakeNews takes changes to a team, or hears which list a member holds.
 func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byte, question uint64) {
+	if of := s.cards.AddressOf(from); of != from {
+		if from = of; len(packed) > 0 {
+			return
+		}
+	}
 	switch h := s.get(ref.ID); {
 	case h.state == report.Left:
 		s.noteGuide(h, from)

@@ -11,11 +11,12 @@ import (
 // TakePost follows a post that enters the inbox. It reports whether the list does not let its sender post, and whether
 // the post is therefore shown as a message to this device alone. It is not if it names a newer list, which may let her.
 func (s *Set) TakePost(from string, ref team.Ref) (unlisted, private bool) {
-	h := s.get(ref.ID)
+	h, device := s.get(ref.ID), from
+	from = s.cards.AddressOf(device)
 	if h.state == report.Left {
 		s.noteGuide(h, from)
 	}
-	s.hearWitness(h, ref, from, wire.KeyID{})
+	s.hearWitness(h, ref, device, wire.KeyID{})
 	s.compare(h, from, ref, s.askDelay(h, from))
 	if h.list.Announcements && !h.list.Manages(from) {
 		return h.behind(ref) || !h.list.Has(from), !h.behind(ref)

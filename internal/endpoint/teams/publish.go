@@ -67,11 +67,17 @@ func (s *Set) send(before, list *team.List, getsAll func(name string) bool) erro
 			step.to = append(step.to, name)
 		}
 	}
+	if list.Has(s.self()) && s.hooks.Devices(s.self()) != nil {
+		whole.to = append(whole.to, s.self())
+	}
 	mailings := []mailing{step, whole}
-	for _, name := range slices.DeleteFunc(before.Others(s.self()), list.Has) {
+	for _, name := range slices.DeleteFunc(append(before.Others(s.self()), s.self()), list.Has) {
 		if packed := farewell(list, name); packed != nil {
 			mailings = append(mailings, mailing{team.Ref{ID: list.ID}, packed, []string{name}})
 		}
+	}
+	for i := range mailings {
+		mailings[i].to = s.devices(mailings[i].to)
 	}
 	for _, m := range mailings {
 		// The device's own row takes one copy of the whole list.

@@ -64,17 +64,6 @@ func (s *Set) compare(h *held, from string, theirs team.Ref, wait time.Duration)
 	}
 }
 
-// NewPhone follows a name that has passed to another phone, which has none of its teams. A few members of each say so, and it then asks.
-func (s *Set) NewPhone(name string) {
-	s.env.Host.After(0, func() {
-		for _, h := range s.all() {
-			if h.state == report.Accepted && h.has(name) && !h.unsure && s.mayHint(h.list, name) && s.maySay(saying{to: name, ref: h.ref}) {
-				s.tell(h.ref, nil, name)
-			}
-		}
-	})
-}
-
 // behind reports whether it is for this device to ask for another's list. Any list that it has may be later
 // than one of release 2.
 func (h *held) behind(ref team.Ref) bool {
@@ -111,7 +100,7 @@ func (s *Set) correct(h *held, from string, theirs team.Ref) {
 func (s *Set) mayHint(list *team.List, poster string) bool {
 	everyone := list.Others("")
 	distance := (slices.Index(everyone, s.self()) - slices.Index(everyone, poster) + len(everyone)) % len(everyone)
-	return list.Manages(s.self()) || distance <= hinters || s.env.Chance.Uint64N(uint64(len(everyone))) < hinters
+	return list.Manages(s.device()) || distance <= hinters || s.env.Chance.Uint64N(uint64(len(everyone))) < hinters
 }
 
 // answer gives a member the list. If this device is out, it gives the changes that show that, and so does
@@ -128,7 +117,7 @@ func (s *Set) answerQuestion(h *held, to string, question uint64) {
 	// Two restored members would confirm each other's lists. And others take a manager's word, which she has not given to an invitation.
 	// But one who has signed the last change herself needs nobody's word.
 	byAnother := func(c *team.Change) bool { return c.Signer() != to || s.hasEndedKey(c) }
-	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.self()) || !slices.ContainsFunc(h.list.Heads(), byAnother))
+	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.device()) || !slices.ContainsFunc(h.list.Heads(), byAnother))
 	switch {
 	case h.packed == nil || (h.has(to) && !vouches) || !s.maySayOften(saying{to: to, ref: h.ref, withList: true}, min(max(share/sharesOfSupply, mostRepeats), mostAnswers)):
 	case !h.hasFarewell() && !h.has(to):
@@ -136,7 +125,7 @@ func (s *Set) answerQuestion(h *held, to string, question uint64) {
 			h.missed.add(removal)
 			s.repeatMissed(h)
 		}
-		if h.list.Manages(s.self()) || h.list.Managers == nil {
+		if h.list.Manages(s.device()) || h.list.Managers == nil {
 			s.sayFarewell(h.list, to, h.list.Credentials(to)...) // her list may be from before those appointments
 		}
 	case s.supplied.Take(s.env.Now(), period/time.Duration(share), share):
@@ -166,7 +155,7 @@ func (s *Set) tellNumbered(ref team.Ref, packed []byte, question uint64, to ...s
 	if question != 0 {
 		fields = append(fields, label.QuestionField(question))
 	}
-	if len(to) > 0 {
+	if to = s.devices(to); len(to) > 0 && (packed == nil || !s.isFurther()) {
 		s.outbox.SendAutomatic(to, packed, fields...)
 	}
 }

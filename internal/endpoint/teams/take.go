@@ -188,7 +188,7 @@ func (s *Set) join(h *held, from string, list *team.List) {
 		s.env.Log.Warn("ignored a new team, as this device has no room for it", "from", from)
 	case slices.ContainsFunc(list.Heads(), s.hasEndedKey):
 		s.save(report.Invited, list)
-	case h.state == report.Accepted || s.trusts(list.ID, list.Founder) || (list.Manages(from) && s.trusts(list.ID, from)):
+	case h.state == report.Accepted || from == s.self() || s.trusts(list.ID, list.Founder) || (list.Manages(from) && s.trusts(list.ID, from)):
 		s.save(report.Accepted, list)
 	default:
 		s.save(report.Invited, list)
@@ -251,7 +251,7 @@ func (s *Set) merge(h *held, n *news, fresh []*team.Change) (work int) {
 	case s.isContested(h, n, fresh):
 		s.doubt(h, n, merged, true)
 	default:
-		s.follow(h, n, merged, before.Judge(merged, s.self(), from, s.hasEndedKey), from)
+		s.follow(h, n, merged, before.Judge(merged, s.device(), from, s.hasEndedKey), from)
 	}
 	return 4 * merged.Work()
 }
@@ -269,7 +269,7 @@ func (s *Set) follow(h *held, n *news, merged *team.List, verdict team.Verdict, 
 	// A manager who has lost her store cannot tell a thief's changes from true ones. The user, or the next member, must confirm them.
 	isAnew := s.startedAnew(before, merged) && before.Has(n.from) && (!from.Ended || verdict == team.TakeBack)
 	isRestored := h.unsure && s.isWanted(before.ID, n.from) && verdict == team.TakeBack
-	wasDismissedFirst := h.dismissedBlind && before.Manages(s.self()) && before.Has(n.from) && !merged.Manages(s.self()) && !merged.Exceeds(before)
+	wasDismissedFirst := h.dismissedBlind && before.Manages(s.device()) && before.Has(n.from) && !merged.Manages(s.device()) && !merged.Exceeds(before)
 	switch {
 	case verdict == team.Take || isAnew || isRestored || wasDismissedFirst:
 		s.drop(n)
@@ -285,7 +285,7 @@ func (s *Set) follow(h *held, n *news, merged *team.List, verdict team.Verdict, 
 		if certain := before.Certain(merged, from, s.hasEndedKey); certain != before {
 			s.moveTo(h, n, certain)
 		}
-		if !h.unsure && before.Has(n.from) && h.list.Manages(s.self()) && merged.Manages(s.self()) && merged.Exceeds(h.list) {
+		if !h.unsure && before.Has(n.from) && h.list.Manages(s.device()) && merged.Manages(s.device()) && merged.Exceeds(h.list) {
 			merged = s.forestall(h, merged)
 		}
 		s.doubt(h, n, merged, false)
@@ -350,11 +350,11 @@ func (s *Set) advance(h *held, n *news, merged *team.List) {
 	if !merged.Has(s.self()) && s.startedAnew(before, merged) {
 		s.withdraw(h, before)
 	}
-	if meant := merged.WithLatestPhone(s.cards.Own()); h.state == report.Accepted && merged.Manages(s.self()) && merged.EditsTo(meant) != nil {
+	if meant := merged.WithLatestPhone(s.cards.Own()); h.state == report.Accepted && merged.Manages(s.device()) && merged.EditsTo(meant) != nil {
 		s.publishOrLog(h, merged, merged.Restoring(meant), 0)
 		merged = h.list
 	}
-	for _, name := range merged.Overlooked(s.self(), before) {
+	for _, name := range merged.Overlooked(s.device(), before) {
 		if !merged.Has(name) {
 			s.sayFarewell(merged, name)
 		} else if h.open() {
@@ -377,7 +377,7 @@ func (s *Set) reply(h *held, n *news) {
 // one. All that it then gets is as a first list. A farewell, which gives nothing, is not that list.
 func (s *Set) startedAnew(before, merged *team.List) bool {
 	byAnotherKey := func(c *team.Change) bool { return !s.env.Identity.Owns(c.Card) }
-	byLastPhone := func(c *team.Change) bool { return c.Signer() == s.self() && byAnotherKey(c) }
+	byLastPhone := func(c *team.Change) bool { return c.Signer() == s.device() && byAnotherKey(c) }
 	givenByAnother := func(c *team.Change) bool { return c.Gives() && byAnotherKey(c) }
 	return !slices.ContainsFunc(before.Changes, givenByAnother) && slices.ContainsFunc(merged.Changes, byLastPhone)
 }

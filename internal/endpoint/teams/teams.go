@@ -24,9 +24,10 @@ import (
 
 // Hooks connect a Set to the user's conversations.
 type Hooks struct {
-	Wrote  func(name string) bool    // the user has written to the name
-	Joined func(conversation string) // the device is new to a team
-	Inbox  func() Inbox
+	Wrote   func(name string) bool    // the user has written to the name
+	Joined  func(conversation string) // the device is new to a team
+	Inbox   func() Inbox
+	Devices func(address string) []string // that get its mail, but for this one
 }
 
 // Inbox is how far the device's mail has come.
@@ -123,7 +124,7 @@ func (h *held) has(name string) bool { return h.open() && h.list.Has(name) }
 // has made holds here until it is settled, as it would have without a cut.
 func (s *Set) leavesOut(h *held, name string) bool {
 	return slices.Contains(h.unwitnessed.shunned, name) || slices.ContainsFunc(h.missed, func(m team.Miss) bool {
-		return m.Verb == team.Remove && m.Name == name && (m.Sure || (m.Signer == s.self() && name != s.self()))
+		return m.Verb == team.Remove && m.Name == name && (m.Sure || (m.Signer == s.device() && name != s.self()))
 	})
 }
 
@@ -161,7 +162,11 @@ func (s *Set) Start() {
 	}
 }
 
-func (s *Set) self() string { return s.env.Identity.Name }
+// self is the user's address, under which she is listed.
+func (s *Set) self() string { return s.cards.Address() }
+
+// device is the name under which this device could manage a team. Only a person's first device does; see devices.go.
+func (s *Set) device() string { return s.env.Identity.Name }
 
 // load reads the teams, those that the user has accepted first.
 func (s *Set) load() map[team.ID]*held {
@@ -198,7 +203,7 @@ func (s *Set) unpack(h *held) (fits bool) {
 	if h.ref.Version != 0 {
 		h.list = none.With(h.changes()...)
 	}
-	fits = h.ref.Version == 0 || (h.list.Changes != nil && h.list.Fits() && (h.ref.Founder == s.self() || s.mayCarry(h.list, h.state)))
+	fits = h.ref.Version == 0 || (h.list.Changes != nil && h.list.Fits() && (h.ref.Founder == s.device() || s.mayCarry(h.list, h.state)))
 	if !fits {
 		h.list, h.packed = none, nil
 	}

@@ -61,3 +61,9 @@ func (n *Network) Invite(ctx context.Context, name string, flags ...string) (str
 	err = json.NewDecoder(strings.NewReader("{" + object)).Decode(&line)
 	return line.Invitation, err
 }
+
+// Join has a new device in some folder use an invitation.
+func (n *Network) Join(ctx context.Context, folder, invitation string) error {
+	_, err := n.run(ctx, "driftwood join --dir "+folder+" --invite "+invitation)
+	return err
+}

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ type Leave struct {
 	Replace bool
 	Again   bool                // the replacement has been run before, so the name's holder may be the new device already
 	Trusted map[wire.KeyID]bool // keys that only void records have ended, and that are true all the same
+
+	role   card.Role
+	vacant bool // the name may have had a device, as long as it has none now
 }
 
 // advise adds what the operator can do about a refusal.
@@ -68,7 +72,9 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		var all []*card.Card
 		for _, name := range names {
 			e, id := c.entries[name], byName[name].KeyID()
-			drafts, err := c.enrol(e, byName[name], holder.Leave{Replace: leave.Replace, Trust: leave.Trusted[id]})
+			drafts, err := c.enrol(e, byName[name], holder.Leave{
+				Replace: leave.Replace || (leave.vacant && len(e.read(c.roster).Live()) == 0), Trust: leave.Trusted[id], Role: leave.role,
+			})
 			if err == nil {
 				err = c.checkMode(name)
 			}
@@ -138,7 +144,7 @@ func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]
 	if err != nil || n.Holds(request.KeyID()) {
 		return drafts, err
 	}
-	if err := c.checkWiped(e); err != nil {
+	if err := cmp.Or(checkRole(n, leave.Role), c.checkWiped(e)); err != nil {
 		return nil, err
 	}
 	e.trial, c.results[e.name].CutOff = &trial{record: drafts[0]}, n.Holder != nil

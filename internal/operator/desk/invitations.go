@@ -2,6 +2,7 @@ package desk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -27,15 +28,16 @@ type Invited struct {
 	Withdrawn bool
 	Web       bool // it is for the web app
 
-	overtaken bool // something has been signed for its name since, at some desk
-	enrolled  bool // this ledger has given the name to a request since
-	passOwed  bool // it is spent on a device that the desk could not yet answer
-	maybeUsed bool // its enroller's key has, with another ledger, which may have been for this invitation; not stored
-	dated     bool // false for one that the first release made, which has only replaces
-	made      holder.Moment
-	salt      [16]byte
-	replaces  wire.KeyID // the device that it may replace; zero for none
-	usedBy    wire.KeyID
+	further, duty bool // the role that it gives
+	overtaken     bool // something has been signed for its name since, at some desk
+	enrolled      bool // this ledger has given the name to a request since
+	passOwed      bool // it is spent on a device that the desk could not yet answer
+	maybeUsed     bool // its enroller's key has, with another ledger, which may have been for this invitation; not stored
+	dated         bool // false for one that the first release made, which has only replaces
+	made          holder.Moment
+	salt          [16]byte
+	replaces      wire.KeyID // the device that it may replace; zero for none
+	usedBy        wire.KeyID
 }
 
 // Code lists the record's fields.
@@ -43,7 +45,7 @@ func (i *Invited) Code(c *wire.Coder) {
 	c.Name(&i.Name)
 	c.Time(&i.Expires)
 	c.Time(&i.Used)
-	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated, &i.enrolled, &i.passOwed, &i.Web)
+	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated, &i.enrolled, &i.passOwed, &i.Web, &i.further, &i.duty)
 	c.Fixed(i.salt[:])
 	c.Fixed(i.replaces[:])
 	c.Fixed(i.usedBy[:])
@@ -67,6 +69,13 @@ func (i *Invited) State(now time.Time) string {
 		return "expired"
 	}
 	return "open"
+}
+
+func (i *Invited) role() card.Role {
+	if i.further {
+		return holder.Further(i.duty)
+	}
+	return card.Role{Duty: i.duty}
 }
 
 func (i *Invited) unfinished() bool { return i.passOwed && !i.Withdrawn && !i.enrolled }
@@ -131,6 +140,9 @@ func (d *Desk) secret(record *Invited) invite.Secret {
 	if record.Web {
 		purpose = "driftwood web invitation secret 1" // so 4.0.0, which would leave no mark, cannot redeem it
 	}
+	if record.further || record.duty {
+		purpose += ", with a role" // nor one that it would give none
+	}
 	sum := d.derive(purpose, record.salt[:])
 	return invite.Secret(sum[:])
 }
@@ -153,17 +165,23 @@ type Taken struct {
 // those too, and otherwise returns nil for them. An invitation that is still open or unfinished keeps its secret,
 // so a list can be run twice.
 func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, life time.Duration, replace func(Taken) (bool, error)) ([]*invite.Invitation, error) {
-	return d.inviteAll(ctx, b, names, offer{life: life}, replace)
+	return d.InviteWith(ctx, b, names, Offer{Life: life}, replace)
 }
 
-// An offer is what the invitations of one list have in common.
-type offer struct {
-	life   time.Duration
-	web    bool
-	usable func(address string) bool // nil for all
+// An Offer is what the invitations of one list have in common.
+type Offer struct {
+	Life   time.Duration
+	Web    bool                      // each is a link to the roster's site
+	Usable func(address string) bool // whether they may name a relay's address; nil for all
+
+	role card.Role
 }
 
-func (d *Desk) inviteAll(ctx context.Context, b *roster.Bundle, names []string, o offer, replace func(Taken) (bool, error)) ([]*invite.Invitation, error) {
+// InviteWith is Invite with more terms.
+func (d *Desk) InviteWith(ctx context.Context, b *roster.Bundle, names []string, o Offer, replace func(Taken) (bool, error)) ([]*invite.Invitation, error) {
+	if err := o.checkWeb(b.Roster); err != nil {
+		return nil, err
+	}
 	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, err
@@ -202,14 +220,14 @@ func (d *Desk) inviteAll(ctx context.Context, b *roster.Bundle, names []string, 
 			if !replacing && views[name].Taken() {
 				continue
 			}
-			if err := c.checkWiped(c.entries[name]); err != nil {
+			if err := cmp.Or(checkRole(views[name], o.role), c.checkWiped(c.entries[name])); err != nil {
 				wrong.add(name, err)
-			} else if notice := views[name].Notice(); notice != nil {
+			} else if notice := views[name].NoticeAs(o.role); notice != nil {
 				notices = append(notices, notice)
 			}
-			if o.web && views[name].BridgesOnly() {
+			if o.Web && views[name].BridgesOnly() {
 				wrong.add(name, ErrOnlyBridges)
-			} else if o.web {
+			} else if o.Web {
 				notices = append(notices, views[name].MarkWebInvitation()...)
 			}
 		}
@@ -240,7 +258,7 @@ func (d *Desk) inviteAll(ctx context.Context, b *roster.Bundle, names []string, 
 			}
 			if record != nil {
 				invitations[i] = &invite.Invitation{Name: name, Secret: d.secret(record), Fingerprint: fingerprint,
-					Expires: record.Expires, Addresses: someAddresses(b.Roster, name, o.usable), Web: record.Web}
+					Expires: record.Expires, Addresses: someAddresses(b.Roster, name, o.Usable), Web: record.Web}
 				if record.Web {
 					invitations[i].Site = b.Roster.Web.Site
 				}
@@ -250,17 +268,17 @@ func (d *Desk) inviteAll(ctx context.Context, b *roster.Bundle, names []string, 
 	})
 }
 
-func (d *Desk) invite(l *ledger, name string, n *holder.Name, o offer) *Invited {
+func (d *Desk) invite(l *ledger, name string, n *holder.Name, o Offer) *Invited {
 	record, now := l.invitation(name), d.Now()
 	if record != nil {
 		record.follow(n)
 	}
-	if record == nil || record.State(now) != "open" || record.Web != o.web {
-		record = &Invited{Name: name, Web: o.web}
+	if record == nil || record.State(now) != "open" || record.Web != o.Web || record.role() != o.role {
+		record = &Invited{Name: name, Web: o.Web, further: o.role.IsSlot(), duty: o.role.Duty}
 		rand.Read(record.salt[:])
 	}
 	record.dated, record.made = true, n.Moment()
-	if expires := now.Add(o.life).UTC().Truncate(time.Second); expires.After(record.Expires) {
+	if expires := now.Add(o.Life).UTC().Truncate(time.Second); expires.After(record.Expires) {
 		record.Expires = expires
 	}
 	l.putInvitation(record)

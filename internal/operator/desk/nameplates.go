@@ -54,6 +54,10 @@ func (e *entry) wasRenamedElsewhere(r *roster.Roster) bool { return e.lastNaming
 // withdraws the last. The outcome of a name that has changed has a Card. A name without a device gets its display name
 // when this desk enrols one.
 func (d *Desk) SetDisplayNames(ctx context.Context, b *roster.Bundle, displayNames map[string]string) ([]Outcome, error) {
+	displayNames, err := d.withKnownSlots(b, displayNames)
+	if err != nil {
+		return nil, err
+	}
 	c, err := d.read(ctx, b, slices.Collect(maps.Keys(displayNames)))
 	if err != nil {
 		return nil, err

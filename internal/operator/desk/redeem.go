@@ -43,8 +43,11 @@ func (d *Desk) caller(l *ledger, payload []byte) *caller {
 	if c.invited == nil {
 		return nil
 	}
-	if c.secret = d.secret(c.invited); c.secret.ID() != call.ID { // of one that is overtaken, the ledger has only the salt
-		c.secret = d.secret(&Invited{Web: true, salt: c.invited.salt})
+	salt := c.invited.salt // of one that is overtaken, the ledger has only that
+	for _, kind := range []*Invited{c.invited, {Web: true, salt: salt}, {further: true, salt: salt}, {Web: true, further: true, salt: salt}} {
+		if c.secret = d.secret(kind); c.secret.ID() == call.ID {
+			break
+		}
 	}
 	if c.text, err = call.Open(c.secret); err != nil {
 		return nil
@@ -262,7 +265,7 @@ func (c *command) redeem(l *ledger, from *caller) (_ invite.Refusal, again bool)
 		// A copy of this desk may have answered this device, but then nothing has been signed since.
 		return invite.Withdrawn, false
 	}
-	drafts, err := c.enrol(e, request, holder.Leave{Replace: true})
+	drafts, err := c.enrol(e, request, holder.Leave{Replace: true, Role: record.role()})
 	if errors.Is(err, holder.ErrVoidEnd) {
 		return invite.OldKeys, false
 	} else if err != nil {

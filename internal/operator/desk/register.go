@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -17,6 +18,8 @@ type Register struct {
 	Unsure  []string // the others that may have one or an invitation, or whose revocation is not done
 	Endings []Ending // by name, and then as they were signed
 	Web     WebUsers
+	Further map[string]string // the address of each name that is a further device, or is invited to be one
+	Duty    []string          // the duty addresses
 	// Unconfirmed has the revoked names, by each owner that has not shown their end and so may serve them.
 	Unconfirmed map[string][]string
 }
@@ -54,7 +57,7 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 	if c.Own != nil {
 		c.insist(c.last, c.wholeCells(endedOnly)) // the caller will act on it
 	}
-	register, wide := &Register{Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
+	register, wide := &Register{Further: make(map[string]string), Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
 	restored := c.restored()
 	for _, name := range c.everyName() {
 		e := c.entries[name]
@@ -66,6 +69,11 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 		n := holder.Read(name, shown, c.roster)
 		stored := slices.DeleteFunc(slices.Clone(e.records), func(record *card.Card) bool { return !c.shownAtHome(record).quorate() })
 		atTwo := holder.Read(name, stored, c.roster)
+		if of, slot := address.Split(name); slot > 1 && e.read(c.roster).IsSlot() {
+			register.Further[name] = of
+		} else if n.Role().Duty {
+			register.Duty = append(register.Duty, name)
+		}
 		register.Web.note(name, e.read(c.roster), n, atTwo)
 		switch {
 		case n.Holder != nil:

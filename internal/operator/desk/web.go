@@ -25,13 +25,18 @@ var ErrNoSite = errors.New("the roster names no site, so this network has no web
 // InviteWeb is Invite for the web app: each invitation is a link to the roster's site. It names only those
 // addresses of relays that usable, which may be nil, says that a browser can reach.
 func (d *Desk) InviteWeb(ctx context.Context, b *roster.Bundle, names []string, life time.Duration, replace func(Taken) (bool, error), usable func(address string) bool) ([]*invite.Invitation, error) {
-	if b.Roster.Web.Site == "" {
-		return nil, ErrNoSite
+	return d.InviteWith(ctx, b, names, Offer{Life: life, Web: true, Usable: usable}, replace)
+}
+
+func (o Offer) checkWeb(r *roster.Roster) error {
+	switch {
+	case !o.Web:
+	case r.Web.Site == "":
+		return ErrNoSite
+	case len(someAddresses(r, "", o.Usable)) == 0:
+		return errors.New("a browser can reach no relay, since none shows a certificate: driftwood-ops status says why")
 	}
-	if len(someAddresses(b.Roster, "", usable)) == 0 {
-		return nil, errors.New("a browser can reach no relay, since none shows a certificate: driftwood-ops status says why")
-	}
-	return d.inviteAll(ctx, b, names, offer{life, true, usable}, replace)
+	return nil
 }
 
 // WebUsers are the names that the web app's site could take over.

@@ -23,13 +23,24 @@ type Terms struct {
 	Invites    uint64       // in a notice of an invitation, the serial that its card will have
 	Nameplate  []byte       // a display name that only one device can open; see package nameplate
 	SealedTo   wire.KeyID   // that device
+	Role       Role
 }
+
+// A Role is a name's part in an address; see package address. Each record that gives or takes the name repeats it.
+type Role struct {
+	JoinedMs int64 // when the device was given a slot beyond the first, in Unix milliseconds; zero for any other name
+	Duty     bool  // it is a seat of a duty address
+}
+
+// IsSlot reports whether the name is a further device of the address that it starts with.
+func (r Role) IsSlot() bool { return r.JoinedMs > 0 }
 
 // Code lists the fields.
 func (t *Terms) Code(c *wire.Coder) {
 	wire.List(c, &t.Ends, MaxEnds, func(id *wire.KeyID, c *wire.Coder) { c.Fixed(id[:]) })
 	notice, named := t.Invites != 0, t.Nameplate != nil
-	c.Flags(&t.Wipe, &notice, &named)
+	slot := t.Role.IsSlot()
+	c.Flags(&t.Wipe, &notice, &named, &slot, &t.Role.Duty)
 	c.Uint(&t.Withdrawal)
 	c.Time(&t.Signed)
 	if notice {
@@ -38,6 +49,9 @@ func (t *Terms) Code(c *wire.Coder) {
 	if named {
 		c.Bytes(&t.Nameplate)
 		c.Fixed(t.SealedTo[:])
+	}
+	if slot {
+		wire.Int(c, &t.Role.JoinedMs, 1<<47)
 	}
 }
 

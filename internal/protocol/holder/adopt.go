@@ -51,8 +51,8 @@ func (n *Name) Adopt(backup Backup, trust Trust, now time.Time) Adoption {
 	case len(named) == 1 && n.Holds(named[0].KeyID()):
 	case len(named) == 1:
 		given, a.Err = n.Enrol(requestOf(named[0]), Leave{Replace: true, Trust: true}, now)
-		if a.Err == nil && len(given[0].Extra) == 0 {
-			given[0].SetTerms(card.Terms{Signed: now}) // see onOperatorsWord
+		if a.Err == nil && !hasTerms(given[0]) {
+			given[0].SetTerms(card.Terms{Signed: now, Role: given[0].Terms().Role}) // see onOperatorsWord
 		}
 	case n.Given():
 	case len(doubts) > 0:
@@ -82,7 +82,7 @@ func (n *Name) restore(old *card.Card) ([]*card.Card, error) {
 	if n.Serial+1 == 0 {
 		return nil, ErrSerial
 	}
-	return []*card.Card{{Name: n.name, Serial: n.Serial + 1, Key: old.Key, Suite: old.Suite, SealKey: old.SealKey}}, nil
+	return []*card.Card{withRole(&card.Card{Name: n.name, Serial: n.Serial + 1, Key: old.Key, Suite: old.Suite, SealKey: old.SealKey}, old.Terms().Role)}, nil
 }
 
 // named finds a record of each key that the operator wants to hold the name.
@@ -124,7 +124,7 @@ func (n *Name) doubts(backup Backup) (records []*card.Card) {
 // onOperatorsWord reports whether the holder was given the name although void records end its key. A
 // card that was only restored from some backup has no terms.
 func (n *Name) onOperatorsWord() bool {
-	return n.Holder != nil && len(n.Holder.Extra) > 0 && n.Void.Gone(n.holds)
+	return n.Holder != nil && hasTerms(n.Holder) && n.Void.Gone(n.holds)
 }
 
 // backupEnds makes the ends that the backup knew count again, but for the keys that the operator
@@ -150,7 +150,7 @@ func (n *Name) mailProofs(backup Backup, trust Trust, claim *card.Card) (drafts 
 		vouched := trust.Senders[e.id] || slices.Contains(backup.Ended, e.id) || backup.Holder != nil && backup.Holder.KeyID() == e.id
 		drafted := claim != nil && claim.Key == e.Key || slices.ContainsFunc(drafts, func(d *card.Card) bool { return d.Key == e.Key })
 		if e.HasKey() && vouched && !drafted && n.Proof(e.Key) == nil {
-			drafts = append(drafts, &card.Card{Name: n.name, Key: e.Key, Suite: e.Suite, SealKey: e.SealKey})
+			drafts = append(drafts, withRole(&card.Card{Name: n.name, Key: e.Key, Suite: e.Suite, SealKey: e.SealKey}, agreedRole(n.Void.records, func(other entry) bool { return other.id == e.id })))
 		}
 	}
 	return drafts

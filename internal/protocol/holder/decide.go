@@ -60,8 +60,9 @@ func (n *Name) Taken() bool { return n.Known() || n.Void.Known() }
 
 // Leave is what an operator has allowed an enrolment.
 type Leave struct {
-	Replace bool // it may cut off another device
-	Trust   bool // it may overrule void records that end its key
+	Replace bool      // it may cut off another device
+	Trust   bool      // it may overrule void records that end its key
+	Role    card.Role // for a name that has had no device
 }
 
 // Enrol returns what gives the name to a request's key: nothing, if an active enroller's card does.
@@ -78,7 +79,7 @@ func (n *Name) Enrol(request *card.Request, leave Leave, now time.Time) ([]*card
 	case n.Taken() && !leave.Replace && !awaitsAdoption:
 		return nil, ErrTaken
 	}
-	return n.next(&card.Card{Name: n.name, Key: request.Key, Suite: request.Suite, SealKey: request.SealKey}, card.Terms{Signed: now})
+	return n.next(&card.Card{Name: n.name, Key: request.Key, Suite: request.Suite, SealKey: request.SealKey}, card.Terms{Signed: now, Role: n.roleFor(request, leave.Role, now)})
 }
 
 // Revoke returns what takes the name from every key that it has had, and kills its invitations.
@@ -87,7 +88,7 @@ func (n *Name) Revoke(wipe bool, now time.Time) ([]*card.Card, error) {
 	if last := n.Holder; last != nil {
 		revocation.Key, revocation.Suite, revocation.SealKey = last.Key, last.Suite, last.SealKey
 	}
-	return n.next(revocation, card.Terms{Wipe: wipe, Signed: now})
+	return n.next(revocation, card.Terms{Wipe: wipe, Signed: now, Role: n.Role()})
 }
 
 // next gives a draft the next serial, and has it end every other key that was ever shown.
@@ -104,8 +105,10 @@ func (n *Name) next(draft *card.Card, terms card.Terms) ([]*card.Card, error) {
 	terms.Ends = ends[:fit]
 	if fit > 0 || draft.Revoked {
 		draft.SetTerms(terms)
+	} else {
+		withRole(draft, terms.Role)
 	}
-	terms.Ends = ends[fit:]
+	terms.Ends, terms.Role = ends[fit:], card.Role{}
 	return append([]*card.Card{draft}, End(n.name, terms)...), nil
 }
 
@@ -180,12 +183,15 @@ func (v *View) Admits(made Moment) bool {
 }
 
 // Notice returns what tells other desks that a name is invited now, or nil if they can tell that it is in use. It decides nothing.
-func (n *Name) Notice() *card.Card {
-	if n.Holder != nil || n.MayBeInvited() {
+func (n *Name) Notice() *card.Card { return n.NoticeAs(card.Role{}) }
+
+// NoticeAs is Notice for an invitation that gives a role.
+func (n *Name) NoticeAs(role card.Role) *card.Card {
+	if n.Holder != nil || (n.MayBeInvited() && (!role.IsSlot() || n.IsSlot())) {
 		return nil
 	}
 	draft := &card.Card{Name: n.name, Revoked: true}
-	draft.SetTerms(card.Terms{Withdrawal: n.Withdrawal, Invites: After(n.Serial)})
+	draft.SetTerms(card.Terms{Withdrawal: n.Withdrawal, Invites: After(n.Serial), Role: role})
 	return draft
 }
 
@@ -196,11 +202,11 @@ func IsNotice(c *card.Card) bool {
 }
 
 // MayBeInvited reports whether some desk has invited the name, and nothing has been signed for it since.
-func (v *View) MayBeInvited() bool {
-	return slices.ContainsFunc(v.records, func(e entry) bool {
-		terms := e.Terms()
-		return terms.Invites > v.Serial && terms.Withdrawal == v.Withdrawal
-	})
+func (v *View) MayBeInvited() bool { return slices.ContainsFunc(v.records, v.isOpenNotice) }
+
+func (v *View) isOpenNotice(e entry) bool {
+	terms := e.Terms()
+	return terms.Invites > v.Serial && terms.Withdrawal == v.Withdrawal
 }
 
 // AdmitsUndated is Admits for an invitation of the first release, which knows only the key that it

@@ -186,3 +186,26 @@ func TestHistoryTakesOnlyEarlierRostersOfItsNetwork(t *testing.T) {
 		t.Error("the first roster does not prove its enroller's record, or is kept twice")
 	}
 }
+
+func TestARoleOutlastsItsDeviceAndIsNeverGivenToSomebodysOwnName(t *testing.T) {
+	enrol := func(by ed25519.PrivateKey, before []*card.Card, request *card.Request, role card.Role) []*card.Card {
+		return append(slices.Clone(before), signed(by, must(Read("amina", before, listing(by)).Enrol(request, Leave{Replace: true, Role: role}, now))...)...)
+	}
+	roleOf := func(records []*card.Card, by ed25519.PrivateKey) card.Role {
+		return Judge(records, listing(by)).Holder.Terms().Role
+	}
+	laptop := phone()
+	slot := enrol(deskA, nil, laptop, Further(true))
+	if role := roleOf(slot, deskA); role != (card.Role{JoinedMs: now.UnixMilli(), Duty: true}) {
+		t.Fatalf("a further device has the role %+v", role)
+	}
+	if role := roleOf(enrol(deskA, slot, phone(), card.Role{}), deskA); !role.IsSlot() || !role.Duty {
+		t.Errorf("its replacement has the role %+v", role)
+	}
+	if role := roleOf(enrol(deskB, slot, laptop, card.Role{}), deskB); role != roleOf(slot, deskA) {
+		t.Errorf("under another enroller it has the role %+v", role)
+	}
+	if role := roleOf(enrol(deskA, enrolled(deskA, nil, phone()), phone(), Further(true)), deskA); role != (card.Role{}) {
+		t.Errorf("a person's own name got the role %+v", role)
+	}
+}

@@ -52,9 +52,15 @@ const (
 	Question Kind = 28
 	// Timer holds a TimerNote. In a message that says nothing else, an empty Unread stands beside it, as beside GivenUp.
 	Timer Kind = 32
+	// Copy holds a CopyNote. The message is for a further device, and another has the first of it.
+	Copy Kind = 34
+	// OwnCopy holds the address that the message was written to. It counts only between two devices of one address.
+	OwnCopy Kind = 35
+	// Devices holds a Hint. In a message that says nothing else, an empty Unread stands beside it.
+	Devices Kind = 36
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

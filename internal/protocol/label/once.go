@@ -62,16 +62,21 @@ func (f Fields) withoutFileSum(index int) Fields {
 	return f
 }
 
-// Gist is the same for two messages only if they were sent under one key and say the same. It is nil for one that had
-// no key. The recipient works it out, so a thief of the sender cannot have a true message taken for a repeat of his own.
+// Gist is the same for two messages only if they were sent under one key, or are copies of one, and say the same. It is nil for
+// any other. The recipient works it out, so a thief of the sender cannot have a true message taken for a repeat of his own.
 func Gist(fields Fields, body []byte) []byte {
-	if !fields.Has(Once) {
+	note, isCopy := fields.Copy()
+	if !fields.Has(Once) && !isCopy {
 		return nil
 	}
 	var said Fields
 	for _, field := range fields {
 		switch field.Kind {
-		case LargeBody, Nameplate, Forgetful, Timer:
+		case LargeBody, Nameplate, Forgetful, Timer, Devices:
+		case Copy: // under a key, a restored sender's first copy has another id
+			if !fields.Has(Once) {
+				said = append(said, CopyNote{ID: note.ID, Tag: note.Tag}.Field())
+			}
 		case Expires: // a copy may know of another timer
 			if asked := fields.AskedLife(); asked > 0 {
 				said = append(said, ExpiresIn(asked))

@@ -16,7 +16,7 @@ type PostID [16]byte
 // guess at a deleted text can be tested against a reply.
 func NamePost(from string, inLetters proof.MessageID, fields Fields, body []byte) PostID {
 	// These differ from one member's letter to another's.
-	common := slices.DeleteFunc(slices.Clone(fields), func(f Field) bool { return f.Kind == AfterBreak || f.Kind == LargeBody || f.Kind == Nameplate })
+	common := fields.Without(AfterBreak, LargeBody, Nameplate, Copy)
 	sum := sha256.New()
 	sum.Write(wire.Marshal(slices.Concat([]byte("driftwood/2 post\x00"+from+"\x00"), inLetters[:]), &common))
 	sum.Write(body)

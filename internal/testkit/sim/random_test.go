@@ -31,6 +31,8 @@ func TestOutages(t *testing.T) { runSeeds(t, Outages) }
 
 func TestJourneys(t *testing.T) { runSeeds(t, Journeys) }
 
+func TestHouseholds(t *testing.T) { runSeeds(t, Households) }
+
 func runSeeds(t *testing.T, scenario func(*testing.T, Config) *Network) {
 	name := strings.TrimPrefix(t.Name(), "Test")
 	if *workers > 1 {

@@ -157,8 +157,9 @@ export function openQuestion(roll) {
  * Her last answer, and whether the caller has it. Until then it must not look as if somebody knows.
  * @param {RollCall} roll
  */
-export function standing({ answers = [], delivery, caller, revoked, hindrance }) {
+export function standing({ answers = [], delivery, caller, revoked, hindrance, answered_on, help_elsewhere }) {
   const last = answers.at(-1);
+  if (answered_on && (help_elsewhere ? last?.state !== "help" : !last)) return [text(help_elsewhere ? "state help" : "last", fill(help_elsewhere ? words.helpElsewhere : words.answeredOn, { device: answered_on }))];
   if (!last) return [text("last", words.notAnsweredYet)];
   const arrived = delivery === "delivered";
   return [

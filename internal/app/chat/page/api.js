@@ -9,7 +9,7 @@ import { host } from "./host.js";
  * @typedef {{pos: number, id: string, sent: string, size: number, body?: string, expires?: string,
  *   conversation?: string, reply_to?: string, location?: Place, attachments?: Attachment[],
  *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
- * @typedef {Mail & {from: string, received?: string, late?: boolean, order_unknown?: boolean, may_repeat?: boolean,
+ * @typedef {Mail & {from: string, device?: string, to?: string, received?: string, late?: boolean, order_unknown?: boolean, may_repeat?: boolean,
  *   key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
  *   display_name?: string, rollcall?: RollCallMark}} Incoming
  * @typedef {{id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"] | "deleted", caller: string,
@@ -22,7 +22,8 @@ import { host } from "./host.js";
  *   outgoing?: Outgoing, post?: Post, rollcall?: RollCallMark,
  *   quote?: {order: number, from: string, body: string, file_name?: string, file_type?: string, has_location?: boolean, rollcall?: RollCallMark}}} Message
  * @typedef {{name: string, display_name: string}} Member
- * @typedef {Member & {desk_name?: string, teams: string[], key?: string}} Contact
+ * @typedef {Member & {desk_name?: string, teams: string[], key?: string, devices?: PersonsDevice[]}} Contact
+ * @typedef {{name: string, key: string, joined?: string, new?: boolean}} PersonsDevice
  * @typedef {{id: string, name: string, manager: string, managers: string[], announcements: boolean, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
  *   state: "accepted" | "invited" | "left" | "removed" | "unknown", added_by?: string, doubts?: Doubt[]}} Team
  * @typedef {{id: number, from: string, add?: string[], remove?: string[], appoint?: string[], demote?: string[], announcements?: boolean}} Doubt
@@ -33,7 +34,7 @@ import { host } from "./host.js";
  *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, timer_by?: string, last?: Message,
  *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string, unchecked?: boolean}}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
- * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
+ * @typedef {{name: string, address: string, devices?: PersonsDevice[], key: string, network: string, version: number, expires: string, connected: string[],
  *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean, bridges_cautious?: boolean,
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
  *   lending?: {cap: number, used: number, borrowers?: {name: string, used: number}[]},
@@ -41,13 +42,13 @@ import { host } from "./host.js";
  *   room_wanted?: number, copied?: boolean, camp?: {members: number}, warning?: string}} Status
  * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState
  * @typedef {"phone" | "arrival"} Clock
- * @typedef {{state: "safe" | "help", time?: string, time_by?: Clock, text?: string, location?: Place}} Answer
+ * @typedef {{state: "safe" | "help", time?: string, time_by?: Clock, device?: string, text?: string, location?: Place}} Answer
  * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
  *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting" | "cell_down", revoked?: boolean, unasked?: boolean, reason?: string, checked?: string}} Person
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number, alerts: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
  *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean, put_away?: boolean, not_asked?: string[],
- *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
+ *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {Record<string, string | number | undefined>} Query
  */
 

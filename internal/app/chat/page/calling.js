@@ -42,7 +42,7 @@ function callerForm({ title, label = title, done, team }, work, ...children) {
 }
 
 /** @param {Team} team */
-const mayAsk = ({ state, announcements, managers }) => state === "accepted" && (!announcements || managers.includes(status.name));
+const mayAsk = ({ state, announcements, managers }) => state === "accepted" && (!announcements || managers.includes(status.address));
 
 export async function startRollCall() {
   /** @type {Team[]} */

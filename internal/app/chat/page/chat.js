@@ -2,6 +2,7 @@
 
 import { membersNear } from "./camp.js";
 import { arrange, box, button, element, iconButton, setChildren, text } from "./dom.js";
+import { checkOwnDevice } from "./devices.js";
 import { follow } from "./feed.js";
 import { number } from "./format.js";
 import { host } from "./host.js";
@@ -51,7 +52,7 @@ const lockButton = iconButton("lock", words.lock, () => [padlocks.postMessage(""
 const main = element("main", {},
   element("nav", { ariaLabel: words.conversations },
     element("header", {},
-      box("lines", element("h1", { id: "me", className: "who" }, status.name), link),
+      box("lines", element("h1", { id: "me", className: "who" }, status.address), link),
       iconButton("rollcall", words.rollCalls, () => rollCalls.openAll()),
       iconButton("team", words.newTeam, () => editTeam()), lockButton,
       iconButton("settings", words.settings, () => openSettings(refreshStatus))),
@@ -134,6 +135,7 @@ function showBanner(warning, offerImport) {
   banner.hidden = !warning;
   arrange(banner, [
     { key: [warning], make: () => text("", warning) },
+    status.can_send && !!status.devices?.some((device) => device.new) && { key: ["device"], make: checkOwnDevice },
     offerImport && { key: [], make: () => button(words.importRoster, importRoster) },
     offerImport && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
     offerImport && !!status.bridges_cautious && (status.cut_off || !!status.bridges_blocked) && { key: ["direct"], make: () => button(words.allowDirect, allowDirect) },

@@ -119,7 +119,7 @@ class Composer {
     const isDeleted = this.#mail === "some" && !conversation.order;
     this.#mail = conversation.last ? "some" : isDeleted ? "deleted" : "none";
     this.timer = conversation.timer ?? "";
-    this.#timerBy = conversation.timer_by === status.name ? "" : (conversation.timer_by ?? "");
+    this.#timerBy = conversation.timer_by === status.address ? "" : (conversation.timer_by ?? "");
     this.#isTeam = !!conversation.team;
   }
 

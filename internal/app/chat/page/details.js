@@ -2,6 +2,7 @@
 
 import { address, call, conversationPath, erase, post, teamPath } from "./api.js";
 import { textBody } from "./content.js";
+import { deviceList } from "./devices.js";
 import { box, button, element, text } from "./dom.js";
 import { fill, headcount } from "./format.js";
 import { nameOf } from "./names.js";
@@ -17,7 +18,7 @@ import { words } from "./words.js";
 /** @import {Choice} from "./sheet.js" */
 
 /** @param {Conversation} conversation */
-export const canWrite = ({ team }) => !team || (isIn(team) && (!team.announcements || team.managers.includes(status.name)));
+export const canWrite = ({ team }) => !team || (isIn(team) && (!team.announcements || team.managers.includes(status.address)));
 
 /** @param {Team} team */
 const isIn = ({ state }) => state === "accepted" || state === "invited";
@@ -83,8 +84,9 @@ export async function openDetails(conversation, deleted, ...more) {
   if (conversation.team || conversation.key_changed) return;
   /** @type {Contact[]} */
   const contacts = await call(address("v1/contacts", { match: id }));
-  const key = contacts.find(({ name }) => name === id)?.key;
-  if (key) about.append(fact(words.key, key));
+  const { key, devices } = contacts.find(({ name }) => name === id) ?? {};
+  if (devices) about.append(deviceList(devices));
+  else if (key) about.append(fact(words.key, key));
 }
 
 /**

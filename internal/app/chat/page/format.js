@@ -183,7 +183,7 @@ export function kindOf(attachment, location) {
 }
 
 /** @param {Message} message */
-export const author = (message) => message.incoming?.from ?? words.you;
+export const author = (message) => (!message.incoming?.to && message.incoming?.from) || words.you;
 
 /**
  * A manager belongs to the team, listed or not.

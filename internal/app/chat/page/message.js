@@ -49,14 +49,14 @@ export function messagePart(message, continues, context) {
   const mail = mailOf(message);
   const { incoming, quote, rollcall } = message;
   const { location } = mail;
-  const inTeam = incoming && incoming.from !== message.conversation;
+  const inTeam = incoming && !incoming.to && incoming.from !== message.conversation;
   const reason = reasonOf(message);
   return {
     key: [message.order],
     make: () => element("li", {}, box("bubble")),
     update: (item) => {
       item.dataset.order = String(message.order);
-      item.classList.toggle("mine", !incoming);
+      item.classList.toggle("mine", !incoming || !!incoming.to);
       item.classList.toggle("continues", continues);
       item.classList.toggle("withdrawn", stateOf(message) === "cancelled");
       arrange(/** @type {HTMLElement} */ (item.firstElementChild), [
@@ -66,6 +66,7 @@ export function messagePart(message, continues, context) {
         ...(mail.attachments ?? []).map((attachment, i) => attachmentPart(attachment, `${mailPath(message)}/attachments/${i}`, !!incoming)),
         location && { key: ["location"], make: () => locationCard(location) },
         (mail.size > 0 || incoming?.unreadable) && !message.outgoing?.erased && { key: ["body"], make: () => body(message) },
+        incoming?.to && { key: ["own"], make: () => box("hint", fill(words.sentFrom, { device: incoming.device ?? incoming.from })) },
         incoming?.late && { key: ["late"], make: () => box("remark", words.late) },
         incoming?.order_unknown && { key: ["order"], make: () => box("remark", words.placeUnknown) },
         incoming?.may_repeat && { key: ["repeat"], make: () => box("remark", words.mayRepeat) },
@@ -89,7 +90,7 @@ function body(message) {
 /** @param {Message} message */
 function quotation({ conversation, quote }) {
   if (!quote) return box("quote absent", words.quoteGone);
-  const name = quote.from === status.name ? words.you : quote.from;
+  const name = quote.from === status.address ? words.you : quote.from;
   const file = quote.file_name ? { name: quote.file_name, type: quote.file_type ?? "" } : undefined;
   return element("button", { className: "quote", onclick: () => go(conversation, quote.order) },
     text("who", name), text("last", inOwnWords(quote.rollcall, quote.body) || kindOf(file, quote.has_location)), quote.rollcall && belonging(quote.rollcall));

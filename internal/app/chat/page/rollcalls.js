@@ -108,7 +108,7 @@ function inTurn(newestFirst) {
 }
 
 /** @param {RollCall} roll */
-const hasHelp = ({ counts, answers = [] }) => !!counts?.help || answers.at(-1)?.state === "help";
+const hasHelp = ({ counts, answers = [], help_elsewhere }) => !!counts?.help || !!help_elsewhere || answers.at(-1)?.state === "help";
 
 /**
  * Her own call for help comes first, and a roll call that has ended comes last.

@@ -140,7 +140,7 @@ function hitRow(message, typed) {
     element("mark", {}, found[0]),
     firstLine(body.slice(found.index + found[0].length)),
   ];
-  const isFromPeer = incoming?.from === id;
+  const isFromPeer = incoming?.from === id && !incoming.to;
   const onclick = () => {
     seek(around?.replace(/^…/, "") ?? (found ? body.slice(found.index) : ""));
     go(id, order);
@@ -149,7 +149,7 @@ function hitRow(message, typed) {
     avatar(id),
     box("lines",
       box("line", isFromPeer ? who(id, display_name, desk_name) : who(id), text("when", briefly(timeOf(message)))),
-      !isFromPeer && box("line by", incoming ? who(incoming.from, display_name, desk_name) : text("who", words.you)),
+      !isFromPeer && box("line by", incoming && !incoming.to ? who(incoming.from, display_name, desk_name) : text("who", words.you)),
       element("bdi", { className: "last" }, ...excerpt),
       incoming?.unlisted && box("remark", words.unlisted),
       rollcall && belonging(rollcall)));

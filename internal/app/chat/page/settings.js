@@ -4,6 +4,7 @@ import { post } from "./api.js";
 import { membersNear, openCamp } from "./camp.js";
 import { openCourier } from "./courier.js";
 import { fact } from "./details.js";
+import { deviceList } from "./devices.js";
 import { box, button, element, fileInput } from "./dom.js";
 import { fill, moment } from "./format.js";
 import { host } from "./host.js";
@@ -21,6 +22,7 @@ export function openSettings(changed) {
   sheet(status.name,
     field(words.chooseLanguage, language), // first, for someone who cannot read the rest
     fact(words.key, status.key),
+    status.devices && deviceList(status.devices),
     fact(words.network, status.network),
     fact(words.roster, fill(words.rosterState, { version: status.version, when: moment(Date.parse(status.expires)) })),
     box("buttons",

@@ -119,9 +119,9 @@ function row(person) {
  * @param {Answer} answer
  * @param {boolean} counts
  */
-function said({ state, time = "", time_by, text: note, location }, counts) {
+function said({ state, time = "", time_by, device, text: note, location }, counts) {
   const at = Date.parse(time) || 0;
-  const when = byClock(dated(at), time_by);
+  const when = [byClock(dated(at), time_by), device].filter(Boolean).join(" · ");
   const heading = counts ? when : fill(words.otherAnswer, { when, answer: words.personStates[state] });
   return box(counts ? "said" : "said earlier", element("time", { className: "when", title: moment(at) }, heading), note && textBody(note), location && locationCard(location));
 }

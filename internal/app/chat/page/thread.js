@@ -174,7 +174,7 @@ export class Thread {
   #parts() {
     const { id, conversation, messages, unsent, readAt, hasNewer, hasOlder } = this.timeline;
     const { read, last } = this.#opened;
-    const wereUnread = this.#opened.unread ? messages.filter(({ incoming, order }) => incoming && order > read && order <= last) : [];
+    const wereUnread = this.#opened.unread ? messages.filter(({ incoming, order }) => incoming && !incoming.to && order > read && order <= last) : [];
     // Some may have been deleted since. Those beyond the page can't be counted again.
     const [firstUnread, unread] = [wereUnread[0], hasNewer ? this.#opened.unread : wereUnread.length];
     const gapsBefore = this.#placeGaps();

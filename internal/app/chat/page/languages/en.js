@@ -232,7 +232,15 @@ export default {
   details: "Details",
   key: "Key",
   newKey: "From here on, {name} writes from another device.",
-  keyChanged: "{name} has a new key. That is mostly a new phone, but it could be someone else.",
+  keyChanged: "{name} has a new key. That is mostly a new phone or laptop, but it could be someone else.",
+  devices: "Devices",
+  thisDevice: "This device",
+  notChecked: "New, and not checked",
+  joinedAt: "since {when}",
+  sentFrom: "Sent from {device}",
+  answeredOn: "You have answered on {device}.",
+  helpElsewhere: "You have asked for help on {device}. Only that device can end the call.",
+  checkOwnKeyNote: "Type the key that your new device shows in its settings. If you have no new device, tell your operator now.",
   protected: "Protected",
   protectedSending: "Protected when you send",
   protectedReceiving: "Protected when you receive",
@@ -383,6 +391,7 @@ export default {
     bad_camp_code: "That is not a camp's code, or part of it is mistyped or missing.",
     expired: "The roster has expired.",
     has_place: "This photo or video may tell where it was taken. To send it anyway, attach it as a file with its metadata.",
+    help_elsewhere: "You have asked for help on another device. Only that device can end the call.",
     left: "It is too late: the message may have left this device.",
     needs_help: "Someone has just called for help in this roll call.",
     not_a_key: "A key has 16 digits and letters. Check what you have typed.",
@@ -394,6 +403,7 @@ export default {
   },
   /** @type {Record<string, string>} translations of the device's warnings and reasons, by their English text */
   device: {
+    "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key:": "A new device has your name, and gets your mail. If it is not yours, tell your operator now.",
     "it was erased here before it arrived, so it could not be sent again, and is given up": "This was erased here before it arrived, so it could not be sent again.",
     "the roster has expired, so this device sends nothing until it has a newer one": "The roster had expired. This leaves only if you try again, with a newer one.",
     "this device was restored, copied or repaired, so the message may have been sent already":

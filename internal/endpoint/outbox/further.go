@@ -1,0 +1,344 @@
+package outbox
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+)
+
+// A send to a person with several devices is an ordinary message to each. The first is its lead, which alone is in the
+// conversation and in a post's tally. The others are its copies, as are those for the sender's own further devices. They are shown,
+// cancelled and erased with the lead.
+
+// People says who gets a message. It is package people.
+type People interface {
+	// Route must be followed at once by the message that it is for.
+	Route(addresses ...string) Route
+	// Counts reports whether a message is saved only once this device's copy is.
+	Counts(name string) bool
+	// Retired reports whether two relays have said, since the last copy for a name, that it has no device.
+	Retired(name string) bool
+}
+
+// A Route is the devices for one send.
+type Route struct {
+	Devices  map[string][]string // by address; none for one that only has its own name
+	Siblings []string            // the sender's other devices
+	Fields   label.Fields        // that the message should have
+}
+
+// first is the device that gets the lead for an address.
+func (r Route) first(address string) string {
+	if devices := r.Devices[address]; devices != nil {
+		return devices[0]
+	}
+	return address
+}
+
+// all lists the devices of some addresses, and the siblings.
+func (r Route) all(addresses ...string) (names []string) {
+	for _, address := range addresses {
+		if devices := r.Devices[address]; devices != nil {
+			names = append(names, devices...)
+		} else {
+			names = append(names, address)
+		}
+	}
+	return append(names, r.Siblings...)
+}
+
+// enterLead is enter for a user's message to an address.
+func (o *Outbox) enterLead(r Route, address string, p parcel) *message {
+	if r.first(address) != address {
+		p.shared.Address = address
+	}
+	return o.enter(r.first(address), p)
+}
+
+// enterCopies follows the leads of one send.
+func (o *Outbox) enterCopies(r Route, leads ...*message) {
+	for _, m := range leads {
+		for _, name := range r.Devices[m.row.Person()] {
+			o.AddCopy(m.pos, name, false)
+		}
+		for i := 0; i < len(r.Siblings) && (m == leads[0]); i++ {
+			o.AddOwnCopy(m.pos, r.Siblings[i], o.parts.Cards.Address(), false)
+		}
+	}
+}
+
+// Copyable returns the row at a position if it is the lead of a user's message, and has all that it takes to copy that.
+func (o *Outbox) Copyable(pos uint64) (row rows.Message, ok bool) {
+	row, ok = o.rowAt(pos)
+	return row, ok && row.Lead == 0 && !row.Erased && !row.Cancelled && !row.Fields.Automatic() && !row.Fields.Has(label.RollCall) &&
+		(row.TextSize() == 0 || o.env.Store.Get(rows.CopyKey(cmp.Or(row.Post, row.ID))) != nil)
+}
+
+// AddCopy queues a message for another of its recipient's devices, unless that has a copy. MayKeep must have allowed it.
+func (o *Outbox) AddCopy(pos uint64, name string, unplaced bool) {
+	if lead, ok := o.Copyable(pos); ok {
+		o.addCopy(pos, &lead, name, rows.Shared{Address: lead.Person()}, unplaced)
+	}
+}
+
+// AddOwnCopy is AddCopy for another of the sender's devices, which share an address. That gets one copy of a post, and none of
+// a message to a list that is in no conversation.
+func (o *Outbox) AddOwnCopy(pos uint64, name, address string, unplaced bool) {
+	lead, ok := o.Copyable(pos)
+	shared := rows.Shared{Address: address, To: lead.Conversation()}
+	switch isPost := lead.Fields.Has(label.Post); {
+	case !ok, isPost && o.parts.Index.FirstOfPost(lead.Post) != pos:
+		return
+	case shared.To == address:
+		shared.To = "" // she has written to herself
+	case !isPost && lead.Post != noPost && !o.parts.Index.Wrote(shared.To):
+		return
+	}
+	o.addCopy(pos, &lead, name, shared, unplaced)
+}
+
+func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared rows.Shared, unplaced bool) {
+	if slices.ContainsFunc(o.family(pos, lead), func(e entry) bool { return e.Peer == name }) {
+		return
+	}
+	if shared.Lead = pos; shared.Address == name {
+		shared.Address = ""
+	}
+	p := parcel{fields: lead.Fields.Without(label.Nameplate), shared: shared, original: lead, salt: o.newSalt()}
+	if lead.TextSize() > 0 {
+		p.body = o.env.Store.Get(rows.CopyKey(cmp.Or(lead.Post, lead.ID)))
+	}
+	mac := hmac.New(sha256.New, o.env.Identity.Key.Seed())
+	mac.Write(append([]byte("driftwood/5 copy tag\x00"), lead.ShownID()...))
+	note := label.CopyNote{ID: lead.ShownID(), Tag: label.SendTag(mac.Sum(nil)), Unplaced: unplaced}
+	if lead.Fields.Has(label.Post) { // its readers work out its id from the salt's start
+		start := cmp.Or(lead.Salt, [8]byte(lead.SaltToSend[:]))
+		copy(p.salt[:], start[:])
+		note.ID, p.postID = nil, lead.PostID
+	} else if shared.To != "" {
+		p.fields = append(p.fields, label.Field{Kind: label.OwnCopy, Value: []byte(shared.To)})
+	}
+	p.fields = append(p.fields, note.Field())
+	lead.Copies = append(lead.Copies, o.enter(name, p).pos)
+	o.putRow(pos, lead)
+}
+
+// putRow stores a change to the listed row of a message, which may still wait.
+func (o *Outbox) putRow(pos uint64, row *rows.Message) {
+	if m := o.waiting[pos]; m != nil {
+		m.row.Copies, m.row.ExpiresMs = row.Copies, row.ExpiresMs
+	}
+	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, pos), row)
+}
+
+// saltStart is what the row of a post's lead keeps, until it is erased, for the copies that it may yet need.
+func (p *parcel) saltStart() (start [8]byte) {
+	if p.original == nil && p.salt != (letter.Salt{}) {
+		copy(start[:], p.salt[:])
+	}
+	return start
+}
+
+// family returns a lead, and then those of its copies that the outbox still has.
+func (o *Outbox) family(pos uint64, lead *rows.Message) []entry {
+	family := []entry{{pos, *lead}}
+	for _, at := range lead.Copies {
+		if e, found := o.entryAt(at); found {
+			family = append(family, e)
+		}
+	}
+	return family
+}
+
+// describeRow describes a message of the outbox as users see it. A lead is delivered once any of its recipient's devices has it,
+// and saved once the copy for each that counts is.
+func (o *Outbox) describeRow(pos uint64, row *rows.Message) report.Outgoing {
+	sent := o.describeOne(pos, row)
+	if len(row.Copies) == 0 {
+		return sent
+	}
+	var counted []report.Outgoing
+	for _, e := range o.family(pos, row) {
+		one := o.describeOne(e.pos, &e.Message)
+		if e.Superseded {
+			one.State = report.Cancelled
+		}
+		sent.Copies = append(sent.Copies, report.Copy{Device: e.Peer, Own: e.IsOwnCopy(), State: one.State, Reason: one.Reason})
+		if !e.IsOwnCopy() && (one.State == report.Delivered || (one.State != report.Cancelled && o.parts.People.Counts(e.Peer))) {
+			counted = append(counted, one)
+		}
+	}
+	for _, state := range []report.State{report.Delivered, report.Queued, report.Abandoned, report.Saved} {
+		if at := slices.IndexFunc(counted, func(one report.Outgoing) bool { return one.State == state }); at >= 0 {
+			one := counted[at]
+			sent.State, sent.Reason, sent.OldReason, sent.NoDevice = one.State, one.Reason, one.OldReason, one.NoDevice && len(counted) == 1
+			sent.Where, sent.Attachments, sent.Unreadable = one.Where, one.Attachments, one.Unreadable
+			break
+		}
+	}
+	return sent
+}
+
+// describeSend is describeRow for a message that has just been stored.
+func (o *Outbox) describeSend(m *message) report.Outgoing {
+	if m.row.Copies == nil {
+		return o.describe(m)
+	}
+	return o.describeRow(m.pos, &m.row)
+}
+
+// isListed leaves out a copy, unless it has yet to be saved and its lead's state does not show that.
+func (o *Outbox) isListed(pos uint64, row *rows.Message) bool {
+	if row.Lead == 0 {
+		return true
+	}
+	if m := o.waiting[pos]; m == nil || m.shown != report.Queued {
+		return false
+	}
+	lead, found := o.rowAt(row.Lead)
+	return !found || o.describeRow(row.Lead, &lead).State != report.Queued
+}
+
+// notify tells the user of a message. News of a copy is told as that of its lead.
+func (o *Outbox) notify(kind report.EventKind, sent report.Outgoing, row *rows.Message) {
+	if pos := cmp.Or(row.Lead, sent.Pos); row.Lead != 0 || len(row.Copies) > 0 {
+		lead, found := o.rowAt(pos)
+		switch {
+		case found:
+			sent = o.describeRow(pos, &lead)
+		case row.Lead != 0:
+			return
+		}
+	}
+	o.env.Notify(report.Event{Kind: kind, Outgoing: sent})
+}
+
+// HasReached reports whether one of its recipient's devices has a message.
+func (o *Outbox) HasReached(pos uint64, lead *rows.Message) bool {
+	return slices.ContainsFunc(o.family(pos, lead), func(e entry) bool { return !e.IsOwnCopy() && o.isDelivered(e.pos, &e.Message) })
+}
+
+// mayHaveLeft reports whether a message or any of its copies can no longer be taken back.
+func (o *Outbox) mayHaveLeft(m *message) bool {
+	return m.left || slices.ContainsFunc(m.row.Copies, func(pos uint64) bool {
+		further, waits := o.waiting[pos]
+		row, _ := o.rowAt(pos)
+		return !row.Cancelled && (!waits || further.left)
+	})
+}
+
+// cancelCopies follows the cancelling of a lead.
+func (o *Outbox) cancelCopies(lead *message) {
+	for _, pos := range lead.row.Copies {
+		if m := o.waiting[pos]; m != nil && m.stream.has(m) {
+			o.cancel(m)
+			o.parts.LeaveMark(cancelMark(m.ref.ID))
+		}
+	}
+}
+
+// giveUpCopies comes before a lead is given up. Those of a text that can no longer be cancelled go one by one, as far as they can.
+func (o *Outbox) giveUpCopies(pos uint64, lead *rows.Message) {
+	if m := o.waiting[pos]; m == nil || !o.mayHaveLeft(m) || !m.holdsBack() {
+		return
+	}
+	for _, at := range lead.Copies {
+		o.GiveUp(at, func(report.Outgoing, error) {})
+	}
+	if m := o.waiting[pos]; m.stream.has(m) {
+		m.left = true // a copy has, so it is abandoned and not cancelled
+	}
+}
+
+// eraseCopies follows the erasing of a lead, and reports whether their texts are gone.
+func (o *Outbox) eraseCopies(positions []uint64) (blank bool) {
+	blank = true
+	for _, pos := range positions {
+		if m := o.waiting[pos]; m != nil && m.stream.has(m) {
+			o.erase(m)
+			blank = blank && m.row.Blank
+		} else if row, found := o.rowAt(pos); found {
+			o.remove(pos, &row)
+		}
+	}
+	return blank
+}
+
+// followDelivery follows a message that one of its recipient's devices has. Its life starts, and it need no longer wait for a revoked one.
+func (o *Outbox) followDelivery(pos uint64, row *rows.Message) {
+	if !row.Delivered || row.Superseded || row.IsOwnCopy() || (row.Lead == 0 && row.Copies == nil) {
+		return
+	}
+	pos = cmp.Or(row.Lead, pos)
+	lead, found := o.rowAt(pos)
+	if found && o.isWhole(row) && o.startLife(pos, &lead) {
+		o.putRow(pos, &lead)
+		o.parts.Index.Changed(lead.Conversation())
+		if lead.Post != noPost {
+			o.startLivesOf(lead.Post)
+		}
+	}
+	for _, at := range append(lead.Copies, pos) {
+		if m := o.waiting[at]; m != nil && m.stream.has(m) && o.parts.People.Retired(m.row.Peer) {
+			o.env.Host.After(0, func() { o.supersede(m) }) // the stream that has ended this one may be in use
+		}
+	}
+}
+
+// Retire ends what need not wait for a revoked device any longer, and tells the user how the rest now stands.
+func (o *Outbox) Retire(name string) {
+	if s := o.streams[name]; s != nil {
+		for _, m := range s.all() {
+			o.supersede(m)
+			o.announce(m, report.Progressed)
+		}
+	}
+}
+
+// supersede ends a message for a retired device, if another of its recipient's has it. An ack from nearby may be a thief's, and is not enough.
+func (o *Outbox) supersede(m *message) {
+	if !m.stream.has(m) || !o.parts.People.Retired(m.row.Peer) {
+		return
+	}
+	pos := cmp.Or(m.row.Lead, m.pos)
+	lead, found := o.rowAt(pos)
+	isReached := slices.ContainsFunc(o.family(pos, &lead), func(e entry) bool {
+		return e.Delivered && !e.Superseded && !e.IsOwnCopy() && e.Skipped == 0 && o.env.Store.Get(keptKey(e.Peer, e.pos)) == nil
+	})
+	row := m.row
+	switch {
+	case m.givenUp:
+		return
+	case isReached && row.Lead == 0:
+		row.Delivered, m.bypassed = true, true
+	case isReached, !found, row.IsOwnCopy(), isHintNote(&row):
+		row.Cancelled = true
+	default:
+		return
+	}
+	row.Superseded, m.nearbyAcks = true, nil
+	o.withdraw(m)
+	o.end(m, row)
+}
+
+// SendHint queues a note that only has a hint, unless the same is on its way.
+func (o *Outbox) SendHint(to string, hint label.Hint) {
+	isSame := func(m *message) bool {
+		told, _ := m.row.Fields.Hint()
+		return isHintNote(&m.row) && told == hint
+	}
+	if s := o.streams[to]; s == nil || !slices.ContainsFunc(s.queue, isSame) {
+		o.report(to, label.Report{}, hint.Field())
+	}
+}
+
+func isHintNote(row *rows.Message) bool {
+	return row.Fields.Has(label.Unread) && row.Fields.Has(label.Devices)
+}

@@ -1,0 +1,161 @@
+package people
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/address"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A device with siblings says which in all that its user sends. It also tells anyone whose mail does not show that she knows.
+// A sender of release 4.0.0 never will, so the same is not said again for this long.
+const tellAgain = 7 * 24 * time.Hour
+
+// A correspondent is the row of a device that has written to this one.
+type correspondent struct {
+	key       wire.KeyID
+	told      address.Set
+	toldMs    int64
+	protected bool // so was each copy of its last message, by its word
+}
+
+func (v *correspondent) Code(c *wire.Coder) {
+	c.Fixed(v.key[:])
+	wire.Int(c, &v.told, 0xff)
+	c.Count(&v.toldMs)
+	c.Flags(&v.protected)
+}
+
+func (s *Set) correspondent(name string) (v correspondent) {
+	record.Get(s.env.Store, record.Key(rows.ToldTable, name), &v)
+	return v
+}
+
+// Take follows a new message, from a device with some key.
+func (s *Set) Take(m *rows.Message, by wire.KeyID) {
+	hint, hinted := m.Fields.Hint()
+	if (!hinted && !s.anyRow && m.Address == "") || m.Peer == s.self() || s.Cards.View(m.Peer).Excludes(by) {
+		return
+	}
+	from := m.Person()
+	if m.Address != "" && s.find(from) == nil {
+		s.review(from) // an earlier release may have learnt its card
+	}
+	if hinted {
+		s.heed(from, hint.Own)
+	}
+	if hinted && !m.IsOwnCopy() { // that one speaks of its recipient's slots
+		s.heed(s.Own(), hint.Yours)
+	}
+	if p := s.find(from); p != nil && hinted {
+		before := *p
+		if p.slotOf(m.Peer).outdated = false; m.Peer == from {
+			p.vouched = hint.Own
+		}
+		if *p != before {
+			s.save(p)
+		}
+	} else if hinted && m.Peer == from {
+		s.looks.vouch(from, hint.Own)
+	}
+	if from != s.Own() {
+		s.answer(m, by, hint)
+	}
+}
+
+// A claim is a hint's word on an address.
+type claim struct {
+	address string
+	slots   address.Set
+}
+
+// heed looks an address up if a hint has a device there that this one lacks.
+func (s *Set) heed(of string, claimed address.Set) {
+	for n := 1; n <= address.Slots; n++ {
+		if claimed.Has(n) && s.holder(of, n) == nil {
+			var e errand
+			if record.Get(s.env.Store, errandKey(of), &e); !e.hinted.Covers(claimed) {
+				record.Put(s.env.Store, errandKey(of), &errand{e.hinted | claimed})
+			}
+			// A false hint can be repeated in every message.
+			if isRepeat := s.looks.hints.Has(claim{of, claimed}); isRepeat && s.nowMs()-s.lookedMs(of) < time.Minute.Milliseconds() {
+				s.want(of, routine, claimed)
+			} else {
+				s.want(of, prompt, claimed)
+			}
+			s.looks.hints.Put(claim{of, claimed}, struct{}{})
+			return
+		}
+	}
+}
+
+// answer tells a sender of the devices that it may lack, and notes whether its message was protected on the way to them all.
+func (s *Set) answer(m *rows.Message, by wire.KeyID, hint label.Hint) {
+	own := s.find(s.Own())
+	if own == nil && s.find(m.Person()) == nil && hint.Own == 0 {
+		return
+	}
+	row := s.correspondent(m.Peer)
+	was, live, knows := row, address.Set(0), hint.Yours
+	if own != nil {
+		live, knows = own.open()|own.in(catching), knows.With(own.number(s.self()))
+		if hint.Yours == 0 { // a sender writes to the first slot unless it has seen that revoked
+			knows = knows.With(1)
+		}
+	}
+	if !m.Fields.Automatic() {
+		row.protected = hint.Protected && (hint.Yours == 0 || knows.Covers(live))
+	}
+	isTold := row.key == by && row.told == live && (time.Duration(s.nowMs()-row.toldMs)*time.Millisecond).Abs() < tellAgain
+	if !knows.Covers(live) && !isTold && s.Outbox.MayKeep(0, 1) == nil {
+		row.key, row.told, row.toldMs = by, live, s.nowMs()
+		s.Outbox.SendHint(m.Peer, label.Hint{Own: live})
+	}
+	if row != was {
+		record.Put(s.env.Store, record.Key(rows.ToldTable, m.Peer), &row)
+	}
+}
+
+// sendHints tells the slots that are owed it what this device knows of their address, and reports whether the disk had room.
+func (s *Set) sendHints(p *person) (hadRoom bool) {
+	before := *p
+	hint := label.Hint{Yours: p.open() | p.in(catching)}
+	if p.address == s.Own() {
+		hint.Own = hint.Yours
+	}
+	hadRoom = true
+	for _, name := range p.names(p.open()) {
+		if at := p.slotOf(name); at.owesHint {
+			if hadRoom = s.Outbox.MayKeep(0, 1) == nil; !hadRoom {
+				break
+			}
+			at.owesHint = false
+			s.Outbox.SendHint(name, hint)
+		}
+	}
+	if *p != before {
+		s.save(p)
+	}
+	return hadRoom
+}
+
+// TakeReport follows a device's word on a message that it could not read. A sibling of release 4.0.0 is sent no more own copies.
+func (s *Set) TakeReport(from string, r label.Report) {
+	p := s.find(s.Own())
+	if p == nil || s.Cards.AddressOf(from) != s.Own() || r.Message == (label.Report{}).Message {
+		return
+	}
+	if at, outdated := p.slotOf(from), r.Fate == label.Kept || r.Fate == label.Dropped; at.outdated != outdated {
+		at.outdated = outdated
+		s.save(p)
+	}
+}
+
+// ProtectedAll reports whether the last message from a device, if it was protected here, was so on its way to all other devices too.
+func (s *Set) ProtectedAll(name string) bool {
+	isAlone := func(of string) bool { return len(s.Devices(of)) == 1 }
+	return (isAlone(s.Own()) && isAlone(s.Cards.AddressOf(name))) || s.correspondent(name).protected
+}

@@ -1,0 +1,63 @@
+package rows
+
+import (
+	"cmp"
+	"math"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// The tables of package people.
+const (
+	PersonTable  = 0xc4 // address that has further devices
+	LookedTable  = 0xc5 // address whose slots have been looked up
+	ErrandTable  = 0xc6 // address for which work is left
+	ToldTable    = 0xc7 // name of a device that has written, if either end has further devices
+	RoundTable   = 0xc8 // one row
+	SiblingTable = 0xc3 // of package app/rollcall: id, and name of another of the user's devices
+)
+
+// Shared is what a message's row says if either end has several devices. Otherwise it is zero, and takes no room.
+type Shared struct {
+	Address string // that its Peer belongs to, if that is another name
+	To      string // the conversation, if it is the user's own mail on its way from one of her devices to another
+
+	// In the outbox, a send has a lead, which stands for it, and a copy for each further device.
+	Lead       uint64   // in a copy, that one's position
+	Copies     []uint64 // in a lead, theirs
+	Superseded bool     // its own device was revoked, and another has it
+}
+
+func (s *Shared) isZero() bool {
+	return s.Address == "" && s.To == "" && s.Lead == 0 && s.Copies == nil && !s.Superseded
+}
+
+func (s *Shared) code(c *wire.Coder) {
+	c.Name(&s.Address)
+	c.String(&s.To, math.MaxInt16)
+	c.Uint(&s.Lead)
+	wire.List(c, &s.Copies, math.MaxInt16, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
+	c.Flags(&s.Superseded)
+}
+
+// Person is the address at the message's other end.
+func (m *Message) Person() string { return cmp.Or(m.Address, m.Peer) }
+
+// IsOwnCopy reports whether the message is between two of the user's devices, and tells what she has sent to someone else.
+func (m *Message) IsOwnCopy() bool { return m.To != "" }
+
+// device is the Peer, if the Person does not say it.
+func (m *Message) device() string {
+	if m.Address == "" {
+		return ""
+	}
+	return m.Peer
+}
+
+// UsersID is the ShownID, or zero if that is a short one from before release 3.
+func (m *Message) UsersID() (id [16]byte) {
+	if shown := m.ShownID(); len(shown) == len(id) {
+		copy(id[:], shown)
+	}
+	return id
+}
