@@ -116,9 +116,9 @@ func ConnectAbove[T io.Closer](ctx context.Context, d *Dialer, addresses []strin
 	return won.value, err
 }
 
-// GoesStraight reports whether the dialer takes no proxy, bridge or browser to any of the addresses.
+// GoesStraight reports whether the dialer takes no proxy or bridge to any of the addresses.
 func (d *Dialer) GoesStraight(addresses []string) bool {
-	return HasSockets && d.way == nil && !slices.ContainsFunc(d.targets(addresses), func(t target) bool { return t.proxy != nil || t.err != nil })
+	return d.way == nil && !slices.ContainsFunc(d.targets(addresses), func(t target) bool { return t.proxy != nil || t.err != nil })
 }
 
 // HeadStart is how long a connection may take to open before it is late. On a link that has not been timed, that is

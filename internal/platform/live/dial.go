@@ -194,7 +194,7 @@ func (d *dialer) connect(ctx context.Context, route host.Route, stats *counters,
 		}
 		return s, func() (session, error) { return c.greet(ctx, s, address) }
 	}
-	if route.InnerDoor != 0 && out.GoesStraight(route.Addresses) {
+	if egress.HasSockets && route.InnerDoor != 0 && out.GoesStraight(route.Addresses) {
 		return (&doorCall{out: out, route: route, ready: ready, greet: greet}).run(ctx, &d.doors, hooks.unhurried)
 	}
 	return egress.ConnectWithin(ctx, out, route.Addresses, route.Limit, func(ctx context.Context, conn net.Conn, address string) (session, error) {

@@ -140,7 +140,7 @@ func (c *doorCall) race(ctx context.Context, first int, lag time.Duration) (*doo
 		case <-ctx.Done():
 			return nil, cmp.Or(failed[outer], ctx.Err())
 		case t := <-c.ends:
-			if _, putOff := errors.AsType[busyError](t.err); t.err == nil || putOff {
+			if t.err == nil || isPutOff(t.err) {
 				return t, t.err
 			}
 			if t == &c.tries[inner] {
@@ -173,18 +173,24 @@ func (c *doorCall) try(ctx context.Context, door int) {
 			}
 		}).Stop()
 		defer time.AfterFunc(host.LongestQueue+greetingTrips*took, c.setLate).Stop()
-		return shakeHands()
+		shaken, err := shakeHands()
+		if err != nil && !isPutOff(err) { // the relay's other addresses may take a minute to fail
+			c.setLate()
+		}
+		return shaken, err
 	})
 	select {
 	case c.ends <- t:
-		if _, putOff := errors.AsType[busyError](t.err); t.err != nil && !putOff && c.leader.Load() == t {
-			c.setLate()
-		}
 	case <-ctx.Done():
 		if t.err == nil {
 			t.session.Close()
 		}
 	}
+}
+
+func isPutOff(err error) bool {
+	_, busy := errors.AsType[busyError](err)
+	return busy
 }
 
 // awaitLeader reports whether a try that has connected may go on.

@@ -30,7 +30,7 @@ const (
 	hangsUp
 )
 
-const doorTrip = 100 * time.Millisecond
+const doorTrip, deadAddress = 100 * time.Millisecond, "192.0.2.2"
 
 // A doorway is a relay behind a network, and one caller, in virtual time.
 type doorway struct {
@@ -64,7 +64,7 @@ func (d *doorway) dial(ctx context.Context, _, address string) (net.Conn, error)
 	}
 	d.calls[door].Add(1)
 	way := passage(d.passages[door].Load())
-	if !Sleep(ctx, doorTrip) || way == drops {
+	if !Sleep(ctx, doorTrip) || way == drops || strings.HasPrefix(address, deadAddress) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -286,5 +286,13 @@ func TestVisitorsCannotTakeMoreThanTheirMemory(t *testing.T) {
 		if links[0].ended || !links[1].ended || links[2].ended {
 			t.Errorf("of the first three links, these were closed: %v, %v, %v", links[0].ended, links[1].ended, links[2].ended)
 		}
+	})
+}
+
+func TestADeadSecondAddressDoesNotHideTheInnerDoor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDoorway(t, hangsUp, passes)
+		d.server.route.Addresses = append(d.server.route.Addresses, deadAddress+":443")
+		d.expect(t, false, "admitted", 2*doorTrip)
 	})
 }
