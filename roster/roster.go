@@ -183,6 +183,8 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			r.Web.Authority = v.rest
 		case "site":
 			r.Web.Site = v.rest
+		case "push-services":
+			r.Web.Push = v.rest
 		case innerDoorLine:
 			r.InnerDoor = uint16(v.number())
 		case lettersToManyLine:

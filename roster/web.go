@@ -8,13 +8,15 @@ import (
 	"strings"
 )
 
-// Web is what a network needs for devices that run in a browser. Either part may be empty.
-// Programs of 4.0.0 pass over both lines.
+// Web is what a network needs for devices that run in a browser. Any part may be empty.
+// Programs of 4.0.0 pass over their lines.
 type Web struct {
 	// Authority is the URL of an ACME directory, from which each seated relay gets its certificates.
 	Authority string
 	// Site is the origin that serves the web app, as a browser spells it.
 	Site string
+	// Push has the PushHosts, with a space between each two.
+	Push string
 }
 
 func (w Web) lines() iter.Seq2[string, string] {
@@ -22,14 +24,20 @@ func (w Web) lines() iter.Seq2[string, string] {
 		if w.Authority != "" && !yield("certificate-authority", w.Authority) {
 			return
 		}
-		if w.Site != "" {
-			yield("site", w.Site)
+		if w.Site != "" && !yield("site", w.Site) {
+			return
+		}
+		if w.Push != "" {
+			yield("push-services", w.Push)
 		}
 	}
 }
 
 func (w Web) check() error {
-	for keyword, address := range w.lines() {
+	if err := w.checkPush(); err != nil {
+		return err
+	}
+	for keyword, address := range (Web{Authority: w.Authority, Site: w.Site}).lines() {
 		if err := CheckURL(address); err != nil {
 			return fmt.Errorf("%s: %w", keyword, err)
 		}

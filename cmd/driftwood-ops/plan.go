@@ -21,14 +21,15 @@ import (
 type planCommand struct {
 	inventoryFlags
 	relayFlags
-	Roster    string        `placeholder:"FILE" help:"A roster of a running network. The plan is then the live one's, with the inventory's new cells and spares."`
-	Enroller  []roster.Key  `placeholder:"KEY" help:"An enroller to add, as driftwood-ops enroller printed it. May be repeated."`
-	Mirror    []string      `sep:"none" placeholder:"URL" help:"A mirror to add. May be repeated."`
-	Site      string        `placeholder:"URL" help:"The site of the web app, in place of any earlier one. Whoever holds it can take web devices over."`
-	Authority string        `name:"certificate-authority" placeholder:"URL" help:"The ACME directory from which seated relays get the certificates that browsers need."`
-	InnerDoor *uint16       `placeholder:"N" help:"Have each relay also listen this many ports higher, for its own devices. A new network gets 8000, and 0 is none."`
-	Timeout   time.Duration `default:"10m" help:"How long servers may take to boot."`
-	Out       string        `placeholder:"FILE" help:"Write the plan here, for driftwood-root sign."`
+	Roster      string        `placeholder:"FILE" help:"A roster of a running network. The plan is then the live one's, with the inventory's new cells and spares."`
+	Enroller    []roster.Key  `placeholder:"KEY" help:"An enroller to add, as driftwood-ops enroller printed it. May be repeated."`
+	Mirror      []string      `sep:"none" placeholder:"URL" help:"A mirror to add. May be repeated."`
+	Site        string        `placeholder:"URL" help:"The site of the web app, in place of any earlier one. Whoever holds it can take web devices over."`
+	Authority   string        `name:"certificate-authority" placeholder:"URL" help:"The ACME directory from which seated relays get the certificates that browsers need."`
+	PushService []string      `placeholder:"HOST" help:"A push service to add, through which relays may wake web devices. May be repeated."`
+	InnerDoor   *uint16       `placeholder:"N" help:"Have each relay also listen this many ports higher, for its own devices. A new network gets 8000, and 0 is none."`
+	Timeout     time.Duration `default:"10m" help:"How long servers may take to boot."`
+	Out         string        `placeholder:"FILE" help:"Write the plan here, for driftwood-root sign."`
 }
 
 func (*planCommand) Help() string {
@@ -58,6 +59,7 @@ func (c *planCommand) Run(ctx context.Context) error {
 	plan := planfile.Of(live)
 	plan.Enrollers, plan.Mirrors = addNew(plan.Enrollers, c.Enroller), addNew(plan.Mirrors, c.Mirror)
 	plan.Site, plan.Authority = cmp.Or(roster.TidySite(c.Site), plan.Site), cmp.Or(c.Authority, plan.Authority)
+	plan.PushServices = addNew(plan.PushServices, c.PushService)
 	plan.InnerDoor = cmp.Or(c.InnerDoor, plan.InnerDoor)
 	for _, cell := range inventory.Cells(servers) {
 		added := planfile.Cell{Name: cell[0].Cell}

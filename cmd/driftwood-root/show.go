@@ -62,7 +62,7 @@ func showJSON(b *roster.Bundle) error {
 		"network": r.Network, "fingerprint": b.Fingerprint(), "version": r.Version, "sum": fmt.Sprintf("%x", b.Sum()),
 		"issued": r.Issued, "expires": r.Expires, "clock_epoch": r.ClockEpoch,
 		"cells": r.Cells, "removed": list(r.Removed), "mirrors": list(r.Mirrors),
-		"certificate_authority": r.Web.Authority, "site": r.Web.Site, "inner_door": r.InnerDoor, "letters_to_many": r.LettersToMany,
+		"certificate_authority": r.Web.Authority, "site": r.Web.Site, "push_services": list(r.Web.PushHosts()), "inner_door": r.InnerDoor, "letters_to_many": r.LettersToMany,
 		"enrollers": list(r.Enrollers), "retired_enrollers": list(r.RetiredEnrollers),
 		"former_enrollers": list(r.FormerEnrollers), "former_relays": list(r.FormerRelays),
 		"generation": head.Generation, "root": head.Root, "threshold": head.Threshold, "successors": head.Successors,
@@ -94,6 +94,9 @@ func showText(b *roster.Bundle) error {
 	}
 	if r.LettersToMany {
 		fmt.Fprintf(w, "  letters to many\tgo up once\n")
+	}
+	if r.Web.Push != "" {
+		fmt.Fprintf(w, "  push services\t%s\n", r.Web.Push)
 	}
 	if r.InnerDoor != 0 {
 		fmt.Fprintf(w, "  inner door\t%d ports above each relay's\n", r.InnerDoor)

@@ -58,6 +58,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/standin"
 	"tideline.example/driftwood/internal/endpoint/teams"
 	"tideline.example/driftwood/internal/endpoint/versions"
+	"tideline.example/driftwood/internal/endpoint/waking"
 	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -119,6 +120,7 @@ type Endpoint struct {
 	teams      *teams.Set
 	people     people.Set
 	shelf      *shelf.Shelf
+	waking     *waking.Wish
 	rollCalls  RollCalls
 }
 
@@ -308,6 +310,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	e.legacy = legacy.NewReader(e.env, legacy.Hooks{Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, Add: e.inbox.Add, Remove: e.inbox.Remove})
 	e.inbox.UseLegacy(e.legacy)
 	e.versions = versions.Load(e.env)
+	e.waking = waking.New(e.env, e.links, e.AppKey)
 	e.assembleCamp()
 	e.assembleStandIn()
 	e.assemblePouches()
@@ -318,6 +321,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 	if old := e.env.Roster(); old.Version != e.env.Keeper.Roster().Version {
 		e.env.Adopt()
 		e.env.Log.Info("holding roster", "version", e.env.Roster().Version)
+		e.waking.FollowRoster()
 		if !e.offline {
 			e.fresh.HoldRosterBack()
 			e.links.FollowRoster()
@@ -407,8 +411,11 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
 		e.inbox.TakeWelcome(p)
+		e.waking.Tell()
 		e.outbox.FollowClocks()
 		e.grants.Resume()
+	case *wire.Wake:
+		e.waking.TakeAnswer(p, f)
 	case *wire.Leftovers:
 		e.recovery.TakePage(p, f)
 	case *wire.Reply:

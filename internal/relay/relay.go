@@ -23,6 +23,7 @@
 //	owner      uploads, receipts, answers, questions and freshness proofs
 //	roll       every relay's word to a device that it holds no newer roster
 //	admit      when a device's uploads go on to a cell, and whose first
+//	wakes      having a push service wake a web device
 //	ingress    devices' sessions, and passing their requests to a cell
 //	pouches    the short sessions of devices whose frames a courier brings
 package relay
@@ -55,6 +56,7 @@ import (
 	"tideline.example/driftwood/internal/relay/roll"
 	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/internal/relay/wakes"
 	"tideline.example/driftwood/roster"
 )
 
@@ -72,6 +74,7 @@ type Config struct {
 	KeepNote func(Note) // keeps a note outside the store, without blocking; may be nil
 
 	Ticket *firstboot.Ticket // the server's, if it still has one
+	Wake   wakes.Poster      // nil for a relay that wakes no web device
 }
 
 type (
@@ -98,6 +101,7 @@ type Relay struct {
 	pouches    *pouches.Counter
 	stamps     *stamps.Watch
 	adoptions  *adoption.Register
+	wakes      *wakes.Set
 	desks      desks
 	spares     spares
 }
@@ -148,9 +152,10 @@ func New(config Config) (*Relay, error) {
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key, r.replicator.Ready)
 	r.gate = admit.New(r.node, r.mesh)
+	r.wakes = wakes.Load(r.node, r.cards, r.mail, config.Wake)
 	r.ingress = ingress.New(ingress.Config{
 		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: deliver.New(r.node, r.mail), Ready: r.replicator.Ready,
-		Mail: r.mail, Roll: r.roll,
+		Mail: r.mail, Roll: r.roll, Wakes: r.wakes,
 		Serves: func(name string, device *mesh.Contact) { r.claims.RecipientAsked(name, device) },
 	})
 	r.desks = desks{mesh: r.mesh, ticket: config.Ticket, key: r.node.Key}
@@ -216,6 +221,7 @@ func (r *Relay) adopt() {
 	}
 	r.mail.FollowRoster()
 	r.mesh.Reclassify()
+	r.wakes.FollowRoster()
 	r.ingress.FollowRoster()
 	r.mesh.MeetPeers()
 	r.ingress.ReviewOutages()
@@ -260,6 +266,7 @@ func (r cardObserver) CardChanged(c *card.Card) {
 	r.mail.FollowCard(c)
 	r.owner.TellSenders(c)
 	r.claims.TellSenders(c.Name)
+	r.wakes.FollowCard(c.Name)
 	r.ingress.FollowCard(c.Name)
 }
 
@@ -294,4 +301,5 @@ func (r *Relay) housekeep() {
 	r.mail.Housekeep()
 	r.claims.Housekeep()
 	r.pouches.Housekeep()
+	r.wakes.Housekeep()
 }

@@ -18,6 +18,7 @@ import { show } from "./screen.js";
 import { confirmSheet, toast } from "./sheet.js";
 import { showElsewhere, takeTurn } from "./tabs.js";
 import { Updates } from "./updates.js";
+import { watchWaking } from "./waking.js";
 
 /** @import {Ending} from "./endings.js" */
 
@@ -103,4 +104,5 @@ export async function run() {
   hostChatPage(updates, await release);
   await import("./chat.js");
   updates.watch();
+  watchWaking();
 }

@@ -13,7 +13,7 @@ import { confirmSheet } from "./sheet.js";
 export function askToErase(question, invitation) {
   confirmSheet(phrases.erase, question, async () => {
     await life.erase();
-    forgetDevice();
+    await forgetDevice();
     if (invitation) holdInvitation(invitation);
     location.replace("/");
   });

@@ -10,6 +10,7 @@ import { host } from "./host.js";
 import { notices } from "./notices.js";
 import { phrases } from "./phrases.js";
 import { attempt, closeSheet } from "./sheet.js";
+import { wakingSettings } from "./waking.js";
 import { words } from "./words.js";
 
 /** @import {Updates} from "./updates.js" */
@@ -88,6 +89,7 @@ export function hostChatPage(updates, release) {
     updates.lookNow();
   };
   const settings = () => [
+    wakingSettings(),
     fact(phrases.backup, phrases.backupWhy),
     box("buttons", button(phrases.backUp, backUp), button(phrases.erase, () => askToErase(phrases.eraseNote))),
     fact(phrases.release, String(release)),

@@ -54,8 +54,18 @@ export function noteDevice(present) {
   document.cookie = `${mark}; path=/; max-age=${present ? 34_560_000 : 0}; samesite=strict`;
 }
 
+/** In local storage, this says that the user has chosen to be woken. */
+export const wakingKey = "waking";
+
+/** Ends the subscription at the push service, so that no relay can use it. */
+export async function unsubscribe() {
+  localStorage.removeItem(wakingKey);
+  await caches.delete("waking");
+  await (await (await navigator.serviceWorker.getRegistration())?.pushManager?.getSubscription())?.unsubscribe();
+}
+
 /** Forgets all but the language, so that nothing says that a device was here, or when. */
-export function forgetDevice() {
+export async function forgetDevice() {
   const made = localStorage.getItem(madeKey);
   noteDevice(false);
   localStorage.clear();
@@ -63,6 +73,7 @@ export function forgetDevice() {
   if (made) localStorage.setItem(madeKey, made);
   // They name those who wrote.
   navigator.serviceWorker.ready.then((registration) => registration.getNotifications?.()).then((shown = []) => shown.forEach((each) => each.close()));
+  await Promise.race([unsubscribe().catch(() => {}), sleep(2000)]);
 }
 
 /** Is for a volume that the device cannot open. */
@@ -70,5 +81,5 @@ export async function removeVolume() {
   const folder = await openFolder();
   const file = await findVolume(folder);
   if (file) await folder.removeEntry(file.name);
-  forgetDevice();
+  await forgetDevice();
 }

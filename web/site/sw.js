@@ -266,3 +266,14 @@ worker.addEventListener("notificationclick", (event) => {
   event.notification.close();
   event.waitUntil(otherPages("").then(([page]) => (page ? page.focus() : worker.clients.openWindow("/"))));
 });
+// A push has no content, and only the unlocked app can tell what has come. Each of three relays sends one, so only the first sounds.
+worker.addEventListener("push", (event) => {
+  const show = async () => {
+    const body = await caches.match("/waking", { cacheName: "waking" }).then((words) => words?.text(), () => "");
+    const [last] = await worker.registration.getNotifications({ tag: "waking" });
+    const renotify = !last || Math.abs(Date.now() - last.data) > 60_000;
+    const options = { body, tag: "waking", icon: "icon-192.png", renotify, data: renotify ? Date.now() : last.data };
+    await worker.registration.showNotification("Driftwood", options);
+  };
+  event.waitUntil(show());
+});

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/platform/durable"
@@ -26,6 +27,7 @@ var codes = []struct {
 	{errBadPassphrase, "bad_passphrase"},
 	{errBadBackup, "bad_backup"},
 	{errNativeBackup, "native_backup"},
+	{device.ErrPushServiceUnlisted, "push_unlisted"},
 	{invite.ErrNotForWeb, "not_for_web"},
 	{invite.Expired, "invitation_expired"},
 	{invite.Used, "invitation_used"},

@@ -46,6 +46,7 @@ func Handler(host Host) http.Handler {
 	a, mux := &app{Host: host}, http.NewServeMux()
 	mux.Handle("GET /life/stage", answer(a.stage))
 	mux.Handle("GET /life/end", answer(a.awaitEnd))
+	mux.Handle("/life/waking", answer(a.waking))
 	mux.Handle("POST /life/invitation", answer(readInvitation))
 	mux.Handle("POST /life/backup", answer(checkBackup))
 	mux.Handle("POST /life/join", a.step(a.join))

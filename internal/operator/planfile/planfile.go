@@ -22,10 +22,11 @@ const MaxSize = 4 << 20
 type Plan struct {
 	// BasedOn, if set, is the version that the plan was copied from. The plan is stale if the
 	// network has changed since.
-	BasedOn   uint64   `toml:"based_on"`
-	Mirrors   []string `toml:"mirrors"`
-	Authority string   `toml:"certificate_authority"` // see roster.Web
-	Site      string   `toml:"site"`
+	BasedOn      uint64   `toml:"based_on"`
+	Mirrors      []string `toml:"mirrors"`
+	Authority    string   `toml:"certificate_authority"` // see roster.Web
+	Site         string   `toml:"site"`
+	PushServices []string `toml:"push_services"`
 	// InnerDoor is that of roster.Roster. Without it, a running network keeps what it has, and a new one gets the usual.
 	InnerDoor *uint16 `toml:"inner_door"`
 	// LettersToMany is as in the roster. If it is left out it stays as it was, and a new network has it.
@@ -46,7 +47,7 @@ type Cell struct {
 // Of returns the plan that a roster carries out.
 func Of(r *roster.Roster) Plan {
 	c := r.Clone()
-	p := Plan{BasedOn: c.Version, Mirrors: c.Mirrors, Authority: c.Web.Authority, Site: c.Web.Site, Enrollers: c.Enrollers, RetiredEnrollers: c.RetiredEnrollers}
+	p := Plan{BasedOn: c.Version, Mirrors: c.Mirrors, Authority: c.Web.Authority, Site: c.Web.Site, PushServices: c.Web.PushHosts(), Enrollers: c.Enrollers, RetiredEnrollers: c.RetiredEnrollers}
 	if c.InnerDoor != 0 {
 		p.InnerDoor = &c.InnerDoor
 	}
@@ -173,6 +174,9 @@ func (p Plan) String() string {
 	}
 	if p.Site != "" {
 		fmt.Fprintf(&out, "site = %q\n", p.Site)
+	}
+	if len(p.PushServices) > 0 {
+		fmt.Fprintf(&out, "push_services = %s\n", array(p.PushServices))
 	}
 	if p.InnerDoor != nil {
 		fmt.Fprintf(&out, "inner_door = %d\n", *p.InnerDoor)

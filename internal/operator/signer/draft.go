@@ -126,7 +126,7 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	draft := &Draft{Roster: roster.Roster{
 		Network: d.head.Network, Version: d.nextVersion(), ClockEpoch: last.ClockEpoch,
 		Mirrors: plan.Mirrors, Enrollers: plan.Enrollers, RetiredEnrollers: plan.RetiredEnrollers, FormerSpares: d.formerSpares(),
-		Web: roster.Web{Authority: plan.Authority, Site: plan.Site},
+		Web: roster.Web{Authority: plan.Authority, Site: plan.Site, Push: roster.TidyPushHosts(plan.PushServices)},
 	}}
 	next := &draft.Roster
 	switch {

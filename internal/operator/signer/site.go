@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/roster"
@@ -87,6 +88,9 @@ func webCautions(old, next roster.Web) (warnings []string) {
 	}
 	if next.Authority != old.Authority && next.Authority != "" {
 		warnings = append(warnings, fmt.Sprintf("Each seated relay will accept the terms of %s, and ask it for certificates. Public logs then list the relays' addresses for good.", next.Authority))
+	}
+	if next.Push != old.Push && next.Push != "" {
+		warnings = append(warnings, fmt.Sprintf("For each user who chooses to be woken, one of %s learns when her mail waits, and her relays' addresses.", strings.Join(next.PushHosts(), ", ")))
 	}
 	if next != old && next.Site != "" && next.Authority == "" {
 		warnings = append(warnings, "There is no certificate_authority, so browsers reach only the relays that are behind a web server with a certificate.")

@@ -68,6 +68,7 @@ var frameTypes = [...]func() Frame{
 	57: blank[SlowDown],
 	58: blank[Echo],
 	59: blank[Readers],
+	63: blank[Wake],
 	67: blank[MailboxesRequest],
 	68: blank[Mailboxes],
 	69: blank[Adoptions],

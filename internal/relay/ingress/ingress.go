@@ -18,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/owner"
 	"tideline.example/driftwood/internal/relay/roll"
+	"tideline.example/driftwood/internal/relay/wakes"
 )
 
 // Config is what an Ingress works with.
@@ -30,6 +31,7 @@ type Config struct {
 	Feeds *deliver.Feeds
 	Mail  *mailbox.Store
 	Roll  *roll.Caller
+	Wakes *wakes.Set
 	// Ready reports whether the relay has caught up, and may deliver mail.
 	Ready func() bool
 	// Serves is called when the relay starts to push a name's mail over a link. If the device runs twice, that
@@ -47,6 +49,7 @@ type Ingress struct {
 	feeds  *deliver.Feeds
 	mail   *mailbox.Store
 	roll   *roll.Caller
+	wakes  *wakes.Set
 	ready  func() bool
 	serves func(string, *mesh.Contact)
 
@@ -72,7 +75,7 @@ const rememberedRequests = 1 << 14
 func New(c Config) *Ingress {
 	in := &Ingress{
 		node: c.Node, mesh: c.Mesh, gate: c.Gate, cards: c.Cards, owner: c.Owner, feeds: c.Feeds, ready: c.Ready, serves: c.Serves,
-		mail: c.Mail, roll: c.Roll,
+		mail: c.Mail, roll: c.Roll, wakes: c.Wakes,
 		sessions:  make(map[string][]*session),
 		crowded:   make(map[string]bool),
 		copied:    loadCopied(c.Node),

@@ -31,6 +31,7 @@ type session struct {
 	twinning       // see copies.go
 	rolling        // see roll.go
 	bundling  bundling
+	wishes    int // see waking.go
 	heardAt   time.Duration
 	heartbeat host.Alarm
 	beatAt    time.Duration                 // from which it counts
@@ -170,6 +171,8 @@ func (s *session) Receive(frame wire.Frame) {
 		s.askOrPassOn(f, f.To, !f.OfAnswer, 1)
 	case *wire.Passing:
 		s.takePassing(f)
+	case *wire.Wake:
+		s.takeWake(f)
 	case *wire.Knock:
 		s.takeKnock(f)
 	case *wire.FreshnessRequest:

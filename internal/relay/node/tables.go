@@ -44,6 +44,7 @@ const (
 	FillingTable   = 'K' // cards: one row says whether it has every end, and one which first cards
 	RosterTable    = 'R' // cards: version and hash of a roster that first listed an enroller
 	SenderTable    = 's' // mailbox: key and name
+	WakeTable      = 'W' // wakes: name
 	CopiedTable    = 'w' // ingress: name of a device that runs twice
 	SightingTable  = 'v' // ingress: Device
 	ReaderTable    = 'm' // owner: start of the id of a key that reads letters to many

@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/relay/wakes"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
@@ -24,8 +25,9 @@ type Relay struct {
 	*world.Node
 	Cell      string
 	Hold      adversary.Hold
-	Modes     []string   // in which it lies; nil if it is honest
-	Layer     host.Layer // a script's own lies
+	Modes     []string     // in which it lies; nil if it is honest
+	Layer     host.Layer   // a script's own lies
+	Wake      wakes.Poster // a script's push service
 	Destroyed bool
 
 	Net         *Network
@@ -108,7 +110,7 @@ func (r *Relay) Start() {
 			var err error
 			r.Machine, err = relay.New(relay.Config{
 				Host: h, Store: p.Store, Files: r.Disk.Files(), Vault: r.Disk, Key: r.key, Limits: n.Config.Limits, Log: n.logger(r.Node),
-				Note: r.Note, KeepNote: func(note relay.Note) { r.Note = note },
+				Note: r.Note, KeepNote: func(note relay.Note) { r.Note = note }, Wake: r.Wake,
 			})
 			n.Must(err)
 			return r.Machine

@@ -58,6 +58,17 @@ export default {
   restoreIt: "Restore",
   restoring: "Restoring. Keep the app open.",
 
+  waking: "Alerts while the app is closed",
+  wakingOff: "Off. You hear of messages and roll calls only while the app is open.",
+  wakingOn: "On. An alert can be late or fail to come, so open the app often.",
+  wakingAsked: "Not on yet. The network has still to confirm it.",
+  wakingStopped: "Alerts while the app is closed are not working. Open the app often.",
+  wakingWarning: "The maker of this browser or phone, such as Google or Apple, will learn that you use this network and when a message waits for you, but not who wrote it or what it says. Someone who seizes a relay could have them identify you. If that may put you in danger, leave this off.",
+  wakingNeedsLeave: "Allow this app's notifications first.",
+  mailMayWait: "A message may be waiting. Open the app.",
+  turnOn: "Turn on alerts",
+  turnOff: "Turn off alerts",
+
   release: "App version",
   lookForUpdate: "Check for an update",
   lookingForUpdate: "Checking for an update…",
@@ -115,6 +126,7 @@ export default {
     bad_passphrase: "That cannot be used as a passphrase.",
     bad_backup: "That file is not a backup, or it is damaged.",
     native_backup: "That backup was not made by the app, so it cannot be restored here. Ask your operator for an invitation.",
+    push_unlisted: "Your operator has not allowed this browser's service for alerts.",
     no_room: "This device is full. Free some space, and try again.",
   },
 

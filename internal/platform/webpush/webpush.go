@@ -1,0 +1,73 @@
+// Package webpush posts messages with no content to a browser's push service (RFC 8030), under a VAPID key (RFC 8292).
+package webpush
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const patience = 15 * time.Second
+
+// ErrGone says that the subscription has ended, or was never good.
+var ErrGone = errors.New("the subscription has ended")
+
+// A redirect could lead to a host that the operator has not listed.
+var client = &http.Client{Timeout: patience, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// Post has the browser at an address woken, even if it is off for some days. The contact is a URL, which some services insist on.
+// No error names the address, since a service can tell whose that is.
+func Post(ctx context.Context, address string, key [32]byte, contact string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, nil)
+	if err != nil {
+		return ErrGone
+	}
+	authorization, err := authorize("https://"+strings.TrimSuffix(request.URL.Host, ":443"), key, contact)
+	if err != nil {
+		return ErrGone
+	}
+	// Of the messages that wait under one topic, a service keeps only the last.
+	request.Header = http.Header{"Authorization": {authorization}, "Ttl": {"604800"}, "Urgency": {"high"}, "Topic": {"mail"}, "User-Agent": {""}}
+	response, err := client.Do(request)
+	if failure, is := errors.AsType[*url.Error](err); is {
+		return fmt.Errorf("%s: %w", request.URL.Host, failure.Err)
+	}
+	response.Body.Close()
+	switch status := response.StatusCode; {
+	case status/100 == 2:
+		return nil
+	case status == http.StatusNotFound, status == http.StatusGone:
+		return ErrGone
+	default:
+		return fmt.Errorf("%s answered %d", request.URL.Host, status)
+	}
+}
+
+func authorize(service string, secret [32]byte, contact string) (string, error) {
+	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:])
+	if err != nil {
+		return "", err
+	}
+	encode := base64.RawURLEncoding.EncodeToString
+	// A service takes no token that lasts over a day, so this allows for a clock that is hours out either way.
+	claims, _ := json.Marshal(map[string]any{"aud": service, "exp": time.Now().Add(12 * time.Hour).Unix(), "sub": contact})
+	signed := encode([]byte(`{"typ":"JWT","alg":"ES256"}`)) + "." + encode(claims)
+	digest := sha256.Sum256([]byte(signed))
+	r, s, err := ecdsa.Sign(rand.Reader, key, digest[:])
+	if err != nil {
+		return "", err
+	}
+	signature := append(r.FillBytes(make([]byte, 32)), s.FillBytes(make([]byte, 32))...)
+	public, err := key.PublicKey.Bytes()
+	return "vapid t=" + signed + "." + encode(signature) + ", k=" + encode(public), err
+}

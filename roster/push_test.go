@@ -1,0 +1,35 @@
+package roster
+
+import "testing"
+
+func TestRelaysMayPostOnlyToTheListedPushServices(t *testing.T) {
+	w := Web{Site: "https://app.example.org", Push: TidyPushHosts([]string{" HTTPS://Push.example.org:443/", "*.notify.example.net", "push.example.org", "odd.example.org:8443"})}
+	if err := w.check(); err != nil || w.Push != "push.example.org *.notify.example.net odd.example.org:8443" {
+		t.Fatalf("%q: %v", w.Push, err)
+	}
+	for address, want := range map[string]bool{
+		"https://push.example.org/send/a:b-c":          true,
+		"https://push.example.org:443/a":               true,
+		"https://w2.notify.example.net/w/?token=a%2bb": true,
+		"https://odd.example.org:8443/a":               true,
+		"http://push.example.org/a":                    false,
+		"https://push.example.org:8443/a":              false,
+		"https://a.push.example.org/a":                 false,
+		"https://push.example.org.example.com/a":       false,
+		"https://push.example.org@example.com/a":       false,
+		"https://example.com/push.example.org":         false,
+		"https://notify.example.net/a":                 false,
+		"https://xnotify.example.net/a":                false,
+		"https://w2.notify.example.net:22/a":           false,
+		"":                                             false,
+	} {
+		if w.MayPushTo(address) != want {
+			t.Errorf("%q: not %v", address, want)
+		}
+	}
+	for _, w.Push = range []string{"*", "*.org", "push.*.org", "push.example.org/send", "http://push.example.org", "Push.example.org"} {
+		if w.check() == nil {
+			t.Errorf("%q is taken for a push service", w.Push)
+		}
+	}
+}
