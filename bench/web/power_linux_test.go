@@ -29,8 +29,8 @@ func newDisk(b *testing.B) *disk {
 		b.Skip("mounting a disk's image needs root")
 	}
 	d := &disk{b, filepath.Join(b.TempDir(), "image"), b.TempDir()}
-	d.run("truncate", "-s", "1G", d.image)
-	d.run("mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", d.image)
+	d.run("truncate", "-s", "8G", d.image) // Firefox gives a site a tenth, in which files that a cut has orphaned count too
+	d.run("mkfs.ext4", "-q", "-N", "65536", "-J", "size=32", "-E", "lazy_itable_init=0,lazy_journal_init=0", d.image)
 	d.mount()
 	b.Cleanup(d.unmount)
 	return d

@@ -192,7 +192,7 @@ let download;
 async function keepUpdating(mend) {
   if (!download) {
     const progress = { done: 0, total: 0 };
-    download = { progress, ended: update(mend, progress).then(() => ({}), (error) => ({ error: String(error?.message ?? error), refused: error instanceof Refusal })) };
+    download = { progress, ended: update(mend, progress).then(() => ({}), (error) => ({ error: String(error?.message || error), refused: error instanceof Refusal })) };
   }
   const { progress, ended } = download;
   const outcome = await Promise.race([ended, new Promise((resolve) => setTimeout(resolve, 1000))]);
