@@ -102,6 +102,18 @@ func TestAVolumeFromBeforeTheBrowserHadBucketsIsStillFound(t *testing.T) {
 	p.phone.Unlock().Shows("#conversations", "Before")
 }
 
+func TestThePassphraseCanBeGivenWhileTheProgramLoads(t *testing.T) {
+	p := startPairWith(t, `{
+		const compile = WebAssembly.compile, go = new Promise((wake) => (self.channel = new BroadcastChannel("go")).onmessage = wake);
+		WebAssembly.compile = (code) => compile(code).then(async (module) => (await caches.has("slow") && await go, module));
+	}`)
+	p.phone.Run(`caches.open("slow")`)
+	p.phone.Reload()
+	p.phone.Type("#unlocking #passphrase", webtest.Passphrase)
+	p.phone.Tap("#unlocking .solid", "")
+	p.phone.Until(`(new BroadcastChannel("go").postMessage(""), find("main"))`)
+}
+
 func TestABackupRestoresTheDeviceInAnotherBrowser(t *testing.T) {
 	p := startPair(t)
 	p.talk("Before the backup")
@@ -265,7 +277,7 @@ func TestAWipeThatAKillCutShortIsFinishedAtTheNextStart(t *testing.T) {
 
 	p.phone = p.phone.Tab()
 	p.phone.Go(p.net.Site)
-	p.phone.Until(`find("#wiped, #welcome, #evicted, #unlocking")`)
+	p.phone.Until(`find("#wiped, #welcome, #evicted")`)
 	if !webtest.Get[bool](p.phone, isBlank+` && !!find("#wiped") && !document.cookie.includes("device")`) {
 		t.Errorf("something is left, and the app says %q", webtest.Get[string](p.phone, `document.body.innerText`))
 	}

@@ -10,6 +10,9 @@ const longMs = 15 * 60_000;
 const beatMs = 10_000;
 const key = "last-ran";
 
+/** Reports whether a device has run here, and so most likely still is here. */
+export const hasRun = () => localStorage.getItem(key) !== null;
+
 function beat() {
   if (!hadDevice()) return; // it has just been erased
   const [last, now] = [Number(localStorage.getItem(key)), Date.now()];

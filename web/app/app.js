@@ -1,11 +1,11 @@
 // The web app: starts the device in a worker, has it opened, and then shows the chat page.
 
-import { watchAbsence } from "./absence.js";
+import { hasRun, watchAbsence } from "./absence.js";
 import { Refusal, post } from "./api.js";
 import { button, element } from "./dom.js";
 import { showEnd } from "./endings.js";
 import { Engine } from "./engine.js";
-import { untilOpen } from "./entering.js";
+import { unlock, untilOpen } from "./entering.js";
 import { host } from "./host.js";
 import { hostChatPage } from "./hosting.js";
 import { dropInvitation, takeLink } from "./invitations.js";
@@ -84,7 +84,8 @@ export async function run() {
     stop();
     showElsewhere();
   });
-  show("starting", { title: "Driftwood" }, element("progress", { ariaLabel: phrases.opening }));
+  if (hasRun()) unlock(); // she can type while the program loads
+  else show("starting", { title: "Driftwood" }, element("progress", { ariaLabel: phrases.opening }));
   const started = (engine = new Engine(end));
   host.fetch = (url, init) => started.fetch(url, init);
   const release = runningRelease().catch(() => 0);

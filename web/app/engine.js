@@ -41,6 +41,7 @@ export class Engine {
     const request = new Request(url, init);
     // A Blob may be of any size, but making one takes a call to another of the browser's processes.
     const body = init?.body instanceof Blob ? init.body : new Uint8Array(await request.arrayBuffer());
+    await this.ready;
     const { pathname, search } = new URL(request.url);
     const [id, signal] = [++this.#lastID, init?.signal];
     signal?.throwIfAborted();

@@ -20,11 +20,17 @@ export const leastPassphrase = 10;
 /** @type {PromiseWithResolvers<void>} */
 const opened = Promise.withResolvers();
 
+/** @type {PromiseWithResolvers<void>} */
+const foundLocked = Promise.withResolvers();
+let hasAsked = false;
+
 /** Resolves once the device runs. */
 export async function untilOpen() {
   const stage = await life.stage();
-  if (stage === "locked") unlock();
-  else if (heldInvitation()) await life.readInvitation(heldInvitation()).then(join, (error) => welcome(explainStep(error).sentence));
+  if (stage === "locked") {
+    foundLocked.resolve();
+    if (!hasAsked) unlock();
+  } else if (heldInvitation()) await life.readInvitation(heldInvitation()).then(join, (error) => welcome(explainStep(error).sentence));
   else if (stage === "empty" && hadDevice()) showEnd("evicted", "", button(phrases.haveInvitation, () => welcome(), "solid"), button(phrases.restore, restore));
   else welcome();
   await opened.promise;
@@ -87,10 +93,13 @@ async function restore() {
     !isEmpty && button(phrases.erase, () => askToErase(phrases.eraseNote), "plain danger"));
 }
 
-function unlock() {
+/** It may be shown before the device has said whether it is there. Another screen then takes its place. */
+export function unlock() {
+  hasAsked = true;
   const passphrase = passphraseInput("passphrase");
   const work = async (/** @type {(doing: string) => void} */ report) => {
     report(phrases.opening);
+    await foundLocked.promise;
     await life.open(passphrase.value).finally(() => (passphrase.value = ""));
     opened.resolve();
   };
