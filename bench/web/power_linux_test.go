@@ -29,8 +29,8 @@ func newDisk(b *testing.B) *disk {
 		b.Skip("mounting a disk's image needs root")
 	}
 	d := &disk{b, filepath.Join(b.TempDir(), "image"), b.TempDir()}
-	d.run("truncate", "-s", "8G", d.image) // Firefox gives a site a tenth, in which files that a cut has orphaned count too
-	d.run("mkfs.ext4", "-q", "-N", "65536", "-J", "size=32", "-E", "lazy_itable_init=0,lazy_journal_init=0", d.image)
+	d.run("truncate", "-s", "1G", d.image)
+	d.run("mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", d.image)
 	d.mount()
 	b.Cleanup(d.unmount)
 	return d
@@ -66,6 +66,19 @@ func (d *disk) cutPower(browser *webtest.Browser) {
 	d.unmount()
 	dt.Check(os.Rename(d.image+".cut", d.image))
 	d.mount()
+}
+
+// reopen starts the browser once more if the installer says so: see journal/bugs/a-power-cut-just-after-installing.md.
+func reopen(b *testing.B, browser *webtest.Browser, site string) *webtest.Tab {
+	phone := browser.Tab()
+	phone.Go(site)
+	phone.Until(`find("#unlocking") || find("#says", "quit the browser")`)
+	if webtest.Get[bool](phone, `!!find("#unlocking")`) {
+		return phone.Unlock()
+	}
+	b.Log("the browser has to be started again:", webtest.Get[string](phone, `find("#cause").textContent`))
+	browser.Kill()
+	return browser.Open(site)
 }
 
 // BenchmarkPowerCutsAndKills stops the browser at a random moment while texts of three sizes pass both ways.
@@ -107,7 +120,7 @@ func BenchmarkPowerCutsAndKills(b *testing.B) {
 					disk.cutPower(browser)
 				}
 				writing.Wait()
-				phone = browser.Open(net.Site)
+				phone = reopen(b, browser, net.Site)
 			}
 
 			phone.Run(`api("v1/send?to=bilal&wait=delivered", {method: "POST", body: "end"})`)

@@ -7,28 +7,28 @@ import { install } from "./release.js";
 const languages = {
   en: {
     working: "Downloading Driftwood. Keep this page open.",
-    failed: "The download did not finish. Check your connection and your free space.",
+    failed: "The download did not finish. Check your connection and your free space. If both are fine, quit the browser and open it again.",
     refused: "This site's files are not the ones that your network signed, so they were not installed. Tell your operator.",
     unfit: "This browser cannot run Driftwood. Use an up-to-date Chrome, Firefox or Safari, and not a private window.",
     again: "Try again",
   },
   ar: {
     working: "جارٍ تنزيل Driftwood. أبقِ هذه الصفحة مفتوحة.",
-    failed: "لم يكتمل التنزيل. تحقّق من اتصالك ومن المساحة الفارغة.",
+    failed: "لم يكتمل التنزيل. تحقّق من اتصالك ومن المساحة الفارغة. وإن لم تكن فيهما مشكلة فأغلق المتصفح ثم افتحه من جديد.",
     refused: "ملفات هذا الموقع ليست التي وقّعتها شبكتك، فلم تُثبَّت. أبلغ مشغّل الشبكة.",
     unfit: "لا يستطيع هذا المتصفح تشغيل Driftwood. استخدم نسخة حديثة من Chrome أو Firefox أو Safari، في نافذة غير خاصة.",
     again: "أعد المحاولة",
   },
   es: {
     working: "Descargando Driftwood. Mantenga esta página abierta.",
-    failed: "La descarga no terminó. Compruebe su conexión y el espacio libre.",
+    failed: "La descarga no terminó. Compruebe su conexión y el espacio libre. Si ambos están bien, cierre el navegador y ábralo de nuevo.",
     refused: "Los archivos de este sitio no son los que firmó su red, así que no se instalaron. Avise a su operador.",
     unfit: "Este navegador no puede ejecutar Driftwood. Use Chrome, Firefox o Safari actualizado, y no una ventana privada.",
     again: "Reintentar",
   },
   fr: {
     working: "Téléchargement de Driftwood. Gardez cette page ouverte.",
-    failed: "Le téléchargement n'a pas abouti. Vérifiez votre connexion et l'espace libre.",
+    failed: "Le téléchargement n'a pas abouti. Vérifiez votre connexion et l'espace libre. Si tout va bien, quittez le navigateur et rouvrez-le.",
     refused: "Les fichiers de ce site ne sont pas ceux que votre réseau a signés, et n'ont pas été installés. Prévenez votre opérateur.",
     unfit: "Ce navigateur ne peut pas exécuter Driftwood. Utilisez Chrome, Firefox ou Safari à jour, hors navigation privée.",
     again: "Réessayer",
