@@ -123,6 +123,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [trusting-the-web-app](trusting-the-web-app.md): A signed note says which release is right. A seized site can still run its own code, so its files are watched.
 - [relays-certificates](relays-certificates.md): A line in the roster has relays order the certificates that browsers need.
 - [a-durable-join](a-durable-join.md): The app has the browser sync its volume's name before it joins, by what the browsers' source and system calls show.
+- [waking](waking.md): Each home relay posts an empty Web Push, under a key that changes with a burn.
 - [the-web-apps-speed](the-web-apps-speed.md): The browser's compiler made the peak of memory, so the program is relinked into short functions.
 - [the-web-apps-download](the-web-apps-download.md): The app is compiled with little inlining, to fit in 6 MB.
 

@@ -139,6 +139,7 @@ func TestItsScreensInArabic(t *testing.T) {
 	look("dialog", "settings")
 	phone.Reload()
 	look("#unlocking", "unlocking")
+	phone.Until(`(await api("life/stage"))[0].stage === "locked"`) // the program has loaded
 	evict(phone, net.Site)
 	look("#evicted", "evicted")
 }

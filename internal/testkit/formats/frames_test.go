@@ -50,6 +50,7 @@ func frames() map[string]wire.Frame {
 		"Introduction": &wire.Introduction{Proof: blob.ID, Card: cards[0], Sig: sig},
 		"Loan":         &wire.Loan{Port: 7446, Path: "/path", Pin: "pin"},
 		"Clock":        &wire.Clock{Time: ref.Date, Behind: true},
+		"Wake":         &wire.Wake{Tag: 2, Address: "https://push.example.org/a", Key: [32]byte{1, 31: 2}},
 		"Knock":        &wire.Knock{Nonce: 5},
 		"PouchPiece":   &wire.PouchPiece{Offset: 1024, Last: true, Data: []byte("sealed"), Confirmed: 5},
 		"Courier":      &wire.Courier{Card: []byte("a card")},
