@@ -12,8 +12,8 @@ import (
 
 func TestSendSaysThatTwoRelaysHaveItWhileASilentMirrorHoldsUpSaved(t *testing.T) {
 	t.Parallel()
-	mirror := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
-	t.Cleanup(func() { mirror.CloseClientConnections(); mirror.Close() })
+	mirror := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+	t.Cleanup(mirror.Close)
 	n := dt.Start(t, 1)
 	n.Renew(72*time.Hour, func(r *roster.Roster) { r.Mirrors = []string{mirror.URL} })
 	n.Publish()
