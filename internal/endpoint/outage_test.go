@@ -352,3 +352,18 @@ func TestAPassedFileHoldsUpNeitherATextNorARosterOnAThinLink(t *testing.T) {
 		})
 	})
 }
+
+func TestADeviceWithOnlyBridgesIsReachedWhileItsCellIsDown(t *testing.T) {
+	for name, l := range map[string]link{"lte": lte, "edge": edge, "satellite": satellite} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Config{Cells: 3}, func(s *stage) {
+				s.put(l, s.to)
+				s.PowerDown(s.to.Home()...)
+				s.Run(8 * second)
+				s.Deal(s.to, true, s.AddBridges(3)...)
+				s.Run(minute)
+				s.awaitDelivery(2*minute, s.from.Send(s.to, 100))
+			})
+		})
+	}
+}

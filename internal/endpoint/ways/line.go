@@ -14,8 +14,12 @@ type line struct {
 	waiting      []*race
 	freeAt       time.Duration // when the link will have carried the tries so far
 	crowdedUntil time.Duration
+	overtaken    int // tries that could not wait, since the line last moved
 	moving       host.Alarm
 }
+
+// mostOvertaking is three home relays by three bridges. Any more hold the line up no longer, or a dead cell's redials would for good.
+const mostOvertaking = 9
 
 // admit reports whether a race may try a way now. If not, it is advanced when its turn comes.
 func (s *Set) admit(r *race, w *way) bool {
@@ -31,6 +35,11 @@ func (s *Set) admit(r *race, w *way) bool {
 		return false
 	}
 	s.crowdedUntil = s.Now() + s.gap(pollTrips)
+	if r.canWait || len(s.waiting) == 0 {
+		s.overtaken = 0
+	} else if s.overtaken++; s.overtaken > mostOvertaking {
+		return true
+	}
 	s.freeAt = s.Now() + s.hooks.LinkTime(AddedBytes)
 	if !r.canWait && !s.linked && s.state == searching { // the first link must not share a slow one
 		s.freeAt += (AddedTrips + 1) * s.roundTrip()

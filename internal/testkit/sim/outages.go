@@ -92,10 +92,11 @@ type outage struct {
 	her  *Device // whose cell it is
 	cell []*Relay
 	down []*Relay // all of that, or two
+	sole bool     // it was the only cell, so no other can have learnt who is revoked
 }
 
 func (o *outage) begin() {
-	o.cell = o.her.Home()
+	o.cell, o.sole = o.her.Home(), len(o.Bundle.Roster.Cells) == 1
 	o.down = o.cell[o.IntN(2):]
 	away := o.Confine(o.her)
 	o.burst(o.anyDevice(), o.her)
@@ -123,7 +124,7 @@ func (o *outage) demandMail() {
 	if len(o.down) == 2 && !o.cell[0].Honest() { // a liar can say that it serves her
 		return
 	}
-	if from == o.her || !isWhole(from) || !isWhole(o.her) || !slices.Equal(o.her.Home(), o.cell) || len(o.Bundle.Roster.Cells) == 1 || !lasts {
+	if from == o.her || !isWhole(from) || !isWhole(o.her) || !slices.Equal(o.her.Home(), o.cell) || o.sole || len(o.Bundle.Roster.Cells) == 1 || !lasts {
 		return
 	}
 	mail := []*Message{from.Send(o.her, 100), from.Send(o.her, 3*wire.MaxPart), from.SendFile(o.her, 30_000)}
