@@ -44,7 +44,7 @@ func (d *Device) SendToListThen(ctx context.Context, names []string, body []byte
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	return d.track(ctx, state, stored, func(t *tracker) {
-		l := &listSend{tracker: t, place: d.line.join(names...), body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
+		l := &listSend{tracker: t, place: d.line.join(names...), size: len(names), body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
 		defer l.place.leave()
 		if reused, _ := read(d, func() (err error) { l.post, err = d.core.PostFor(names, body, terms); return err }); reused != nil {
 			for _, name := range names {
@@ -75,6 +75,7 @@ type listSend struct {
 	*tracker
 	place *place
 	post  proof.MessageID
+	size  int // of the whole list
 	body  []byte
 	terms Terms
 
@@ -102,7 +103,7 @@ func (l *listSend) write(names []string) {
 		for _, name := range names {
 			unanswered[name] = true
 		}
-		l.d.core.SendListed(l.post, names, l.body, l.terms, func(name string, sent Outgoing, err error) {
+		l.d.core.SendListed(l.post, names, l.size, l.body, l.terms, func(name string, sent Outgoing, err error) {
 			switch {
 			case !unanswered[name]:
 			case err != nil:

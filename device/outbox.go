@@ -75,7 +75,7 @@ func (d *Device) QueueToList(names []string, body []byte, terms Terms, done func
 			stored(err)
 			return
 		}
-		d.core.SendListed(post, names, body, terms, done, func() { stored(nil) })
+		d.core.SendListed(post, names, len(names), body, terms, done, func() { stored(nil) })
 	})
 }
 

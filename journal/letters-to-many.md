@@ -63,3 +63,33 @@ A list of 6,000 then sent nothing for 4 s. A crowd is now entered in turns of 12
 - The letters of a list share a salt, as those of a team's post did. Relays also see that they share a body.
 - A list with attachments still goes singly, since its claims cost more than its letters.
 - Unpacking lets a device make a relay do more work for each byte. A bundle may stand for 512 KiB at most, and its letters wait in the same line as any others.
+
+## What followed, each by itself
+
+| Change | Before | After |
+| --- | --: | --: |
+| The command stores a list in parts, as its cards come, and each part was judged by its own size. So most went singly, which the first benchmark hid by making another call. Bytes up for each of 200, on real packets: | 741 | 122 |
+| Look-ups left a window at a time, and their answers came back in one TLS record, so the link idled for half the time. They now leave in four bursts. An alert to 4,000 without cards: | 44 s | 27 s |
+| The relay leaves out the cards that a caller must have, and a large call's first answers leave out its topic and warrant. Bytes down for each answer, of 2,000 (measured together; by their formats 150 and 250): | 725 | 322 |
+| A full, slow link is pushed its letters several at a time, so that they share records. The same, of 3,000: | 322 | 301 |
+
+On real packets, with 200 people, a team's post fell from 434 bytes up for each to 65, and a roll call's question from 626 to 69.
+
+## The targets, and what stands in the way
+
+| From 256 kbit/s, 40,000 people | Singly, scaled from 1,000 or 2,000 | Now | The link's limit for today's bytes | Target |
+| --- | --: | --: | --: | --: |
+| An alert, all saved | 8.5 min | 94 s | 85 s | 90 s |
+| The same without cards | 9.7 min | about 4.2 min | 3.9 min | |
+| A roll call, all asked | 13 min | about 2 min | 104 s | 2 min |
+| Its table exact | 38 min | about 12 min | 11.6 min | 8 min |
+
+Only the first row was run with 40,000, on a machine with a load of 100. The link was full except in the first 30 s, in which the sender's two cores stored
+the list. That run queued the list without checking its names, and came before the changes above. The roll call's rows are scaled from 10,000.
+
+The roll call's question is held up by its acks, 75 bytes each on the way down, of which 64 are her signature.
+
+**An answer costs 301 bytes among 3,000 people, and 460 among 10,000.** At 301 the table would be exact in 8.2 min. `-test.v` lists what comes by its type of frame.
+It shows that the letters grow from 271 bytes to 428 within the first seconds, which is the size of a card, and that none of the standbys' notices come, which was the first guess.
+Only the relay that unpacked the bundles knows which cards the caller has, so most likely another has become the lead. The device should say so itself, by a flag in `Prefer`. That is not built.
+A "seen" note, which the benchmark does not send, costs about as much as an answer.

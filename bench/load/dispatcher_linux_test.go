@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -33,6 +34,7 @@ const (
 )
 
 // BenchmarkDispatchersAlert sends a keyed line to -asked people who have connected once, and are now absent. It then sends another.
+// It makes the call that the command and the local API make.
 func BenchmarkDispatchersAlert(b *testing.B) {
 	n := newNetwork(b, dispatcherCells, dispatcherCells)
 	identities, cards := make([]*card.Identity, *asked), make([]*card.Card, *asked)
@@ -42,8 +44,9 @@ func BenchmarkDispatchersAlert(b *testing.B) {
 	d := openDispatcher(n)
 	for _, round := range []string{"first", "second"} {
 		d.measure(round, func() {
-			dt.Check(d.QueueToList(d.names, []byte(alertText), library.Terms{Key: round}, func(_ string, _ library.Outgoing, err error) { dt.Check(err) }))
-			d.await(func() bool { return dt.Must(d.Status()).Unsaved == 0 })
+			for result, err := range d.SendToList(b.Context(), d.names, []byte(alertText), library.Terms{Key: round}, true, library.Saved) {
+				dt.Check(errors.Join(err, result.Err))
+			}
 		})
 	}
 	for _, sent := range dt.Must(d.Outbox(0, 2**asked)) {
@@ -114,6 +117,7 @@ type dispatcher struct {
 	b     testing.TB
 	link  shape.Link
 	names []string
+	came  frameCount
 }
 
 func openDispatcher(n *network) *dispatcher {
@@ -137,7 +141,7 @@ func openDispatcher(n *network) *dispatcher {
 	if d.link.Meter = new(shape.Meter); *kbit > 0 { // a full packet has 52 bytes of headers in 1,500
 		d.link.Set(shape.Conditions{RTT: 300 * time.Millisecond, Rate: *kbit * 1000 / 8 * (1500 - shape.HeaderBytes) / 1500})
 	}
-	d.Device = dt.Must(library.OpenWith(filepath.Join(n.dir, "desk"), library.Options{}, seam.Seams{Sockets: d.link.Dial}))
+	d.Device = dt.Must(library.OpenWith(filepath.Join(n.dir, "desk"), library.Options{}, seam.Seams{Sockets: d.link.Dial, Layer: d.came.layer}))
 	n.b.Cleanup(func() { d.Close() })
 	awaitConnections(n.b, d.Device)
 	time.Sleep(5 * time.Second) // it searches for a newer roster
@@ -147,8 +151,11 @@ func openDispatcher(n *network) *dispatcher {
 // measure reports a step's time, and its bytes above TCP for each person.
 func (d *dispatcher) measure(step string, do func()) {
 	b, m := d.b.(*testing.B), d.link.Meter
-	began, up, down := time.Now(), m.Up.Load(), m.Down.Load()
+	d.link.CountPackets()
+	began, up, down, packets := time.Now(), m.Up.Load(), m.Down.Load(), m.Packets.Load()
 	do()
+	d.link.CountPackets()
+	b.ReportMetric(float64(m.Packets.Load()-packets)/float64(*asked), step+"-packets")
 	b.ReportMetric(time.Since(began).Seconds(), step+"-s")
 	b.ReportMetric(float64(m.Up.Load()-up)/float64(*asked), step+"-B-up")
 	b.ReportMetric(float64(m.Down.Load()-down)/float64(*asked), step+"-B-down")
@@ -161,8 +168,8 @@ func (d *dispatcher) await(done func() bool) {
 			d.b.Fatal("waited for an hour")
 		}
 		if status := dt.Must(d.Status()); testing.Verbose() && looks%50 == 0 {
-			fmt.Fprintf(os.Stderr, "%.0f s: %d unsaved and %d undelivered of %d, %d received; %d kB up and %d down\n", time.Since(began).Seconds(),
-				status.Unsaved, status.Undelivered, status.OutboxPos, status.InboxPos, d.link.Meter.Up.Load()/1000, d.link.Meter.Down.Load()/1000)
+			fmt.Fprintf(os.Stderr, "%.0f s: %d unsaved and %d undelivered of %d, %d received; %d kB up and %d down:%s\n", time.Since(began).Seconds(),
+				status.Unsaved, status.Undelivered, status.OutboxPos, status.InboxPos, d.link.Meter.Up.Load()/1000, d.link.Meter.Down.Load()/1000, d.came.take())
 		}
 		time.Sleep(100 * time.Millisecond)
 	}

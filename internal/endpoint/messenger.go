@@ -35,10 +35,10 @@ func (e *Endpoint) PostFor(names []string, body []byte, terms report.Terms) (pro
 	return e.outbox.PostFor(names, body, terms)
 }
 
-// SendListed is SendWith for some of the recipients of a list, who share the sender's copy of the body.
+// SendListed is SendWith for some of the recipients of a list of so many in all, who share the sender's copy of the body.
 // It answers for each, and then calls done.
-func (e *Endpoint) SendListed(post proof.MessageID, names []string, body []byte, terms report.Terms, answer func(name string, sent report.Outgoing, err error), done func()) {
-	e.outbox.PrepareEach(names, func(name string) {
+func (e *Endpoint) SendListed(post proof.MessageID, names []string, inAll int, body []byte, terms report.Terms, answer func(name string, sent report.Outgoing, err error), done func()) {
+	e.outbox.PrepareEach(names, inAll, func(name string) {
 		e.outbox.Send(post, e.cards.AddressOf(name), body, terms, func(sent report.Outgoing, err error) { answer(name, sent, err) })
 	}, func() { e.Sync(done) })
 }

@@ -95,7 +95,7 @@ func TestALongTextToManyGoesUpOnce(t *testing.T) {
 		post, err := from.Endpoint.PostFor(names, body, report.Terms{})
 		n.Must(err)
 		answer := func(_ string, _ report.Outgoing, err error) { n.Must(err) }
-		from.Endpoint.SendListed(post, names, body, report.Terms{}, answer, func() {})
+		from.Endpoint.SendListed(post, names, len(names), body, report.Terms{}, answer, func() {})
 	})
 	n.Await("its delivery", sim.Soon, func() bool { return from.Status().Undelivered == 0 })
 	for _, d := range n.Devices[1:] {

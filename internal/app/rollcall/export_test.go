@@ -56,3 +56,9 @@ func (s *Set) PostOf(typed, text string) proof.MessageID {
 	c, _ := s.find(typed)
 	return postOf(c.salt, text)
 }
+
+// AnswersInFull reports whether the lot of a call has fallen on a name.
+func (s *Set) AnswersInFull(typed, name string) bool {
+	c, _ := s.find(typed)
+	return answersInFull(c.salt, name)
+}

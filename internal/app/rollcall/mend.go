@@ -56,7 +56,11 @@ func (s *Set) followWaits(from string, waits bool) {
 
 // restateTo follows a name's word that it has lost mail.
 func (s *Set) restateTo(name string) {
-	for c := range s.shared(name) {
+	for c, p := range s.shared(name) {
+		if p.invited {
+			p.invited = false
+			s.savePeer(c, p)
+		}
 		s.oweSparingly(duty{c.id, name})
 	}
 }
@@ -159,5 +163,5 @@ func (s *Set) followCard(c *call, p *peer) {
 			p.reached, p.seen, p.witness, p.askedAt = false, false, false, 0
 		}
 	}
-	p.key = view.Holder.KeyID()
+	p.key, p.invited = view.Holder.KeyID(), p.invited && !replaced
 }

@@ -77,6 +77,9 @@ type note struct {
 	tag     tag // of a reminder or an answer
 	era     era // the caller's, as far as the sender knows
 
+	// brief invites brief notes if it is from the caller, and otherwise says that this is one; see brief.go.
+	brief bool
+
 	// From the caller:
 	opens bool       // it is the question of a start, and no reminder
 	again bool       // the recipient's device should repeat what it has said
@@ -98,7 +101,7 @@ func (n *note) Code(c *wire.Coder) {
 		return
 	}
 	n.header.Code(c)
-	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken, &n.replies, &n.opens)
+	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken, &n.replies, &n.opens, &n.brief)
 	codeIDs(c, &n.helps)
 	if n.kind == answerNote {
 		n.answer.codeGiven(c)

@@ -36,7 +36,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		news = len(m.Body) > 0
 	case n.kind == lostNote:
 		s.restateTo(m.Peer)
-	case !n.fromCaller() && n.salt != n.boundSalt(),
+	case !n.fromCaller() && !n.isSound(),
 		s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
 		news = len(m.Body) > 0 // it is shown as an ordinary message
 	case n.fromCaller():
@@ -135,7 +135,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 		p.unsure = slices.ContainsFunc(p.helps, func(help answerID) bool { return !slices.Contains(latest.follows, help) })
 		news = news || p.unsure
 	}
-	p.askedAgain = p.askedAgain || n.again
+	p.askedAgain, p.invited = p.askedAgain || n.again, (p.invited || n.brief && !p.stored) && !n.again && n.era == 0
 	s.savePeer(c, p)
 	if n.again || isStartedAgain {
 		s.oweSparingly(duty{c.id, p.name})
@@ -164,6 +164,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	case c.restored: // the lost store may have added people
 		c.takeCensus(n)
 	}
+	c.takeWords(n)
 	p := s.peer(c, m.Peer)
 	p.unasked = p.unasked || (!p.stored && !c.recovered && c.unknown() == 0)
 	isNewRow := !p.stored
@@ -290,7 +291,7 @@ func (s *Set) Mark(m *rows.Message, sent bool) report.RollCallMark {
 		from, to = to, from
 	}
 	c := s.callOf(n, from, to)
-	if c == nil || n.kind == silenceNote || (!n.fromCaller() && n.salt != n.boundSalt()) {
+	if c == nil || n.kind == silenceNote || (!n.fromCaller() && !n.isSound()) {
 		return report.RollCallMark{}
 	}
 	about, state := c.header, s.phase(c).String()

@@ -44,6 +44,8 @@ var (
 
 // A Set is a device's roll calls. The zero value is given to endpoint.New, which opens it.
 type Set struct {
+	LeastForBrief int // zero but in the simulation; see brief.go
+
 	endpoint.Mail
 	calls []*call // the oldest first, as far as this run knows
 	byID  map[id]*call

@@ -162,6 +162,7 @@ type peer struct {
 
 	// At an answerer:
 	deliveredAway bool       // her last answer was delivered while this device had no relay
+	invited       bool       // to answer briefly, by a caller that has shown no sign of a loss since
 	askedAgain    bool       // and this device has yet to reply
 	helps         []answerID // hers that stood at the caller, when it last said
 
@@ -175,7 +176,7 @@ func (p *peer) Code(c *wire.Coder) {
 	c.Uint(&p.pos)
 	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
 	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.delivered, &p.cancelled, &p.withdrawn,
-		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited, &p.askedAgain, &p.opens, &p.lastKeyed)
+		&p.newcomer, &p.witness, &p.mailWaits, &p.inherited, &p.askedAgain, &p.opens, &p.lastKeyed, &p.invited)
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)

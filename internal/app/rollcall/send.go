@@ -177,7 +177,7 @@ func (s *Set) work() {
 	}
 	s.line, s.busy = s.line[len(names):], true
 	next := func() { s.busy = false; s.work() }
-	s.Outbox.PrepareEach(names, func(name string) { s.doInTurn(duty{callID, name}) }, func() {
+	s.Outbox.PrepareEach(names, len(names), func(name string) { s.doInTurn(duty{callID, name}) }, func() {
 		if s.Env.Store.Unsynced() > mostUnsaved {
 			s.Env.Store.Sync(next)
 		} else {
@@ -355,6 +355,11 @@ func (s *Set) tell(c *call, p *peer, n *note, body string, v voice) {
 	n.warrant, n.tag, n.era = s.warrantFor(c), cmp.Or(n.tag, n.answer.tag), c.era
 	if n.kind == questionNote && shorten(body, mostTopic) == c.topic {
 		n.topic = "" // the body has all of it
+	}
+	if c.mine {
+		n.brief = s.invitesBrief(c, n)
+	} else {
+		s.abridge(c, p, n, v)
 	}
 	p.pos, p.delivered, p.cancelled = s.send(p.name, n, body, v), false, false
 }

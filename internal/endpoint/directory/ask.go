@@ -26,6 +26,9 @@ type asker struct {
 	resting            []*search // that were denied, and wait for the link's background share
 	nextAsk, nextWake  host.Alarm
 	wakePlace          budget.Place
+
+	inBurst  int // see pauses
+	burstEnd time.Duration
 }
 
 // asking is the state of one search's questions.
@@ -99,6 +102,9 @@ func (d *Directory) ask() {
 		if len(d.urgentQueue) != 1 && !d.links.HasRoom(budget.Lookups, &d.resuming, d.ask) { // one urgent name may be that of a call for help
 			return
 		}
+		if d.pauses() {
+			return
+		}
 		s := d.dequeue()
 		if s.step != queued {
 			continue
@@ -113,6 +119,7 @@ func (d *Directory) ask() {
 		}
 		p := d.links.Nth(s.tries)
 		s.question(p)
+		d.inBurst++
 		s.step, s.flight, s.asked, s.copied = flying, d.window.Launch(answerBytes, d.env.Now()), []*links.Path{p}, false
 		s.tries++
 		if s.tries == 1 {
@@ -122,6 +129,21 @@ func (d *Directory) ask() {
 			d.await(s)
 		}
 	}
+}
+
+// pauses spreads a long list's look-ups over the round trip. Answers that leave together share a TLS record, of which
+// nothing is read before all has come. So a whole window that went at once would keep a slow link idle for half the time.
+func (d *Directory) pauses() bool {
+	const bursts, leastBurst = 4, 16
+	now, trip := d.env.Now(), d.links.Budget().RoundTrip()
+	if now >= d.burstEnd {
+		d.inBurst, d.burstEnd = 0, now+trip/(bursts+1)
+	}
+	full := trip >= timers.ShortLink && d.inBurst >= max(leastBurst, d.window.Size()/answerBytes/bursts)
+	if full {
+		d.resuming.NoLater(d.env.Host, d.burstEnd, d.ask)
+	}
+	return full
 }
 
 // roomForCard keeps the answers for a long list of new names from filling the disk.

@@ -71,14 +71,14 @@ func (o *Outbox) Prepare(to *card.Card) directory.Preparation {
 }
 
 // PrepareEach calls send for each name, in any order, and then done. A message that send gives to that name finds its box
-// made, unless it is one of a crowd, whose boxes are made later.
-func (o *Outbox) PrepareEach(names []string, send func(name string), done func()) {
+// made, unless it is one of a crowd, whose boxes are made later. The names may be a part of a list, which has so many in all.
+func (o *Outbox) PrepareEach(names []string, inAll int, send func(name string), done func()) {
 	if len(names) == 0 {
 		o.env.Host.After(0, done)
 		return
 	}
-	if o.isCrowd(len(names)) {
-		o.enterInTurns(names, len(names), send, done)
+	if o.isCrowd(inAll) {
+		o.enterInTurns(names, inAll, send, done)
 		return
 	}
 	left := len(names)

@@ -205,6 +205,12 @@ func (w *Window) Land(f Flight, now time.Duration) {
 // Abandon stops counting a flight that will not be confirmed.
 func (w *Window) Abandon(f Flight) { w.count(f, -1) }
 
+// Size is how many bytes may be in flight.
+func (w *Window) Size() int {
+	least, _ := w.least()
+	return least + w.extra
+}
+
 // Flying is the bytes in flight.
 func (w *Window) Flying() int { return w.flying }
 

@@ -238,8 +238,11 @@ type box struct {
 
 const rememberedBoxes = 32
 
-// opensBox reports whether a letter is the first of its box on this link.
+// opensBox reports whether a letter is the first of its box on this link, and its recipient may lack the card.
 func (f *Feed) opensBox(l *wire.Letter, senderEnded bool) bool {
+	if !senderEnded && f.all.hasCardFor(l) {
+		return false
+	}
 	if f.boxes == nil {
 		f.boxes = recent.New[box, struct{}](rememberedBoxes)
 	}

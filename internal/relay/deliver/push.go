@@ -54,6 +54,21 @@ func (f *Feed) enqueue(st *stream) {
 
 // pump pushes one letter from each stream in turn, while the window has room.
 func (f *Feed) pump() {
+	if f.isThronged() {
+		f.nextBurst.NoLater(f.host, f.host.Now()+min(f.prefer.RetryTimeout/8, timers.PushTogether), f.pumpNow)
+	} else {
+		f.pumpNow()
+	}
+}
+
+// isThronged reports whether many senders' letters wait for a slow link that is full, as a roll call's answers do. If each ack let
+// one more go, each would have a packet and a TLS record of its own, which are a quarter of a short letter.
+func (f *Feed) isThronged() bool {
+	const throng = 32
+	return len(f.flights) >= throng && f.turns.Len() >= throng && !f.window.Open() && pace.Transfer(wire.MaxPart, f.rate()) > timers.PushTogether/4
+}
+
+func (f *Feed) pumpNow() {
 	if f.hasBacklog() {
 		f.all.backlogs.await(f)
 	} else {
@@ -173,7 +188,7 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 		return
 	}
 	frame := &wire.Deliver{Letter: *l, Behind: st.queue.Behind(e)}
-	if (f.opensBox(l, e.SenderEnded()) && (e.SenderEnded() || !f.all.hasCardFor(l))) || (asked && st.wanted) {
+	if f.opensBox(l, e.SenderEnded()) || (asked && st.wanted) {
 		frame.Card, frame.Ends = e.Sender().Bytes(), f.all.mail.EndsOf(e)
 	}
 	f.link.Send(frame)

@@ -45,7 +45,7 @@ func (d *Device) handOverList(m *Message) {
 	post, err := d.Endpoint.PostFor(names, m.Body(), terms)
 	d.Net.Must(err)
 	d.listing.busy = true
-	d.Endpoint.SendListed(post, names, m.Body(), terms, func(name string, out report.Outgoing, err error) { answers[name](out, err) }, func() {
+	d.Endpoint.SendListed(post, names, len(m.list), m.Body(), terms, func(name string, out report.Outgoing, err error) { answers[name](out, err) }, func() {
 		behind := d.listing.behind
 		d.listing = listing{}
 		for _, m := range behind {

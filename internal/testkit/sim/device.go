@@ -141,7 +141,7 @@ func (d *Device) Start() {
 			}
 			config.Encapsulate, config.LeastCrowd = n.encapsulate, n.Config.LeastCrowd
 			if n.Config.RollCalls {
-				d.RollCalls = new(rollcall.Set)
+				d.RollCalls = &rollcall.Set{LeastForBrief: n.Config.LeastCrowd}
 				config.RollCalls = d.RollCalls
 			}
 			var err error

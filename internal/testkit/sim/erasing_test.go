@@ -206,7 +206,7 @@ func (p *purge) post() {
 			done = func() { stored = true; draft.Close() }
 		}
 		id, _ := run.PostFor(names, post.body, terms)
-		run.SendListed(id, names, post.body, terms, func(_ string, sent report.Outgoing, err error) {
+		run.SendListed(id, names, len(names), post.body, terms, func(_ string, sent report.Outgoing, err error) {
 			if err == nil {
 				post.copies = append(post.copies, &purgedCopy{purged: post, Outgoing: sent})
 				p.Logf("%s is sent as %d, with a life of %v", post.copies[len(post.copies)-1], sent.Pos, post.life)

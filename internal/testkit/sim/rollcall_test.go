@@ -29,6 +29,7 @@ type muster struct {
 //   - once those have answered, the table is exact.
 func rollCallStorm(t *testing.T, config Config) *Network {
 	config.Cells, config.Devices, config.RollCalls = 2, 4, true
+	config.LeastCrowd = int(config.Seed%2) * 2
 	m := &muster{Network: New(t, config), caller: "d0", asked: []string{"d1", "d2", "d3"}, latest: map[string]int{}, backups: map[*Device][]Backup{}}
 	m.given = []rollcall.State{rollcall.NotReached} // so that 0 is no answer
 	for _, d := range m.Devices {
