@@ -272,3 +272,27 @@ func TestStrandedMailIsReportedSoonAfterItsSenderHasHadItsTime(t *testing.T) {
 	other.Send(next, 100)
 	n.Await("a gap to be reported", timers.SenderAway+12*time.Second, func() bool { return len(next.Gaps()) > 0 })
 }
+
+// The waits between questions had grown while only the liar was in reach.
+func TestStrandedMailIsReportedOnceOwnersBesideASilentOneAreInReach(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	sim.SaveAndVanish(n, from, to, 3)
+	next, liar := replaced(n, to), to.Home()[0]
+	liar.Tap().Speak = func(l host.Link, f wire.Frame) {
+		if _, lists := f.(*wire.Senders); !lists {
+			l.Send(f)
+		}
+	}
+	next.Start()
+	n.Run(2 * time.Second)
+	for _, r := range to.Home()[1:] {
+		r.Kill()
+	}
+	n.Run(11 * minute)
+	for _, r := range to.Home()[1:] {
+		r.Start()
+	}
+	n.Await("every owner to be in reach", 5*minute, func() bool { return len(next.Status().Connected) == 3 })
+	n.Await("a gap to be reported", minute, func() bool { return len(next.Gaps()) > 0 })
+}

@@ -122,11 +122,23 @@ func (s *survey) needed() bool {
 	return s.lost != wire.Leap{}
 }
 
-// resume follows each new path.
+// resume follows each new path. That may lead to an owner that answers, so the waits start short again.
 func (s *survey) resume() {
-	if s.needed() && (s.asked == nil || s.asked.Closed()) {
-		s.in.env.After(&s.alarm, 0, s.next)
+	if !s.needed() {
+		return
 	}
+	in := s.in
+	s.unheard = min(s.unheard, 1)
+	if s.asked == nil || s.asked.Closed() {
+		in.env.After(&s.alarm, 0, s.next)
+	} else {
+		s.alarm.NoLater(in.env.Host, in.env.Now()+s.patience(), s.next)
+	}
+}
+
+// patience is how long a reply is waited for.
+func (s *survey) patience() time.Duration {
+	return pace.Backoff(2*timers.HoldLook+s.in.links.Budget().RetryTimeout(), s.unheard, timers.StrandedLook)
 }
 
 func (s *survey) pageOf(owner roster.Key) *page {
@@ -175,7 +187,7 @@ func (s *survey) next() {
 	p := s.pageOf(owner)
 	p.asked = true
 	s.asked.Send(&wire.Senders{Stranded: s.stranded, Lost: s.lost, After: p.after})
-	in.env.After(&s.alarm, pace.Backoff(2*timers.HoldLook+link.RetryTimeout(), s.unheard, timers.StrandedLook), s.next)
+	in.env.After(&s.alarm, s.patience(), s.next)
 	s.unheard++
 }
 
