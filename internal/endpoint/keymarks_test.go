@@ -355,3 +355,41 @@ func TestARebootInACampDoesNotBringAnEndedWarinessBack(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatIsHiddenOrMarkedThoughWordOfArrearsWasLostWithALink(t *testing.T) {
+	n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+	hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+	send := func(what string) {
+		for i := range 8 {
+			key := fmt.Sprint(what, i)
+			n.On(hq, func() {
+				hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+			})
+			n.Run(second / 10)
+		}
+	}
+	delivered := func() bool { return hq.Status().Undelivered == 0 }
+	standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+	n.Run(minute)
+	deaf := n.Block(func(from, _ *world.Node) bool { return from == her.Node })
+	send("earlier")
+	n.Run(second)
+	for _, r := range her.Home() {
+		r.Kill()
+		r.Start()
+	}
+	deaf.Heal()
+	n.On(her, func() { her.Endpoint.NetworkChanged() })
+	send("order")
+	n.Await("their delivery", 25*second, delivered)
+	her.Restore(hers)
+	hq.Restore(standby)
+	n.Run(minute)
+	send("order")
+	n.Await("the repeats' delivery", 2*minute, delivered)
+	for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {
+		if !m.MayRepeat {
+			t.Errorf("%q is shown again, unmarked", m.Body)
+		}
+	}
+}

@@ -73,26 +73,48 @@ func (in *Inbox) checkArrears(ack *wire.Acknowledge, replies []*wire.Reply) {
 func (u *unreported) fallBehind(from string, links []Way) {
 	history := u.in.history
 	mark := subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: arrearsID(from, history.rollbacks > 0 && history.wary())}}
-	if u.inArrears[mark.ref.ID] {
+	if u.isInArrears(mark.ref.ID) {
+		u.tellOfArrears(mark, links)
 		return
 	}
 	if len(u.inArrears) == 0 { // or steady mail would have it fall behind and pay for each message
 		u.restingUntil = u.in.env.Now() + keyMarkDelay
 	}
-	u.inArrears[mark.ref.ID] = true
-	if len(links) > 0 {
-		mark.sum = unpaid
+	u.inArrears[mark.ref.ID] = nil
+	for _, sum := range []wire.ID{{}, unpaid, paid} { // each is signed afresh, since owners keep the answer with the higher serial
+		u.in.answers.made.Delete(mark.withSum(sum))
 	}
-	u.in.answers.made.Delete(mark) // owners keep the answer with the higher serial
 	if len(links) > 0 {
-		u.in.answers.give(mark, 0, links[:1])
-		record.Put(u.in.env.Store, mark.unreportedKey(), &unreportedRow{subject: mark})
+		u.tellOfArrears(mark, links)
+		u.store(mark.withSum(unpaid))
 	} else {
 		u.add(mark, 0) // so that it goes by pouch
 	}
-	mark.sum = paid
-	u.in.answers.made.Delete(mark)
+	u.store(mark.withSum(paid))
+}
+
+func (s subject) withSum(sum wire.ID) subject {
+	s.sum = sum
+	return s
+}
+
+func (u *unreported) store(mark subject) {
 	record.Put(u.in.env.Store, mark.unreportedKey(), &unreportedRow{subject: mark})
+}
+
+// tellOfArrears puts the unpaid mark ahead of an ack on each link that has not had it. Any one link may be lost, and the ack's may be the only one left.
+func (u *unreported) tellOfArrears(mark subject, links []Way) {
+	told := slices.DeleteFunc(u.inArrears[mark.ref.ID], Way.Closed)
+	untold := slices.DeleteFunc(slices.Clone(links), func(link Way) bool { return slices.Contains(told, link) })
+	u.inArrears[mark.ref.ID] = append(told, untold...)
+	if len(untold) > 0 {
+		u.in.answers.give(mark.withSum(unpaid), 0, untold)
+	}
+}
+
+func (u *unreported) isInArrears(id wire.ID) bool {
+	_, is := u.inArrears[id]
+	return is
 }
 
 // disownArrears follows a rollback. The lost store may have fallen behind again, and this one cannot pay for it.

@@ -102,7 +102,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 		synced:   parts.Counts.Inbox(),
 	}
 	in.history, in.answers, in.files = loadHistory(in), newAnswers(in), newFiles(in, parts.Shelf)
-	in.unreported, in.carriedReplies = unreported{in: in, inArrears: make(map[wire.ID]bool)}, recent.New[carriedReplyKey, carriedReplies](1<<15)
+	in.unreported, in.carriedReplies = unreported{in: in, inArrears: make(map[wire.ID][]Way)}, recent.New[carriedReplyKey, carriedReplies](1<<15)
 	in.lost, in.stranded = loadLostSurvey(in), &survey{in: in, stranded: true}
 	record.Get(env.Store, runsKey, &in.runs)
 	return in

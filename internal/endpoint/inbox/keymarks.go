@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/label"
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -104,7 +103,7 @@ func (u *unreported) leaveKeyMark(mark subject, carriers []Way) {
 	default:
 		u.addAt(mark.answerKey(), mark, 0)
 	}
-	record.Put(in.env.Store, mark.unreportedKey(), &unreportedRow{subject: mark})
+	u.store(mark)
 	u.later.NoLater(in.env.Host, in.env.Now()+keyMarkDelay, func() {
 		u.none = false
 		u.resume()

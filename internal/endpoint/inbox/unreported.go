@@ -36,7 +36,7 @@ type unreported struct {
 	keyMarks     pace.Ration // see leaveKeyMark
 	restingUntil time.Duration
 	later        host.Alarm
-	inArrears    map[wire.ID]bool // the marks of arrears that this run has made, and has yet to sign as paid
+	inArrears    map[wire.ID][]Way // the marks of arrears that this run has made and has yet to sign as paid, with the links that have had each
 }
 
 // A telling is the batch of answers that were sent last. Questions about them followed on each link.
@@ -344,7 +344,7 @@ func (u *unreported) wouldDelayAcks(marks int) bool {
 func (in *Inbox) reported(acks []*wire.Acknowledge, replies []*wire.Reply) {
 	for _, ack := range acks {
 		s := subjectOf(ack)
-		if s.sum != paid || !in.unreported.inArrears[s.ref.ID] {
+		if s.sum != paid || !in.unreported.isInArrears(s.ref.ID) {
 			in.env.Store.Delete(s.unreportedKey())
 		}
 		if s.isKeyMark() && !s.isOfArrears() && in.history.rollbacks > 0 { // it may have waited among the acks; see leaveKeyMark
