@@ -9,6 +9,7 @@ class Camped(Erasing):
         record.sort(key=lambda e: e["t"])
         super().__init__(record)
         self.paths(), self.commands(), self.revoked_nearby(), self.inquiries(), self.backups(), self.links(), self.posts()
+        self.trace("no cause found: cancelled after the backup, and sent by the restored folder", "a running copy had it too", self.at_a_copy)
         if any(e.get("camper") for e in self.of["born"]):
             self.trace_to_camp()
 
@@ -17,7 +18,6 @@ class Camped(Erasing):
                 ("MAIL-6 a state was taken back", "it was delivered nearby, to a phone whose key has ended", self.taken_back),
                 ("BAK-5/MSG-9 acknowledged mail came again", "the first folder took it without an uplink", self.came_again),
                 ("no cause found: cancelled after the backup, and sent by the restored folder", "the restored folder was cut off", self.cancel_unheard),
-                ("no cause found: cancelled after the backup, and sent by the restored folder", "a running copy had it too", self.at_a_copy),
                 ("order_unknown, though that end never changed", "its recipient was restored or new", lambda case: len(self.by_name[case[0][1]]) > 1),
                 ("REV-3 a revoked phone got new mail", "it came from nearby", lambda case: self.nearby((case[1], self.name(case[0])), case[0])),
                 ("REV-5 mail that a revoked phone wrote arrived", "it came from nearby", lambda case: self.nearby(case[0]))):

@@ -34,6 +34,14 @@ class Strict(Traced):
         self.allowed += [(name, sender, t)] * bool(count)
         return count
 
+    def fell_in_a_gap(self, order, made, arrivals):
+        """Its text was taken by a folder that then went back to before it. That folder reports the gap, and the sender shows the file as lost."""
+        taken = min(t for _, _, t, _ in arrivals)
+        return all(life in self.buried for life, *_ in arrivals) and \
+            any(e["backup"][0] < taken and any(g["kind"] == "gap" and (g["life"], g["it"]["from"]) == (e["life"], order["from"]) for g in self.of["event"])
+                for e in self.changed(order["to"], "restore", after=taken)) and \
+            any(it["attachments"][0]["state"] == "lost" for e in made for *_, it, _ in self.seen.get((e["life"], e["it"]["pos"]), []) if it.get("attachments"))
+
     def late(self, case):
         return "its sender had given it up" if self.was_given_up(case[0]) else super().late(case)
 
@@ -187,7 +195,8 @@ class Strict(Traced):
                 if a != b and m["from"] != to and first["id"] != m["id"] and not m.get("may_repeat"):
                     self.noted["an order came to a later folder under another id, unmarked"].append((tag, a, round(self.buried.get(a, NEVER) - self.came(a, pa), 1), b, tb))
             deleted = any(e.get("tag") == tag for e in self.of["delete"] + self.of["decline"])
-            if orders[tag]["files"] and arrivals and not deleted and not lost_unread and any(e["life"] in self.final for e in made) and not self.had_file((tag, to), 0):
+            if orders[tag]["files"] and arrivals and not deleted and not lost_unread and any(e["life"] in self.final for e in made) and not self.had_file((tag, to), 0) \
+                    and not self.fell_in_a_gap(orders[tag], made, arrivals):
                 self.broken["ATT-2/MAIL-8 an order's file reached no phone"].append((tag, [a[:3] for a in arrivals], [(e["life"], e["t"]) for e in made]))
         for e in self.of["file"]:
             if e["tag"] in orders and e["code"] == 200 and e["sha"] != orders[e["tag"]]["sums"][e["n"]]:

@@ -172,6 +172,12 @@ func (c *purgedCopy) isAcked() bool {
 	return len(c.from.Net.acks[wire.ID(id)]) > 0
 }
 
+// isAckedOnlyOnAStick reports whether the ack was written into a pouch that nobody has brought to a relay.
+func (c *purgedCopy) isAckedOnlyOnAStick() bool {
+	id, _ := hex.DecodeString(c.ID)
+	return !slices.ContainsFunc(c.from.Net.acks[wire.ID(id)], func(a *Ack) bool { return a.nearby || len(a.reached) > 0 })
+}
+
 func (p *purged) mayHaveExpired() bool {
 	return p.life > 0 && p.from.Net.Elapsed() >= p.sentAt+p.life && slices.ContainsFunc(p.copies, (*purgedCopy).isAcked)
 }
@@ -304,7 +310,9 @@ func (p *purge) awaitNone(what string, fault func(*purgedCopy) string) {
 
 // lingers holds a timed post to its life, though a copy waits for the sleeper. A copy that is hidden keeps the text until it is sealed.
 func (p *purge) lingers(c *purgedCopy) string {
-	hasArrived := func(c *purgedCopy) bool { return c.isAcked() && !p.keyless[c.To] }
+	hasArrived := func(c *purgedCopy) bool {
+		return c.isAcked() && !p.keyless[c.To] && (c.To != p.sleeper.Identity.Name || !c.isAckedOnlyOnAStick())
+	}
 	now, _ := c.from.Endpoint.Outgoing(c.Pos)
 	switch {
 	case c.life == 0 || !slices.ContainsFunc(c.copies, hasArrived) || c.from.Restored:
