@@ -45,3 +45,6 @@ We tried having a device call one relay first, and keep to its appointments even
 
 Each is one run. None helps, and each would let one dead or lying relay keep a device waiting, so none was kept. Why they do not help was not traced.
 A device gets the roster without a link, by datagram or from a mirror: `TestARosterReachesEveryDeviceDuringAMassStart`.
+
+With two doors and the third dial held back, the last first link took 115 s in a cell of 25,000, and 305 s in one of 50,000, in one seed. A cell of 10,000 needs under 5 s. The simulation has no doors. In the first 16 s the larger
+cell's devices call seven times each, since a refusal comes at once, and those refusals alone cost its relays over a minute. So a fix must keep a device without a link to about two calls.
