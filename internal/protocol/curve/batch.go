@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha512"
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -45,10 +47,10 @@ func VerifyAll(all []Signed) bool {
 		one := &all[i]
 		key, known := keys[one.Key]
 		if !known {
-			key = sum.packedTerm(one.Key)
+			key = sum.term(unpackKey(one.Key))
 			keys[one.Key] = key
 		}
-		z := sum.packedTerm([32]byte(one.Sig[:32]))
+		z := sum.term(unpack([32]byte(one.Sig[:32])))
 		var s, k scalar.Scalar
 		if _, err := s.SetCanonicalBytes(one.Sig[32:]); err != nil || key == nil || z == nil {
 			return false
@@ -76,18 +78,37 @@ func newSum(most int) *sum {
 	return &sum{make([]*curve.EdwardsPoint, 0, most), make([]*scalar.Scalar, 0, most)}
 }
 
-// term adds a point, and returns its factor, which is zero so far.
+// term adds a point, and returns its factor, which is zero so far. That is nil for nil.
 func (s *sum) term(p *curve.EdwardsPoint) *scalar.Scalar {
+	if p == nil {
+		return nil
+	}
 	factor := new(scalar.Scalar)
 	s.points, s.factors = append(s.points, p), append(s.factors, factor)
 	return factor
 }
 
-// packedTerm returns nil for bytes that are no point.
-func (s *sum) packedTerm(packed curve.CompressedEdwardsY) *scalar.Scalar {
-	p, err := new(curve.EdwardsPoint).SetCompressedY(&packed)
-	if err != nil {
-		return nil
+// unpack returns nil for bytes that are no point.
+func unpack(packed curve.CompressedEdwardsY) *curve.EdwardsPoint {
+	p, _ := new(curve.EdwardsPoint).SetCompressedY(&packed)
+	return p
+}
+
+type unpackedKey struct {
+	packed curve.CompressedEdwardsY
+	point  *curve.EdwardsPoint
+}
+
+// unpackedKeys has the last key that fell into each place. Unpacking is a fifth of the check of a key's only signature in a batch.
+var unpackedKeys [1 << 14]atomic.Pointer[unpackedKey]
+
+// unpackKey is unpack for a point that is likely to come again. It must not be changed.
+func unpackKey(packed curve.CompressedEdwardsY) *curve.EdwardsPoint {
+	place := &unpackedKeys[int(binary.LittleEndian.Uint16(packed[:]))%len(unpackedKeys)]
+	key := place.Load()
+	if key == nil || key.packed != packed {
+		key = &unpackedKey{packed, unpack(packed)}
+		place.Store(key)
 	}
-	return s.term(p)
+	return key.point
 }

@@ -219,7 +219,7 @@ func (s *Store) LikelyAnswerTo(p Place) *Kept {
 	if s.recent.isFarAhead(p.Ref.Date) {
 		return s.AnswerTo(p)
 	}
-	if s.recent.lacks(hashName(p.To.Name), p.Ref) {
+	if s.recent.lacks(s.hashOf(p.To.Name), p.Ref) {
 		return nil
 	}
 	return s.answerSince(p, max(wire.DayOf(p.Ref.Date.Time()), 1)-1)

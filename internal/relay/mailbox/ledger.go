@@ -33,10 +33,10 @@ func (l *ledger) Code(c *wire.Coder) {
 }
 
 // ledger returns nil for a name that has given no answer.
-func (s *Store) ledger(name string) *ledger { return s.ledgers[hashName(name)] }
+func (s *Store) ledger(name string) *ledger { return s.ledgers[s.hashOf(name)] }
 
 func (s *Store) ledgerFor(name string) *ledger {
-	hash := hashName(name)
+	hash := s.hashOf(name)
 	book := s.ledgers[hash]
 	if book == nil {
 		book = &ledger{hash: hash, name: name}

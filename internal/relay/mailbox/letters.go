@@ -159,7 +159,7 @@ func (s *Store) addNew(l *wire.Letter, place Place, from *card.Card, allowed All
 		return reason
 	}
 	sender := s.senderFor(from)
-	if from.Name != l.From || from.KeyID() != l.FromKey || sender.card.Key != from.Key {
+	if from.Name != l.From || sender.id != l.FromKey || sender.card.Key != from.Key {
 		return wire.BadCard
 	}
 	// What another relay hands on may have been saved before there was this limit.
@@ -196,7 +196,7 @@ func (s *Store) earlierAnswer(l *wire.Letter, place Place) *Kept {
 	switch {
 	case !l.Again, !l.Break && s.node.Overloaded():
 		return s.LikelyAnswerTo(place)
-	case !l.Break && s.recent.lacks(hashName(l.To), wire.Ref{Date: l.Written(), ID: l.ID}):
+	case !l.Break && s.recent.lacks(s.hashOf(l.To), wire.Ref{Date: l.Written(), ID: l.ID}):
 		return nil
 	}
 	return s.AnswerTo(place)

@@ -35,6 +35,14 @@ func hashName(name string) nameHash {
 	return nameHash(sum[:])
 }
 
+// hashOf is hashName, which one letter or answer needs several times.
+func (s *Store) hashOf(name string) nameHash {
+	if last := &s.lastHashed; name != last.name || name == "" {
+		last.name, last.hash = name, hashName(name)
+	}
+	return s.lastHashed.hash
+}
+
 // Buckets is how many parts owners compare mail in. All of a name's letters and answers are in one.
 const Buckets = wire.Fanout * wire.Fanout
 

@@ -95,6 +95,11 @@ type Store struct {
 	recent   recentAnswers
 	expiry   expiry
 	deciding bool // DecideAnswers is under way
+
+	lastHashed struct {
+		name string
+		hash nameHash
+	}
 }
 
 // A tally is an amount of mail.

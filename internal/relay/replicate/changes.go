@@ -82,7 +82,12 @@ func (ch *changes) note(s span) {
 const mostUnlisted = 2048
 
 // LetterAdded implements mailbox.Observer. Letters are listed in batches, by when most have been delivered.
+// What a relay is given while it catches up is not listed, since offering it all back would cost more than a comparison.
 func (r *Replicator) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
+	if r.phase == catchingUp {
+		r.SharingChanged()
+		return
+	}
 	r.unlisted = append(r.unlisted, span{Queue: q, First: e.Ref, Last: e.Ref.Date})
 	if len(r.unlisted) == mostUnlisted {
 		r.listChanges()
