@@ -131,7 +131,7 @@ func (s *Store) awaitRest(q *Queue) {
 
 // sumRested takes about a tenth of the loop at most. It counts its work in rows that are read from the disk.
 func (s *Store) sumRested() {
-	const searchCost, cachedARow = 32, 8
+	const searchCost, cachedARow = 128, 8
 	w, now := &s.summing, s.node.Host.Now()
 	next := now + timers.SummingPause
 	if s.node.Store.Failing() != nil || s.node.DiskIsBehind() || s.node.Store.Room() < s.limits.DiskReserve/16 {
@@ -164,7 +164,8 @@ func (s *Store) sumRested() {
 	}
 }
 
-// sum needs the digest. It also frees the entries of mail for an absent device, which a refill would otherwise pile up.
+// sum needs the digest. It also frees the entries that a refill would otherwise pile up. A relay that serves keeps them, or
+// the next letter of each queue would cost two searches of the disk.
 func (q *Queue) sum() {
 	sum := summary{to: q.to.address, from: q.from, last: q.last, digest: q.digest}
 	for _, s := range q.shares {
@@ -175,7 +176,7 @@ func (q *Queue) sum() {
 	}
 	record.Put(q.disk(), q.summaryKey(), &sum)
 	q.setListing(summed)
-	if q.to.reader == nil {
+	if !q.to.store.ready() {
 		q.cool()
 	}
 }
