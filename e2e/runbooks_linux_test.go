@@ -180,7 +180,15 @@ func rehearse(t *testing.T, in installation) {
 	r.run("driftwood send --dir %s chen 'to both' --wait delivered", folder("standby"))
 	r.awaitInbox(folder("chen-laptop"), "Everyone is out. Stand down.", "to both") // a restored caller asks every device that it finds
 
+	r.play("Duty desks")
+	r.awaitOutput("driftwood status --dir "+folder("chen-laptop"), "help from")
+	r.run("driftwood sos --dir %s --wait delivered", folder("chen-laptop"))
+	r.awaitCall(folder("security"), "rings", rings)
+
 	r.play("Leaver")
+	if !r.status(folder("security")).CanSend {
+		t.Error("a duty address was taken for a leaver")
+	}
 	r.eventually("nor can her laptop", func() bool { return !r.status(folder("chen-laptop")).CanSend })
 	r.eventually("the leaver cannot send", func() bool { return !r.status(folder("new-phone")).CanSend })
 

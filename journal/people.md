@@ -44,3 +44,18 @@ The price for people with one device is two denied look-ups whenever mail has wa
 At first those took an equal turn in the background share, and short wakes no longer came to all lost mail. They now use what is left over.
 
 `TestHouseholds` is the storm. Not measured: a roll call of 40,000 people with two devices each.
+
+## Calls for help
+
+Each device that has a call works out its state from the call and the seats' words. So the second desk's timer runs at the second desk.
+
+| What lost | Why |
+| --- | --- |
+| The phone calls the second desk after three minutes | It may be dead or seized by then. |
+| The first desk passes the call on | So may that be. |
+| A counter for her presses | A restored phone would reuse a number that was already taken. Each press has a random id. |
+| Details as a new press | She would see "nobody has taken it" again after each. They keep the press, but a close must name the last of them. |
+| Duty addresses in the roster | It needs no record for each device, but is public, and cannot differ by region. |
+
+`TestWatches` found three faults before this landed. A seat that had missed her details never got them. A revocation reopened nothing
+if the device had kept no card of that seat. A seat that was found just after an hourly repeat waited for the next.

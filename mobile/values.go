@@ -122,6 +122,8 @@ type Status struct {
 	Name, Network, Cell      string
 	Key                      string      // the id of its key, for contacts and operators to compare
 	Address                  string      // that others write to; it differs from Name on a further device
+	Duty                     string      // the addresses that her calls for help go to, with spaces between them; show a help button if there are any
+	OnDuty                   bool        // this device is a dispatcher's
 	Devices                  *DeviceList // the user's
 	Version, Expires         int64
 	CanSend, Expired, CutOff bool
@@ -144,7 +146,8 @@ func status(s device.Status, err error) (*Status, error) {
 		return nil, err
 	}
 	return &Status{
-		Name: s.Name, Address: s.Address, Devices: deviceList(s.Devices), Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
+		Name: s.Name, Address: s.Address, Devices: deviceList(s.Devices), Duty: strings.Join(s.Duty, " "), OnDuty: s.Seat,
+		Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
 		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, HomeDown: s.HomeDown, Connected: strings.Join(s.Connected, " "),
 		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked, BridgesCautious: s.Ways.Cautious,
 		Unsaved: int64(s.Unsaved), Undelivered: int64(s.Undelivered), InboxPos: int64(s.InboxPos), OutboxPos: int64(s.OutboxPos),

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -19,12 +20,13 @@ type addDeviceCommand struct {
 	Out      string        `default:"invitations" placeholder:"DIR" help:"Write the invitation here, as text and as a QR code."`
 	ValidFor time.Duration `default:"14d" help:"How long the invitation lasts."`
 	Web      bool          `help:"Invite it to the web app, with a link."`
-	Name     string        `arg:"" help:"The person who gets another device."`
+	Duty     bool          `help:"It is a dispatcher's device, for a duty address. That may be a new name, and can have eight."`
+	Name     string        `arg:"" help:"The person, or the duty address, that gets another device."`
 }
 
 func (*addDeviceCommand) Help() string {
 	return "Whoever uses the invitation gets all her new mail, and writes as her. Her other devices and her contacts are told.\n\n" +
-		cli.Example("driftwood-ops add-device --dir desk --roster v48.roster amina")
+		cli.Example("driftwood-ops add-device --dir desk --roster v48.roster amina", "driftwood-ops add-device --dir desk --roster v48.roster --duty security")
 }
 
 func (c *addDeviceCommand) Run(ctx context.Context) error {
@@ -39,7 +41,14 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	vacancy, err := e.Vacancy(ctx, e.bundle, name)
+	find := e.Vacancy
+	if c.Duty {
+		find = e.DutyVacancy
+	}
+	vacancy, err := find(ctx, e.bundle, name)
+	if err == nil && vacancy.Duty && !c.Duty {
+		err = errors.New("it is a duty address, whose devices take everyone's calls for help: add --duty if you mean that")
+	}
 	if err != nil {
 		return fmt.Errorf("%s gets no further device: %w", name, err)
 	}
@@ -63,7 +72,11 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 	if err := handout.write(inv.Text()); err != nil {
 		return err
 	}
-	cli.Remarkf("It will be called %s, beside %s. Keep driftwood-ops redeem running while it joins. Add any further one after that.", inv.Name, desk.Some(vacancy.Siblings))
+	beside := ""
+	if len(vacancy.Siblings) > 0 {
+		beside = ", beside " + desk.Some(vacancy.Siblings)
+	}
+	cli.Remarkf("It will be called %s%s. Keep driftwood-ops redeem running while it joins. Add any further one after that.", inv.Name, beside)
 	if c.JSON {
 		return cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Web: inv.Web, Expires: inv.Expires})
 	}

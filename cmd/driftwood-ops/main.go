@@ -32,6 +32,7 @@ type commands struct {
 	Invite      inviteCommand      `cmd:"" group:"Enrolment" help:"Make one-use invitations from a staff list."`
 	Redeem      redeemCommand      `cmd:"" group:"Enrolment" help:"Stay online and enrol the devices that present an invitation."`
 	AddDevice   addDeviceCommand   `cmd:"" group:"Enrolment" help:"Invite another device for a person who has one."`
+	Duty        dutyCommand        `cmd:"" group:"Enrolment" help:"Set or print the duty addresses that people's calls for help go to."`
 	Invitations invitationsCommand `cmd:"" group:"Enrolment" help:"Show which invitations have been used."`
 	Names       namesCommand       `cmd:"" group:"Enrolment" help:"Sign the display names in a staff list, or change them."`
 	Revoke      revokeCommand      `cmd:"" group:"Enrolment" help:"Cut off a lost device, and withdraw its name's invitations."`

@@ -34,6 +34,8 @@ type commands struct {
 	Roster   rosterCommand   `cmd:"" help:"Carry a roster by hand."`
 	Pouches  pouchesCommand  `cmd:"" help:"Carry mail on a stick, between a camp and a device that is online."`
 
+	Sos           sosCommand           `cmd:"" help:"Call your duty desk for help."`
+	Calls         callsCommand         `cmd:"" help:"Print the calls for help, or as a dispatcher take or close one."`
 	Rollcall      rollCallCommand      `cmd:"" help:"Ask many people whether they are safe, or answer."`
 	Team          teamCommand          `cmd:"" help:"Set, list, accept or leave teams."`
 	Conversations conversationsCommand `cmd:"" help:"Print the conversations, the newest first, with what is unread."`

@@ -62,6 +62,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			fmt.Printf("also       %s\n", describeDevice(d))
 		}
 	}
+	if len(s.Duty) > 0 {
+		fmt.Printf("help from  %s\n", strings.Join(s.Duty, ", then "))
+	} else if s.OnDuty {
+		fmt.Printf("on duty    for %s\n", s.Address)
+	}
 	printLending(s.Lending)
 	if s.Bridges > 0 {
 		fmt.Printf("bridges    %s\n", describeBridges(s.Ways))

@@ -36,6 +36,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
+	"tideline.example/driftwood/internal/endpoint/duty"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
 	"tideline.example/driftwood/internal/endpoint/fresh"
@@ -121,6 +122,7 @@ type Endpoint struct {
 	people     people.Set
 	shelf      *shelf.Shelf
 	waking     *waking.Wish
+	duty       *duty.Set
 	rollCalls  RollCalls
 }
 
@@ -188,6 +190,7 @@ func New(config Config) (*Endpoint, error) {
 		e.links.Start()
 		e.teams.Start()
 		e.people.Start()
+		e.duty.Start()
 		e.nearby.FollowCamp()
 		e.pouches.Review()
 	}
@@ -203,7 +206,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Ways:     e.ways,
 		Card:     func() *card.Card { return e.cards.Own() },
 		Revoked:  func() bool { return e.cards.Revoked() },
-		Named:    func() time.Time { return e.cards.Nameplate(e.env.Identity.Name).Signed },
+		Named:    func() time.Time { return e.cards.Named() },
 		Greeting: func(owner roster.Key) *wire.Greeting { return e.inbox.History().Greeting(owner) },
 		Opened: func(p *links.Path, first bool) {
 			if first {
@@ -211,6 +214,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 				e.outbox.Connected()
 				e.teams.Connected()
 				e.people.Connected()
+				e.duty.Review()
 			}
 			e.fresh.AskThrough(p)
 			e.outbox.Resume()
@@ -260,11 +264,11 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants, Fresh: e.fresh,
 		People:       &e.people,
 		LeastCrowd:   config.LeastCrowd,
-		Ended:        e.rollCalls.Ended,
+		Ended:        e.ended,
 		MakeWay:      e.rollCalls.MakeWay,
 		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },
 		GaveUp:       func(name string) { e.nearby.StartAfresh(name); e.standIn.StartAfresh(name) },
-		Moved:        func(name string) { e.nearby.FollowMail(name); e.standIn.FollowMail(name); e.people.MailMoved() },
+		Moved:        e.mailMoved,
 		LacksHome:    func(name string) bool { return e.standIn.LacksHome(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
 		InCamp:       func() bool { return !e.Camp().IsZero() },
@@ -298,7 +302,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Deal:         e.ways.TakeMessage,
 		Annotate:     e.teams.Annotate,
 		Timer:        e.heedTimer,
-		Taking:       func(m *rows.Message, by wire.KeyID) { e.people.Take(m, by); e.rollCalls.Take(m, by) },
+		Taking:       e.taking,
 		Gap: func(from string) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {

@@ -19,7 +19,7 @@ func (w *crew) plate(d *sim.Device, text string) nameplate.Plate {
 
 func (w *crew) name(d *sim.Device, text string) {
 	plate := w.plate(d, text)
-	draft, err := plate.Record(d.Card, [32]byte(plate.Sig[:]))
+	draft, err := (&nameplate.Contents{Plate: plate}).Record(d.Card, [32]byte(plate.Sig[:]))
 	w.Must(err)
 	w.PublishCards(card.Reissue(sim.NetworkName, w.Enroller, draft, 0))
 	w.Run(sim.Soon)

@@ -3,9 +3,11 @@ package endpoint
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/duty"
 	"tideline.example/driftwood/internal/endpoint/people"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 func (e *Endpoint) openPeople(counts *rows.Counts) {
@@ -21,7 +23,15 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 			}
 		},
 	})
+	e.duty = duty.Open(e.env, e.cards, e.outbox, &e.people)
+	e.cards.ProfileChanged = func() {
+		e.duty.Review()
+		e.env.Store.Sync(func() { e.env.Notify(report.Event{Kind: report.StatusChanged}) })
+	}
 }
+
+// Duty has the calls for help.
+func (e *Endpoint) Duty() *duty.Set { return e.duty }
 
 // AddressOf is the address that a device's name is known to belong to, or else that name.
 func (e *Endpoint) AddressOf(name string) string { return e.cards.AddressOf(name) }
@@ -44,4 +54,23 @@ func (e *Endpoint) withDevices(contact report.Contact) report.Contact {
 		contact.Key, contact.KeyChanged = shown.Key, shown.New
 	}
 	return contact
+}
+
+// taking comes before a new message enters the inbox.
+func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
+	e.people.Take(m, by)
+	e.duty.Take(m, by)
+	e.rollCalls.Take(m, by)
+}
+
+func (e *Endpoint) ended(pos uint64, m *rows.Message) {
+	e.duty.Ended(m)
+	e.rollCalls.Ended(pos, m)
+}
+
+func (e *Endpoint) mailMoved(name string) {
+	e.nearby.FollowMail(name)
+	e.standIn.FollowMail(name)
+	e.people.MailMoved()
+	e.duty.MailMoved()
 }

@@ -48,6 +48,8 @@ type Status struct {
 	RoomWanted           int64         // the free bytes that it would take to receive a message which waits for them
 
 	Devices []report.PersonsDevice // the user's, if she has had several
+	Duty    []string               // the addresses that her calls for help go to
+	Seat    bool                   // this device is one of a duty address
 	Camp    report.Camp
 	Pouches report.Pouches
 
@@ -71,6 +73,8 @@ func (e *Endpoint) Status() Status {
 		Name:             e.env.Identity.Name,
 		Address:          e.people.Own(),
 		Devices:          e.people.Describe(e.people.Own()),
+		Duty:             e.duty.Addresses(),
+		Seat:             e.duty.IsSeat(),
 		Key:              card.FormatKeyID(e.env.Identity.KeyID()),
 		Network:          e.env.Roster().Network,
 		Cell:             e.env.Home().Name,

@@ -99,6 +99,12 @@ func (l *lock) waiting(w http.ResponseWriter, _ *http.Request) {
 			help += c.Counts[device.Help]
 		}
 	}
+	helpCalls, _ := l.device.HelpCalls().List()
+	for _, c := range helpCalls {
+		if c.Ringing {
+			help, alerts = help+1, alerts+c.Alerts
+		}
+	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	json.NewEncoder(w).Encode(map[string]int{"owed": owed, "help": help, "ended": ended, "alerts": alerts})
 }

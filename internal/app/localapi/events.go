@@ -52,6 +52,8 @@ func (s *server) event(c *call, e device.Event, maxBody uint64) error {
 			return err
 		}
 		c.line(changed)
+	case device.HelpChanged:
+		c.line(Event{Event: "help"})
 	case device.Transferring:
 		c.line(transfer(e))
 	case device.Progressed:

@@ -140,6 +140,8 @@ type Status struct {
 	Name          string          `json:"name"`
 	Address       string          `json:"address"` // that others write to
 	Devices       []PersonsDevice `json:"devices,omitempty"`
+	Duty          []string        `json:"duty,omitempty"`
+	OnDuty        bool            `json:"on_duty,omitempty"`
 	Key           string          `json:"key"`
 	Network       string          `json:"network"`
 	Version       uint64          `json:"version"`
@@ -203,7 +205,8 @@ func expired(e device.Event) Expired {
 // StatusOf is the JSON form of a device's status.
 func StatusOf(s device.Status) Status {
 	return Status{
-		Name: s.Name, Address: s.Address, Devices: mapped(s.Devices, personsDevice), Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
+		Name: s.Name, Address: s.Address, Devices: mapped(s.Devices, personsDevice), Duty: s.Duty, OnDuty: s.Seat,
+		Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
 		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff, Ways: waysOf(s.Ways),
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp), Pouches: Pouches(s.Pouches),

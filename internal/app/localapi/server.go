@@ -37,6 +37,7 @@ func Handler(d *device.Device) http.Handler {
 	s.routeBridges(mux)
 	s.routeTeams(mux)
 	s.routeRollCalls(mux)
+	s.routeHelp(mux)
 	s.routeAttachments(mux)
 	s.routeCamp(mux)
 	mux.Handle("GET /v1/status", route(s.status))

@@ -30,6 +30,9 @@ type Hooks struct {
 
 // A Directory is a device's table of cards, and its searches for more.
 type Directory struct {
+	// ProfileChanged must be set before any record comes.
+	ProfileChanged func()
+
 	env   *env.Env
 	links *links.Set
 	hooks Hooks
@@ -129,7 +132,9 @@ func (d *Directory) FollowEnrollers(old *roster.Roster) {
 func (d *Directory) learn(records ...*card.Card) {
 	name := records[0].Name
 	if name == d.env.Identity.Name {
-		d.TakeNameplate(name, nameplate.Open(records[0], d.env.Identity))
+		contents := nameplate.Open(records[0], d.env.Identity)
+		d.TakeNameplate(name, contents)
+		d.takeProfile(contents)
 	}
 	e := d.entry(name)
 	if e.Learn(records, d.env.Roster(), &d.epoch, d.env.Identity.KeyID()) {

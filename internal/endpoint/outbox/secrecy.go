@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -69,7 +68,7 @@ func (o *Outbox) takeRefusal(m *message) {
 func (o *Outbox) considerAsking(m *message, ack *wire.Answer) {
 	isSecond := m.stream.ackedBy == ack.ToKey || m.after != wire.ID{}
 	mayNeedGrant := m.key.IsZero() || m.key.Tick > letter.TickOf(o.keyTime().Add(timers.FarthestTick))
-	if mayNeedGrant && isSecond && !m.row.Fields.Automatic() && !m.row.Fields.Has(label.RollCall) {
+	if mayNeedGrant && isSecond && !m.row.Fields.Automatic() && !m.row.Fields.Urgent() {
 		o.parts.Grants.Want(m.row.Peer, ack.ToKey)
 	}
 }

@@ -91,6 +91,17 @@ func (s *Set) want(of string, h haste, hinted address.Set) {
 	}
 }
 
+// Watch has an address looked up, unless that has been done within some time.
+func (s *Set) Watch(of string, within time.Duration, isUrgent bool) {
+	switch {
+	case s.nowMs()-s.lookedMs(of) < within.Milliseconds():
+	case !isUrgent:
+		s.want(of, routine, 0)
+	case s.looks.wanted[of] == nil || s.looks.wanted[of].haste != prompt:
+		s.want(of, prompt, 0)
+	}
+}
+
 func (s *Set) lookSoon() {
 	if s.started && len(s.looks.wanted) > s.looks.running {
 		s.looks.alarm.NoLater(s.env.Host, s.env.Now(), s.beginLooks)

@@ -178,6 +178,9 @@ func (s *Set) followHolder(p *person, n int, c *card.Card) {
 	if isFirst && !s.cameWithHer(p, c) {
 		s.Cards.Announce(c.Name)
 	}
+	if c.Terms().Role.Duty && !s.Index.Wrote(p.address) {
+		return // all the staff look a duty address up, and any message to it says which seats it has gone to
+	}
 	// A thief's device would tell nobody of itself. So those who write to it tell its siblings.
 	for i := range p.slots {
 		if other := &p.slots[i]; !own && !p.vouched.Has(n) && n > 1 && other != at && other.stage == open {

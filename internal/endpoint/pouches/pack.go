@@ -302,7 +302,7 @@ func (p *packing) seal(mayCarry func() bool, done func(error)) {
 	p.set.ID = p.stub.id
 	var contents []*pouch.Pouch
 	for _, relay := range p.env.Home().Relays {
-		hello := wire.Hello{Card: own.Bytes(), Greeting: p.Inbox.History().Greeting(relay.Key), Named: p.Cards.Nameplate(own.Name).Signed}
+		hello := wire.Hello{Card: own.Bytes(), Greeting: p.Inbox.History().Greeting(relay.Key), Named: p.Cards.Named()}
 		contents = append(contents, &pouch.Pouch{Hello: hello, Rank: held.Rank(), Expires: held.Roster.Expires, Echoed: p.load.Frames[:p.echoed], Mail: p.load.Frames[p.echoed:]})
 		p.set.Copies, p.stub.keys = append(p.set.Copies, pouch.Copy{Relay: relay.Key}), append(p.stub.keys, replyKey{relay: relay.Key})
 	}

@@ -218,6 +218,7 @@ const (
 	Transferring
 
 	RollCallChanged // the one whose id is in RollCall
+	HelpChanged     // some call for help has, or has begun to ring
 )
 
 // An Event is something that the program may want to show.

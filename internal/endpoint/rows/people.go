@@ -15,6 +15,7 @@ const (
 	ToldTable    = 0xc7 // name of a device that has written, if either end has further devices
 	RoundTable   = 0xc8 // one row
 	SiblingTable = 0xc3 // of package app/rollcall: id, and name of another of the user's devices
+	HelpTable    = 0xc9 // of package duty: name of the device that has called
 )
 
 // Shared is what a message's row says if either end has several devices. Otherwise it is zero, and takes no room.

@@ -104,6 +104,7 @@ const (
 
 // The directory's tables of display names.
 const (
+	ProfileTable   = 0xca // one row
 	NameplateTable = 0xd0 // name
 	ShowingTable   = 0xd1 // name of one who has been sent this device's nameplate
 )

@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -19,13 +20,14 @@ type command struct {
 	bundle *roster.Bundle
 	roster *roster.Roster
 
-	names   []string            // those whose owners have answered
-	entries map[string]*entry   // as of the last transaction
-	results map[string]*Outcome // of every name that was asked about
-	last    *sight
-	signed  []*card.Card // and not yet spread
-	spreads bool
-	insists bool // it waits for an owner that is slower than the other two
+	names    []string                     // those whose owners have answered
+	entries  map[string]*entry            // as of the last transaction
+	profiles map[string]nameplate.Profile // likewise
+	results  map[string]*Outcome          // of every name that was asked about
+	last     *sight
+	signed   []*card.Card // and not yet spread
+	spreads  bool
+	insists  bool // it waits for an owner that is slower than the other two
 	// The ledger lacks the command's roster, and gets it only once two owners hold it. It may never have been
 	// published, and relays are shown the ledger's rosters.
 	unproven bool
@@ -80,6 +82,7 @@ func (c *command) transact(work func(*ledger) error) error {
 		for _, b := range c.newRosters {
 			l.putRoster(b)
 		}
+		c.profiles = l.profiles()
 		l.expect(len(c.names))
 		for _, name := range c.names {
 			c.entries[name] = l.entry(name)

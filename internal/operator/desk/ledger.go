@@ -26,6 +26,7 @@ const (
 	invitationPrefix = "invitation/" // name: its latest invitation
 	idPrefix         = "id/"         // an invitation's id: its salt, then the name
 	staffPrefix      = "staff/"      // name: its bearer's id in the staff list
+	dutyPrefix       = "duty/"       // address, or everyone: the profile for its devices
 	rosterPrefix     = "roster/"     // version: a roster that first listed an enroller
 )
 

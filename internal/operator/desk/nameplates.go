@@ -9,7 +9,6 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/nameplate"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -58,18 +57,30 @@ func (d *Desk) SetDisplayNames(ctx context.Context, b *roster.Bundle, displayNam
 	if err != nil {
 		return nil, err
 	}
-	c, err := d.read(ctx, b, slices.Collect(maps.Keys(displayNames)))
+	return d.signNameplates(ctx, b, slices.Collect(maps.Keys(displayNames)), func(c *command, e *entry) error {
+		e.rename(displayNames[e.name], c.roster, c.Now())
+		return nil
+	})
+}
+
+// signNameplates brings some devices' nameplates up to date, but for those whose entries cannot be prepared.
+func (d *Desk) signNameplates(ctx context.Context, b *roster.Bundle, names []string, prepare func(*command, *entry) error) ([]Outcome, error) {
+	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.unread(); err != nil {
 		return nil, err
 	}
+	refusals := make(map[string]error)
 	err = c.transact(func(*ledger) error {
 		var drafts []*card.Card
 		for _, name := range c.names {
 			e := c.entries[name]
-			e.rename(displayNames[name], c.roster, c.Now())
+			if err := prepare(c, e); err != nil {
+				refusals[name] = err
+				continue
+			}
 			n := e.read(c.roster)
 			if n.Holder != nil && !c.isUpToDate(n.Nameplate(n.Holder.KeyID()), e, n.Holder) {
 				drafts = append(drafts, c.nameplate(e, n.Holder)...)
@@ -84,12 +95,15 @@ func (d *Desk) SetDisplayNames(ctx context.Context, b *roster.Bundle, displayNam
 	if err == nil {
 		err = c.finish(nil)
 	}
+	for name, refusal := range refusals {
+		c.results[name].Err = refusal
+	}
 	return c.outcomes(c.names), err
 }
 
-// nameplate drafts the record that gives a device its display name, unless the name has never had one.
+// nameplate drafts the record that gives a device its display name and its profile, unless the name has never had either.
 func (c *command) nameplate(e *entry, device *card.Card) []*card.Card {
-	if e.displayName == "" && e.lastNaming(c.roster).IsZero() {
+	if _, hasProfile := c.profileOf(device); !hasProfile && e.displayName == "" && e.lastNaming(c.roster).IsZero() {
 		return nil
 	}
 	at := e.nextNaming(c.roster, c.Now())
@@ -103,8 +117,9 @@ func (c *command) nameplate(e *entry, device *card.Card) []*card.Card {
 
 // sealNameplate gives the same bytes at every copy of the desk, so that each can tell what another has signed.
 func (c *command) sealNameplate(e *entry, device *card.Card, at time.Time) (*card.Card, error) {
-	plate, to := nameplate.Sign(c.roster.Network, c.key, e.name, e.displayName, at), device.KeyID()
-	return plate.Record(device, c.derive("driftwood nameplate seal 1", wire.Marshal(to[:], &plate)))
+	contents, to := nameplate.Contents{Plate: nameplate.Sign(c.roster.Network, c.key, e.name, e.displayName, at)}, device.KeyID()
+	contents.Profile, contents.HasProfile = c.profileOf(device)
+	return contents.Record(device, c.derive("driftwood nameplate seal 1", append(to[:], contents.Bytes()...)))
 }
 
 // isUpToDate reports whether a device's newest nameplate, which may be nil, is known to bear the entry's display name.

@@ -68,7 +68,7 @@ func TestDisplayNamesLeaveRoomForARevocation(t *testing.T) {
 	var plates []*card.Card
 	for i := range 1500 {
 		plate := nameplate.Sign(sim.NetworkName, s.Enroller, s.name, fmt.Sprint("Amina ", i), s.Time())
-		draft, err := plate.Record(s.first.Card, [32]byte{1})
+		draft, err := (&nameplate.Contents{Plate: plate}).Record(s.first.Card, [32]byte{1})
 		s.Must(err)
 		plates = append(plates, card.Reissue(sim.NetworkName, s.Enroller, draft, 0))
 	}

@@ -174,10 +174,8 @@ func checkRole(n *holder.Name, wished card.Role) error {
 		return ErrIsSlot
 	case n.Taken() && !n.IsSlot() && wished.IsSlot():
 		return holder.ErrTaken
-	case n.Known() && wished.Duty && !n.Role().Duty:
-		return errors.New("it has been a person's name, so it cannot become a duty address")
 	}
-	return nil
+	return keepsRole(n, wished)
 }
 
 // FurtherDevices lists the further devices of some addresses that work, or are invited. Unread has the addresses that may have more.

@@ -94,8 +94,8 @@ func (f Fields) Automatic() bool {
 	return f.Has(Unread) || f.Has(TeamNews) || f.Has(RollCallNote) || f.Has(Deal) || f.Has(Erased)
 }
 
-// Urgent reports whether a message goes ahead of its sender's mail to other people. Those of a roll call do.
-func (f Fields) Urgent() bool { return f.Has(RollCall) || f.Has(RollCallNote) }
+// Urgent reports whether a message goes ahead of its sender's mail to other people. Those of a roll call or a call for help do.
+func (f Fields) Urgent() bool { return f.Has(RollCall) || f.Has(RollCallNote) || f.Has(Duty) }
 
 // WellFormed reports whether each field that a reader must understand has a value that parses.
 func (f Fields) WellFormed() bool {

@@ -58,9 +58,11 @@ const (
 	OwnCopy Kind = 35
 	// Devices holds a Hint. In a message that says nothing else, an empty Unread stands beside it.
 	Devices Kind = 36
+	// Duty holds a note of package endpoint/duty. In a message that no person wrote, an empty Unread stands beside it.
+	Duty Kind = 38
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices, Duty}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

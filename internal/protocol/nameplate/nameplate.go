@@ -55,15 +55,57 @@ func (p *Plate) Signer(r *roster.Roster, name string) (roster.Key, bool) {
 	return roster.Key{}, false
 }
 
-// paddedSize holds the longest plate, so that relays cannot tell names apart by their lengths.
-const paddedSize = team.MaxDisplayName + 80
+// A Profile is what the desk tells only the device itself. The record's signature covers it.
+type Profile struct {
+	Duty []string // the addresses that her calls for help go to, in turn
+}
+
+// MostDuty is how many duty addresses a person can have.
+const MostDuty = 2
+
+// Code lists the fields.
+func (p *Profile) Code(c *wire.Coder) {
+	wire.List(c, &p.Duty, MostDuty, func(name *string, c *wire.Coder) { c.Name(name) })
+}
+
+// Contents are what a record carries. Release 4.0.0 reads only the plate.
+type Contents struct {
+	Plate
+	Profile    Profile
+	HasProfile bool // otherwise the device keeps the one that it has
+}
+
+// Code lists the fields.
+func (p *Contents) Code(c *wire.Coder) {
+	if p.Plate.Code(c); c.More() {
+		c.Flags(&p.HasProfile)
+		p.Profile.Code(c)
+	}
+}
+
+// Bytes are only the plate's if there is no profile, so that a desk knows what its last release has sealed.
+func (p *Contents) Bytes() []byte {
+	if !p.HasProfile {
+		return wire.Marshal(nil, &p.Plate)
+	}
+	return wire.Marshal(nil, p)
+}
+
+// These hold the longest plate and the longest profile, so that relays cannot tell them apart by their lengths.
+const (
+	paddedSize    = team.MaxDisplayName + 80
+	paddedProfile = 2 + MostDuty*(1+roster.MaxName)
+)
 
 func sealInfo(name string) []byte { return []byte("driftwood sealed nameplate 1\x00" + name) }
 
-// Record returns the draft of the record that carries the plate to a device. The ephemeral key must be secret, and serve for no other plate or device.
-func (p *Plate) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error) {
+// Record returns the draft of the record that carries them to a device. The ephemeral key must be secret, and serve for no other plate or device.
+func (p *Contents) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error) {
 	padded := make([]byte, paddedSize)
-	copy(padded, append(wire.Marshal(nil, p), 1)) // the 1 marks where the padding starts
+	if p.HasProfile {
+		padded = make([]byte, paddedSize+paddedProfile)
+	}
+	copy(padded, append(p.Bytes(), 1)) // the 1 marks where the padding starts
 	sealed, err := to.SealOnce(padded, sealInfo(to.Name), ephemeral)
 	if err != nil {
 		return nil, err
@@ -73,7 +115,7 @@ func (p *Plate) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error) {
 	return draft, nil
 }
 
-// Open returns the encoded plate in a record, or nil if it is not sealed to this device.
+// Open returns the encoded Contents of a record, or nil if it is not sealed to this device.
 func Open(record *card.Card, device *card.Identity) []byte {
 	padded, err := device.OpenOnce(record.Terms().Nameplate, sealInfo(device.Name))
 	if err != nil {

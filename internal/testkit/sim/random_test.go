@@ -33,6 +33,8 @@ func TestJourneys(t *testing.T) { runSeeds(t, Journeys) }
 
 func TestHouseholds(t *testing.T) { runSeeds(t, Households) }
 
+func TestWatches(t *testing.T) { runSeeds(t, Watches) }
+
 func runSeeds(t *testing.T, scenario func(*testing.T, Config) *Network) {
 	name := strings.TrimPrefix(t.Name(), "Test")
 	if *workers > 1 {

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/nameplate"
 )
 
 // Address is the one that the device belongs to.
@@ -48,4 +50,26 @@ func (n *Network) EnrolAs(name string, role card.Role) *Device {
 	n.Logf("%s is enrolled", d)
 	n.PublishCards(d.Card)
 	return d
+}
+
+// AddDuty enrols and starts a duty address's seats.
+func (n *Network) AddDuty(of string, count int) (seats []*Device) {
+	seats = append(seats, n.EnrolAs(of, card.Role{Duty: true}))
+	for len(seats) < count {
+		seats = append(seats, n.AddDevice(of))
+	}
+	n.Run(time.Second)
+	for _, seat := range seats {
+		seat.Start()
+	}
+	return seats
+}
+
+// GiveDuty publishes a device's profile, as a desk would.
+func (n *Network) GiveDuty(d *Device, addresses ...string) {
+	plate := nameplate.Sign(NetworkName, n.Enroller, d.Identity.Name, "", n.Time().Truncate(time.Second))
+	contents := nameplate.Contents{Plate: plate, Profile: nameplate.Profile{Duty: addresses}, HasProfile: true}
+	draft, err := contents.Record(d.Card, [32]byte(plate.Sig[:]))
+	n.Must(err)
+	n.PublishCards(card.Reissue(NetworkName, n.Enroller, draft, 0))
 }

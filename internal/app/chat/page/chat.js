@@ -5,6 +5,7 @@ import { arrange, box, button, element, iconButton, setChildren, text } from "./
 import { checkOwnDevice } from "./devices.js";
 import { follow } from "./feed.js";
 import { number } from "./format.js";
+import { HelpCalls } from "./help.js";
 import { host } from "./host.js";
 import { List } from "./list.js";
 import { isLocked, lockProgram, untilUnlocked } from "./lock.js";
@@ -42,6 +43,7 @@ const sender = new Sender(() => {
 /** @type {List} */
 const list = new List(sender, showUnread);
 const search = new Search();
+const help = new HelpCalls();
 const rollCalls = new RollCalls(() => [list.refresh(), pane?.thread.refresh(), search.followRollCalls()]);
 
 const link = element("span", { id: "link", className: "last", role: "status" });
@@ -71,6 +73,7 @@ const refreshStatus = paced(async () => {
     pane?.keepUp();
     if (mailHidden) list.refresh();
     if (mailHidden) pane?.thread.refresh();
+    if (status.duty || status.on_duty || help.view.childElementCount) help.refresh();
     rollCalls.refresh(); // no event marks the end of its time
     mailHidden = false;
   } catch (error) {
@@ -102,6 +105,7 @@ function hideMail() {
   search.clear();
   list.hide();
   rollCalls.hide();
+  help.hide();
   pane?.thread.hide();
   pane?.composer.draw();
   showUnread();
@@ -112,6 +116,7 @@ function showStatus() {
   // A camp is cut off for weeks, and no roster or bridge mends that.
   const isAlone = status.cut_off && !status.camp?.members;
   showBanner(fromDevice(status.warning ?? ""), !status.can_send || isAlone || /roster|bridge/.test(status.warning ?? ""));
+  help.draw();
   lockButton.hidden = status.protection !== "passphrase";
 }
 
@@ -168,7 +173,7 @@ async function lock(isAsked) {
   if (!host.isApp && dispatchEvent(new Event("beforeunload", { cancelable: true }))) return location.reload();
   await untilUnlocked();
   isShut = false;
-  document.body.replaceChildren(banner, host.notices, rollCalls.view, main);
+  document.body.replaceChildren(banner, host.notices, help.view, rollCalls.view, main);
   open();
   refreshStatus();
 }
@@ -197,13 +202,14 @@ function searchWithin(conversation) {
 }
 
 guardTouches();
-document.body.replaceChildren(banner, host.notices, rollCalls.view, main);
+document.body.replaceChildren(banner, host.notices, help.view, rollCalls.view, main);
 showStatus();
 await sender.recover();
 await followRoute(open);
 follow((news, leading) => {
   if (news.status) refreshStatus();
   if (news.all || news.rollCalls) rollCalls.refresh();
+  if (news.help) help.refresh();
   if (news.all || news.changed.size) list.refresh();
   if (pane && (news.all || news.changed.has(pane.id))) {
     pane.thread.refresh();
@@ -213,6 +219,7 @@ follow((news, leading) => {
   notify(news, leading);
 });
 list.refresh();
+if (status.duty || status.on_duty) help.refresh();
 
 addEventListener("pagehide", () => pane?.composer.draft.leave());
 addEventListener("focus", () => {

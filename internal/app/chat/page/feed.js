@@ -9,7 +9,7 @@ import { sleep } from "./pace.js";
 
 /** @import {Incoming} from "./api.js" */
 /**
- * @typedef {{status: boolean, rollCalls: boolean, all: boolean, changed: Set<string>, arrived: Set<string>, removed: Set<string>,
+ * @typedef {{status: boolean, rollCalls: boolean, help?: boolean, all: boolean, changed: Set<string>, arrived: Set<string>, removed: Set<string>,
  *   urgent: Incoming[], fresh?: boolean}} News fresh says that events may have been missed
  */
 
@@ -29,6 +29,7 @@ function digest(events) {
     const id = (incoming ?? outgoing)?.conversation ?? (conversation ?? team)?.id;
     if (status) news.status = true;
     else if (rollcall) news.rollCalls = true;
+    else if (event === "help") news.help = true;
     else if (id) news.changed.add(id);
     else news.all = true;
     if (event === "incoming" && id) news.arrived.add(id);

@@ -1,0 +1,227 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/app/share"
+	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/text"
+)
+
+const helpPoll = 200 * time.Millisecond
+
+type sosCommand struct {
+	folder
+	format
+	Text     []string      `arg:"" optional:"" help:"What has happened, in quotes."`
+	Location string        `placeholder:"LAT,LON" help:"Where you are, as for 'driftwood send'."`
+	Wait     string        `default:"taken" enum:"saved,delivered,taken" help:"Wait until the call is saved, delivered, or taken by a dispatcher."`
+	Timeout  time.Duration `default:"10m" help:"Stop waiting after this long, with exit status 4. The call stands."`
+}
+
+func (sosCommand) Help() string {
+	return "While your call is open, a text or a location adds to it. With neither, it rings everywhere again.\n\n" +
+		cli.Example("driftwood sos", `driftwood sos "two injured" --location 33.5138,36.2765`)
+}
+
+func (c *sosCommand) Run(ctx context.Context) error {
+	query, words := url.Values{}, strings.Join(c.Text, " ")
+	if _, err := localapi.ParseLocation(c.Location); err == nil {
+		query.Set("location", c.Location)
+	} else if c.Location != "" { // nothing may hold back a call for help
+		cli.Remarkf("--location: %v. It goes as words.", err)
+		words = strings.TrimSpace(words + "\n" + c.Location)
+	}
+	var last localapi.HelpCall
+	order, deadline := []string{"not_sent", "saved", "delivered", "taken", "closed"}, time.Now().Add(c.Timeout)
+	isFarEnough := func() bool { return slices.Index(order, last.State) >= slices.Index(order, c.Wait) }
+	ctx = cli.UntilStopped(ctx)
+	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
+		if last.ID == "" {
+			if last, err = localapi.One[localapi.HelpCall](ctx, client, http.MethodPost, "/v1/help?"+query.Encode(), []byte(words)); err != nil {
+				return err
+			}
+			if s, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil); err == nil && s.Expired {
+				cli.Remarkf("The roster has expired, so the call cannot leave until there is a new one. USE THE RADIO.")
+			}
+			c.remark(last)
+		}
+		for !isFarEnough() && time.Now().Before(deadline) && err == nil {
+			time.Sleep(helpPoll)
+			err = localapi.Each(ctx, client, http.MethodGet, "/v1/help", nil, func(now localapi.HelpCall) error {
+				if now.Device == last.Device && now.State != last.State {
+					last = now
+					c.remark(last)
+				}
+				return nil
+			})
+		}
+		return err
+	})
+	if err != nil && last.ID != "" {
+		return unwaited("the call for help is stored", err)
+	} else if err != nil {
+		return err
+	}
+	if err := c.printCall(last); err != nil || isFarEnough() {
+		return err
+	}
+	return cli.WithStatus(cli.TimedOut, errors.New("no dispatcher has taken the call: use the radio too. It goes on whenever the device is connected, as with 'driftwood run'"))
+}
+
+func (c *sosCommand) remark(call localapi.HelpCall) {
+	if !c.JSON && call.By == "" {
+		cli.Remarkf("%s.", describeHelpState(call))
+	}
+}
+
+type callsCommand struct {
+	List  callsList  `cmd:"" default:"withargs" help:"Print the open calls, with those that ring first."`
+	Take  callsTake  `cmd:"" help:"Tell the caller and the other dispatchers that you attend to a call."`
+	Close callsClose `cmd:"" help:"End a call."`
+}
+
+func (callsCommand) Help() string { return cli.Example("driftwood calls --follow") }
+
+type callsList struct {
+	folder
+	format
+	All    bool `help:"Also print those that were closed in the last day."`
+	Follow bool `help:"Stay connected, and print each call again when it changes or begins to ring."`
+}
+
+func (callsList) Help() string { return cli.Example("driftwood calls list --follow --json") }
+
+func (c *callsList) Run(ctx context.Context) error {
+	need, printed := share.Disk, make(map[string]localapi.HelpCall)
+	if c.Follow {
+		need = share.Network
+	}
+	err := c.use(ctx, need, func(client *localapi.Client) error {
+		for {
+			err := localapi.Each(ctx, client, http.MethodGet, "/v1/help", nil, func(call localapi.HelpCall) error {
+				before, known := printed[call.Device]
+				if printed[call.Device] = call; reflect.DeepEqual(before, call) || (!known && !c.All && call.State == "closed") {
+					return nil
+				}
+				return c.printCall(call)
+			})
+			if err != nil {
+				return err
+			}
+			if !c.Follow {
+				s, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+				if err == nil && len(s.Connected) == 0 {
+					cli.Remarkf("This device is not connected, so there may be news. Give --follow, or keep 'driftwood run' going.")
+				}
+				return err
+			}
+			time.Sleep(helpPoll)
+		}
+	})
+	if c.Follow && ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+type callsAnswer struct {
+	folder
+	format
+	ID      string        `arg:"" help:"The call's id, or its start."`
+	Text    []string      `arg:"" optional:"" help:"What the caller should know, in quotes."`
+	Timeout time.Duration `default:"1m" help:"Stop waiting for the word to be saved after this long, with exit status 4. It stays in the outbox."`
+}
+
+type callsTake struct{ callsAnswer }
+
+func (callsTake) Help() string {
+	return cli.Example(`driftwood calls take 5c0f "Omar here. A car is on its way."`)
+}
+
+func (c *callsTake) Run(ctx context.Context) error { return c.answer(cli.UntilStopped(ctx), "take") }
+
+type callsClose struct{ callsAnswer }
+
+func (callsClose) Help() string {
+	return cli.Example(`driftwood calls close 5c0f "She is at the clinic"`)
+}
+
+func (c *callsClose) Run(ctx context.Context) error { return c.answer(cli.UntilStopped(ctx), "close") }
+
+func (c *callsAnswer) answer(ctx context.Context, verb string) error {
+	var call localapi.HelpCall
+	moving, deadline := 0, time.Now().Add(c.Timeout)
+	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
+		if call.ID == "" {
+			path := "/v1/help/" + url.PathEscape(c.ID) + "/" + verb
+			if call, err = localapi.One[localapi.HelpCall](ctx, client, http.MethodPost, path, []byte(strings.Join(c.Text, " "))); err != nil {
+				return err
+			}
+		}
+		moving, _, err = awaitAutomatic(ctx, client, device.Saved.String(), deadline, func(o localapi.Outgoing) bool { return o.TeamID == "" })
+		return err
+	})
+	if err != nil && call.ID != "" {
+		return unwaited("your word is stored", err)
+	} else if err != nil {
+		return err
+	}
+	if err := c.printCall(call); err != nil || moving == 0 {
+		return err
+	}
+	return cli.WithStatus(cli.TimedOut, errors.New("your word is stored, but is not saved yet. It goes on whenever the device is connected, as with 'driftwood run'"))
+}
+
+func (f format) printCall(c localapi.HelpCall) error {
+	if f.JSON {
+		return cli.JSON(os.Stdout, c)
+	}
+	line := fmt.Sprintf("%s  %s  %s", c.ID, c.Since.Local().Format(time.DateTime), c.From)
+	if c.DeskName != "" {
+		line += " [" + text.Safe(c.DeskName) + "]"
+	}
+	if c.Revoked {
+		line += " (from a revoked device)"
+	}
+	line += "  " + describeHelpState(c)
+	for _, detail := range []string{text.Safe(c.Text), geoLink(c.Location)} {
+		if detail != "" {
+			line += "\n    " + strings.ReplaceAll(strings.TrimSpace(detail), "\n", "\n    ")
+		}
+	}
+	_, err := fmt.Println(line)
+	return err
+}
+
+func describeHelpState(c localapi.HelpCall) string {
+	switch {
+	case c.By != "":
+		said := map[string]string{"taken": "Taken by ", "closed": "Closed by "}[c.State] + c.By
+		if c.ByName != "" {
+			said += " [" + text.Safe(c.ByName) + "]"
+		}
+		if c.Reply != "" {
+			said += ": " + strings.ReplaceAll(text.Safe(c.Reply), "\n", " ")
+		}
+		return said
+	case c.Ringing:
+		return "RINGING"
+	case !c.Mine:
+		return "Waiting for " + c.To[0] + " to take it"
+	}
+	return map[string]string{
+		"not_sent": "NOT SENT yet", "saved": "Saved by the relays, and not taken yet", "delivered": "Delivered to a duty desk, and not taken yet",
+	}[c.State]
+}

@@ -1,0 +1,124 @@
+package duty
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+)
+
+// opening starts the text, so that any release and any script shows what it is.
+const opening = "HELP"
+
+// Call calls for help, even under an expired roster. While a call is open, a text or a place adds to it, and a call with neither
+// rings everywhere again.
+func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) {
+	desks, text := s.Addresses(), strings.TrimSpace(text)
+	if len(desks) == 0 {
+		return report.HelpCall{}, ErrNoDuty
+	}
+	if err := checkText(text, place); err != nil {
+		return report.HelpCall{}, err
+	}
+	body, copies := []byte(opening), 0
+	if text != "" {
+		body = []byte(opening + ": " + text)
+	}
+	for _, desk := range desks {
+		copies += len(s.persons.Devices(desk)) + len(s.persons.Siblings())
+	}
+	if err := s.outbox.MayKeep(len(body), copies); err != nil {
+		return report.HelpCall{}, err
+	}
+	c, n := s.callOf(s.self()), &note{desks: desks}
+	s.env.Host.Random(n.last[:])
+	if isOpen := s.isOpen(c); isOpen && (text != "" || place != nil) {
+		n.press = c.press
+	} else {
+		n.press, n.overdue = n.last, isOpen
+		c.sent, c.delivered, c.repeatedMs = nil, false, s.nowMs()
+	}
+	if s.advance(c, n, place); text == "" {
+		n.text = c.text // a seat may have missed it
+	}
+	c.text = cmp.Or(text, c.text)
+	c.key = s.env.Identity.KeyID()
+	for _, desk := range desks {
+		s.persons.Watch(desk, time.Minute, true)
+		if pos := s.outbox.SendAtAnyTime(desk, body, place, n.field()); n.press == n.last {
+			c.sent = append(c.sent, pos)
+		}
+	}
+	s.save(c)
+	return s.describe(c), nil
+}
+
+// Ended follows a sent message that is delivered or cancelled.
+func (s *Set) Ended(m *rows.Message) {
+	c := s.calls[s.self()]
+	if c == nil || c.delivered || m.Cancelled || m.Superseded || m.Lost || m.IsOwnCopy() || !s.cards.IsSeat(m.Peer) {
+		return
+	}
+	if n, found := noteOf(m.Fields); found && !n.isWord && n.press == c.press {
+		c.delivered = true
+		s.save(c)
+	}
+}
+
+// MailMoved follows any change to what waits in the outbox.
+func (s *Set) MailMoved() {
+	if c := s.calls[s.self()]; c != nil && !c.delivered {
+		s.announce()
+	}
+}
+
+func (s *Set) progress(c *call) report.HelpState {
+	if c.delivered {
+		return report.HelpDelivered
+	}
+	for _, pos := range c.sent {
+		sent, _ := s.outbox.Find(pos)
+		isSaved := sent.State == report.Saved && s.cards.IsSeat(sent.To)
+		for _, one := range sent.Copies {
+			isSaved = isSaved || (one.State == report.Saved && s.cards.IsSeat(one.Device))
+		}
+		if isSaved {
+			return report.HelpSaved
+		}
+	}
+	return report.HelpNotSent
+}
+
+// repeat says an open call again, in case a seat has lost it.
+func (s *Set) repeat(c *call) {
+	const untaken, taken = 5 * time.Minute, time.Hour
+	w := s.standing(c)
+	if since := s.since(c.repeatedMs); !s.isOpen(c) || since < untaken || (w != nil && since < taken) {
+		return
+	}
+	if s.outbox.MayKeep(len(c.text), 1) != nil {
+		return
+	}
+	s.repeatTo(c, s.seats(c.desks)...)
+	for _, desk := range c.desks {
+		s.persons.Watch(desk, untaken, w == nil)
+	}
+	c.repeatedMs = s.nowMs()
+	s.save(c)
+}
+
+// repeatTo passes over a seat that has yet to take the last.
+func (s *Set) repeatTo(c *call, seats ...string) {
+	if c.device != s.self() || !s.isOpen(c) {
+		return
+	}
+	n := note{version: c.version, text: c.text, desks: c.desks, overdue: s.standing(c) == nil && s.since(c.sinceMs) >= secondRings}
+	for _, seat := range seats {
+		if !s.outbox.Holds(seat, func(f label.Fields) bool { return f.Has(label.Duty) }) && s.outbox.MayKeep(len(c.text), 1) == nil {
+			s.outbox.SendNotice(seat, append(label.Fields{n.field()}, c.place...)...)
+		}
+	}
+}

@@ -1,0 +1,185 @@
+// Package duty carries calls for help, between a person and the seats of her two duty addresses.
+//
+// A call is an ordinary text to both addresses, with a note beside it (note.go). Each device that has the call keeps a row for it,
+// with each seat's last word on it, and works out from those how it stands (call.go). So no device depends on another to ring.
+// People call (caller.go), dispatchers take and close (seat.go), and a timer repeats what may have been lost (tend.go).
+package duty
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"tideline.example/driftwood/internal/endpoint/directory"
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/people"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/address"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// MaxText is in bytes, so that every message fits in one letter.
+const MaxText = 2000
+
+// Errors for which nothing is stored.
+var (
+	ErrNoDuty   = errors.New("this device has no duty address to call: use the radio, and ask your operator for one")
+	ErrNotSeat  = errors.New("only a device of a duty address can take or close a call for help")
+	ErrNotFound = errors.New("this device has no call for help with that id")
+	ErrChanged  = errors.New("she has called again since then: read that first")
+	ErrBadText  = fmt.Errorf("the text must be UTF-8, and of at most %d bytes", MaxText)
+)
+
+// A Set is the calls for help that a device knows of.
+type Set struct {
+	env     *env.Env
+	cards   *directory.Directory
+	outbox  *outbox.Outbox
+	persons *people.Set
+
+	calls     map[string]*call // by the device that has called
+	answerers map[string]bool  // the seats that have had a word on one
+	started   bool
+	tending   host.Alarm
+	ringing   host.Alarm
+	telling   host.Alarm
+	checkedAt time.Duration // when the seats' cards were last asked for
+}
+
+// Open loads the calls.
+func Open(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, persons *people.Set) *Set {
+	s := &Set{env: env, cards: cards, outbox: outbox, persons: persons, calls: make(map[string]*call), answerers: make(map[string]bool)}
+	for key, c := range record.Values[call](env.Store, []byte{rows.HelpTable}, nil) {
+		c.device = string(key[1:])
+		s.hold(c)
+	}
+	return s
+}
+
+// IsSeat reports whether this device is one of a duty address.
+func (s *Set) IsSeat() bool { return s.cards.Own().Terms().Role.Duty }
+
+// Addresses are those that the user's calls go to, in turn. A seat has none.
+func (s *Set) Addresses() []string {
+	if s.IsSeat() {
+		return nil
+	}
+	return s.cards.Profile().Duty
+}
+
+func (s *Set) self() string { return s.env.Identity.Name }
+
+func (s *Set) nowMs() int64 { return max(s.env.Host.Clock().Wall.UnixMilli(), 1) }
+
+// since is how far this device's clock has moved from a time. It may have been put back.
+func (s *Set) since(ms int64) time.Duration {
+	return (time.Duration(s.nowMs()-ms) * time.Millisecond).Abs()
+}
+
+// all has a fixed order, so that a simulated run repeats.
+func (s *Set) all() (calls []*call) {
+	for _, name := range slices.Sorted(maps.Keys(s.calls)) {
+		calls = append(calls, s.calls[name])
+	}
+	return calls
+}
+
+func (s *Set) callOf(device string) *call {
+	if c := s.calls[device]; c != nil {
+		return c
+	}
+	return &call{device: device}
+}
+
+func (s *Set) hold(c *call) {
+	s.calls[c.device] = c
+	for _, w := range c.words {
+		s.answerers[w.seat] = true
+	}
+}
+
+func (s *Set) save(c *call) {
+	s.hold(c)
+	record.Put(s.env.Store, record.Key(rows.HelpTable, c.device), c)
+	s.tendWithin(tendEvery)
+	s.awaitRing(c)
+	s.announce()
+}
+
+// announce has a flood of calls share a few events.
+func (s *Set) announce() {
+	const gap = 100 * time.Millisecond
+	s.telling.NoLater(s.env.Host, s.env.Now()+gap, func() {
+		s.env.Store.Sync(func() { s.env.Notify(report.Event{Kind: report.HelpChanged}) })
+	})
+}
+
+// seats names the working devices of some addresses, as far as those are duty addresses.
+func (s *Set) seats(addresses []string) (names []string) {
+	for _, of := range addresses {
+		for n := 1; n <= address.Slots && (n == 1 || len(of) <= address.LongestWithSlots); n++ {
+			if name := address.Name(of, n); name != s.self() && s.cards.IsSeat(name) && s.cards.AddressOf(name) == of {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// Take follows a new message, from a device with some key.
+func (s *Set) Take(m *rows.Message, by wire.KeyID) {
+	n, found := noteOf(m.Fields)
+	switch {
+	case !found || m.Peer == s.self():
+	case n.isWord:
+		s.takeWord(m, n, by)
+	case s.IsSeat() && !m.IsOwnCopy() && slices.Contains(n.desks, s.persons.Own()), !s.IsSeat() && m.Person() == s.persons.Own():
+		s.takeCall(m, n, by)
+	}
+}
+
+// CardChanged follows any change to a name's card.
+func (s *Set) CardChanged(name string) {
+	if len(s.calls) == 0 {
+		return
+	}
+	view, isSeat := s.cards.View(name), s.cards.IsSeat(name)
+	if c := s.calls[name]; c != nil && view.Excludes(c.key) {
+		s.announce()
+	}
+	if !isSeat && !s.answerers[name] {
+		return
+	}
+	for _, c := range s.all() {
+		// Whoever has stolen a seat may have taken or closed calls that nobody attends to.
+		isSuspect := func(w word) bool { return w.seat == name && view.Excludes(w.key) && s.since(w.atMs) < suspectFor }
+		if slices.ContainsFunc(c.words, isSuspect) {
+			c.words, c.alerts = slices.DeleteFunc(c.words, isSuspect), c.alerts+1
+			s.save(c)
+		}
+		if isSeat && name != s.self() && slices.Contains(c.desks, s.cards.AddressOf(name)) {
+			s.env.Host.After(0, func() { // the outbox has yet to follow the card
+				s.tell(c, name)
+				s.repeatTo(c, name)
+			})
+		}
+	}
+}
+
+func checkText(text string, place *label.Location) error {
+	if !utf8.ValidString(text) || len(text) > MaxText {
+		return ErrBadText
+	}
+	if place != nil && place.Check() != nil {
+		return label.ErrBadLocation
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package duty
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+const (
+	// secondRings is how long the first duty address has to take a call.
+	secondRings = 3 * time.Minute
+	// leastGrace lets the word on a call catch up with it, at a second address that has just connected.
+	leastGrace = 5 * time.Second
+	// suspectFor is how far back a revocation undoes a seat's work.
+	suspectFor = 24 * time.Hour
+)
+
+// takeCall is for a seat, or for another of the caller's devices.
+func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
+	c, now := s.callOf(m.Peer), s.nowMs()
+	if c.has(n.last) { // she has not heard that it is closed, and some seat may not have either
+		if n.last == c.last && m.Fields.Automatic() {
+			if c.text, c.place = n.text, placeField(m.Fields.Location()); n.overdue {
+				c.ringMs = min(c.ringMs, now)
+			}
+			s.save(c)
+		}
+		s.tell(c, s.audience(c)...)
+		return
+	}
+	text := n.text
+	if text == "" {
+		text = strings.TrimPrefix(strings.TrimPrefix(string(m.Body), opening), ": ")
+		text = strings.ToValidUTF8(text[:min(len(text), MaxText)], "")
+	}
+	ringMs := now
+	if slices.Index(n.desks, s.persons.Own()) > 0 && !n.overdue {
+		age := s.env.Keeper.Now().Sub(m.WrittenAt.Time())
+		ringMs += min(max(secondRings-age, leastGrace), secondRings).Milliseconds()
+	}
+	if s.isOpen(c) && s.standing(c) == nil {
+		ringMs = min(ringMs, c.ringMs)
+	}
+	s.advance(c, n, m.Fields.Location())
+	c.key, c.text, c.ringMs = by, text, ringMs
+	s.save(c)
+	for _, desk := range n.desks {
+		if s.IsSeat() {
+			s.persons.Watch(desk, time.Minute, true)
+		}
+	}
+}
+
+// takeWord may come ahead of the call.
+func (s *Set) takeWord(m *rows.Message, n *note, by wire.KeyID) {
+	isConcerned := s.IsSeat() || n.caller == s.self() || slices.Contains(s.persons.Siblings(), n.caller)
+	if !isConcerned || !s.cards.IsSeat(m.Peer) || !s.cards.View(m.Peer).Holds(by) {
+		return
+	}
+	c, w := s.callOf(n.caller), word{seat: m.Peer, key: by, version: n.version, closed: n.closed, text: n.text, atMs: s.nowMs()}
+	isKnown := func(held word) bool {
+		return held.seat == w.seat && held.key == by && held.version == w.version && held.closed == w.closed && held.text == w.text
+	}
+	if !slices.ContainsFunc(c.words, isKnown) {
+		c.putWord(w)
+		s.save(c)
+	}
+}
+
+// Answer takes a call, or closes it. Only a person's touch may lead here. The id may be cut short.
+func (s *Set) Answer(typed string, closes bool, text string) (report.HelpCall, error) {
+	if !s.IsSeat() {
+		return report.HelpCall{}, ErrNotSeat
+	}
+	c, err := s.find(typed, closes)
+	if text = strings.TrimSpace(text); err == nil {
+		err = checkText(text, nil)
+	}
+	if err == nil {
+		err = s.outbox.MayKeep(len(text), len(s.audience(c)))
+	}
+	if err != nil {
+		return report.HelpCall{}, err
+	}
+	if s.isOpen(c) {
+		c.putWord(word{seat: s.self(), key: s.env.Identity.KeyID(), version: c.version, closed: closes, text: text, atMs: s.nowMs()})
+		s.save(c)
+		s.tell(c, s.audience(c)...)
+	}
+	return s.describe(c), nil
+}
+
+func (s *Set) find(typed string, mustBeLast bool) (found *call, err error) {
+	const shortest = 4
+	typed = strings.ToLower(strings.TrimSpace(typed))
+	matches := func(i id) bool { return len(typed) >= shortest && i != id{} && strings.HasPrefix(i.String(), typed) }
+	for _, c := range s.calls {
+		if !matches(c.last) && !slices.ContainsFunc(c.earlier, matches) {
+			continue
+		}
+		if found != nil {
+			return nil, ErrNotFound
+		}
+		found = c
+	}
+	switch {
+	case found == nil:
+		return nil, ErrNotFound
+	case mustBeLast && !matches(found.last):
+		return nil, ErrChanged
+	}
+	return found, nil
+}
+
+// audience is the devices that should hear a word on a call.
+func (s *Set) audience(c *call) []string {
+	others := slices.DeleteFunc(s.persons.Devices(s.cards.AddressOf(c.device)), func(name string) bool { return name == c.device })
+	return slices.Concat([]string{c.device}, s.seats(c.desks), others)
+}
+
+// tell sends some devices this seat's word on a call, if it has one and the same is not on its way.
+func (s *Set) tell(c *call, names ...string) {
+	at := slices.IndexFunc(c.words, func(w word) bool { return w.seat == s.self() && w.press == c.press })
+	if at < 0 || s.outbox.MayKeep(len(c.words[at].text), len(names)) != nil {
+		return
+	}
+	w := c.words[at]
+	field := (&note{isWord: true, version: w.version, text: w.text, caller: c.device, closed: w.closed}).field()
+	isSame := func(f label.Fields) bool {
+		value, _ := f.Get(label.Duty)
+		return bytes.Equal(value, field.Value)
+	}
+	for _, name := range names {
+		if !s.outbox.Holds(name, isSame) {
+			s.outbox.SendNotice(name, field)
+		}
+	}
+}

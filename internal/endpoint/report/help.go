@@ -1,0 +1,45 @@
+package report
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/label"
+)
+
+// A HelpState is how far a call for help has come.
+type HelpState uint8
+
+const (
+	HelpNotSent   HelpState = iota // nobody may have it
+	HelpSaved                      // the relays have it
+	HelpDelivered                  // a dispatcher's device has it, and no dispatcher has taken it
+	HelpTaken
+	HelpClosed
+)
+
+func (s HelpState) String() string {
+	return [...]string{"not_sent", "saved", "delivered", "taken", "closed"}[s]
+}
+
+// A HelpCall is one device's latest call for help. Its times are by this device's clock.
+type HelpCall struct {
+	ID       string // changes whenever she adds to it, or calls again
+	From     string
+	Device   string
+	DeskName string
+	Mine     bool // the user has called, on this device or another
+	Revoked  bool // the device that has called is
+	To       []string
+	Text     string
+	Location *label.Location
+	Since    time.Time
+
+	State   HelpState
+	Ringing bool // at this device, which is a dispatcher's
+	Alerts  int  // changes whenever a dispatcher should look again
+
+	// Once it is taken or closed:
+	By, ByName string // the dispatcher's device, and what the desk calls that
+	Reply      string
+	At         time.Time
+}
