@@ -8,3 +8,5 @@
 For such a text the owners also want its notice in the old queue, so that a thief of the sender's key cannot hide a gap. That is not needed here, since a false notice leaves a gap too.
 
 **Test.** `TestAnErasedTextThatWasTheLastForALostPhoneLeavesOneGap`.
+
+**Still open.** If the sender's notice comes only after the owners' half minute, the new phone may already have been told of the stranded letter, and reports both. Load 960124 had two gaps 2 s apart, where the notice had taken 36 s.
