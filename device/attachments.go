@@ -295,6 +295,7 @@ func (a Attachments) Decline(ctx context.Context, pos uint64, index int) error {
 
 // SetFetchLimit puts off the attachments that are larger than so many bytes, for a link that is metered. With
 // zero, none is put off. They wait at the relays and hold up nothing else. The limit outlasts a restart.
+// With any limit, an idle device also asks for fewer heartbeats.
 func (a Attachments) SetFetchLimit(bytes int64) error {
 	a.d.host.Do(func() { a.d.core.Attachments().SetLimit(max(bytes, 0)) })
 	return a.d.remember(func(s *endpoint.Settings) { s.FetchLimit = max(bytes, 0) })

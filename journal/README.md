@@ -88,6 +88,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [knocking](knocking.md): After a break, a device dials twice a second to learn quickly that its link is back.
 - [half-broken-networks](half-broken-networks.md): One package makes every connection, and copes with proxies, small packets and bad name servers.
 - [radio-wake-ups](radio-wake-ups.md): A longer keep-alive was tried and removed. The target for wake-ups is missed.
+- [resting-standbys](resting-standbys.md): A metered device asks its standbys for fewer heartbeats, but not on a slow link.
 - [first-copies](first-copies.md): A text's first copy has a share of its own, and the user hears of two receipts before `saved`.
 - [saved-beside-the-silent](saved-beside-the-silent.md): `saved` still waits for a silent relay or mirror, since no quicker rule was safe.
 - [thin-links-last-attempt](thin-links-last-attempt.md): A patch for five faults on thin links was taken apart, and only some pieces stayed.

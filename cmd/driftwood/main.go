@@ -63,7 +63,7 @@ type folder struct {
 	Dir            string `env:"DRIFTWOOD_DIR" placeholder:"DIR" help:"The device's folder. The default is 'driftwood' in the user's configuration folder."`
 	PassphraseFile string `env:"DRIFTWOOD_PASSPHRASE_FILE" type:"path" placeholder:"FILE" help:"Read the device's passphrase from the first line of this file instead of asking."`
 
-	FetchLimit byteSize `env:"DRIFTWOOD_FETCH_LIMIT" placeholder:"SIZE" help:"On a metered link, put off the attachments that are larger than this, such as 200kB. 'driftwood inbox --save' still fetches one."`
+	FetchLimit byteSize `env:"DRIFTWOOD_FETCH_LIMIT" placeholder:"SIZE" help:"On a metered link, put off the attachments that are larger than this, such as 200kB, and spend fewer bytes while idle. 'driftwood inbox --save' still fetches one."`
 
 	secret  device.Secret // kept, because a pipe can be read only once
 	entered string

@@ -18,7 +18,10 @@ func (e *Endpoint) Attachments() Attachments { return Attachments{e} }
 func (a Attachments) Shelf() *shelf.Shelf { return a.e.shelf }
 
 // SetLimit puts off the attachments that are larger than so many bytes, or with zero none.
-func (a Attachments) SetLimit(bytes int64) { a.e.inbox.Files().SetLimit(bytes) }
+func (a Attachments) SetLimit(bytes int64) {
+	a.e.inbox.Files().SetLimit(bytes)
+	a.e.links.TellPreference()
+}
 
 // Decline gives up an attachment in the inbox, and erases what has come of it. A Sync must follow.
 func (a Attachments) Decline(pos uint64, index int) error {

@@ -206,6 +206,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Ways:     e.ways,
 		Card:     func() *card.Card { return e.cards.Own() },
 		Revoked:  func() bool { return e.cards.Revoked() },
+		Metered:  func() bool { return e.inbox != nil && e.inbox.Files().HasLimit() },
 		Named:    func() time.Time { return e.cards.Named() },
 		Greeting: func(owner roster.Key) *wire.Greeting { return e.inbox.History().Greeting(owner) },
 		Opened: func(p *links.Path, first bool) {

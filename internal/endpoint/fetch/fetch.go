@@ -191,6 +191,9 @@ func (f *Fetcher) SetLimit(bytes int64) {
 	f.reviewFrom(nil)
 }
 
+// HasLimit reports whether there is one, by which a user says that the link is metered.
+func (f *Fetcher) HasLimit() bool { return f.limit > 0 }
+
 func (f *Fetcher) reviewFrom(from Cursor) {
 	some, next := f.someWants(from)
 	f.reviewing.Stop()

@@ -22,6 +22,7 @@ type Hooks struct {
 	Card     func() *card.Card // this device's
 	Named    func() time.Time  // when its nameplate was signed; may be nil
 	Revoked  func() bool
+	Metered  func() bool                           // its user pays for bytes; may be nil
 	Greeting func(owner roster.Key) *wire.Greeting // for a home relay
 
 	Opened   func(p *Path, first bool) // first if the device had no other path
@@ -83,7 +84,7 @@ func New(env *env.Env, hooks Hooks) *Set {
 	l.turns = &turns{env: env, budget: l.budget, ranked: &l.ranked, homeHolds: l.HomeHolds}
 	l.crowd = &crowd{env: env}
 	l.detours = &detours{env: env, crowd: l.crowd, dial: l.dialDetour, dialGrace: l.DialGrace, close: l.Close, byCell: make(map[string]*detour)}
-	l.preferences = &preferences{env: env, budget: l.budget, ranked: &l.ranked, crowd: l.crowd}
+	l.preferences = &preferences{env: env, budget: l.budget, ranked: &l.ranked, crowd: l.crowd, metered: hooks.Metered}
 	l.overload = &Overload{env: env, budget: l.budget}
 	return l
 }

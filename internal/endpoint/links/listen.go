@@ -15,6 +15,7 @@ const listenBytes = 4 << 10
 
 // giveUp is Fail for a path that has been silent for too long.
 func (l *Set) giveUp(p *Path) {
+	l.preferences.noteSilent(p)
 	l.listenTo(p)
 	l.Fail(p)
 }

@@ -14,15 +14,35 @@ import (
 
 // preferences keeps the home relays told how the device wants its mail.
 type preferences struct {
-	env    *env.Env
-	budget *budget.Budget
-	ranked *ranking
-	crowd  *crowd
+	env     *env.Env
+	budget  *budget.Budget
+	ranked  *ranking
+	crowd   *crowd
+	metered func() bool // may be nil
 
 	toldAt  time.Duration // when a relay was last told its rank
 	telling host.Alarm    // see tellOfLoss
 	// substitute is the standby that last pushed a letter first in an overload, or nil.
 	substitute *Path
+	// watchfulUntil is when standbys may rest again. One that fell silent in its rest may have been forgotten by an address translator.
+	watchfulUntil time.Duration
+}
+
+// mayRest reports whether the standbys can do with fewer heartbeats, which are a third of an idle device's bytes. The lead's
+// still show a dead link as soon. A slow link needs them all, since it has none of P3's minute to spare.
+func (pr *preferences) mayRest() bool {
+	if pr.metered == nil || !pr.metered() || pr.budget.RetryTimeout() > timers.SlowestResting || pr.budget.Thin() {
+		return false
+	}
+	isAway := func(p *Path) bool { return !p.AtHome() || !p.direct() }
+	return len(*pr.ranked) == 3 && !slices.ContainsFunc(*pr.ranked, isAway) && pr.env.Now() >= pr.watchfulUntil
+}
+
+// noteSilent follows a path that is given up.
+func (pr *preferences) noteSilent(p *Path) {
+	if p.prefer != nil && p.prefer.Resting {
+		pr.watchfulUntil = pr.env.Now() + timers.Watchful
+	}
 }
 
 // mailLead is the best home relay, unless a standby has taken its mail over for as long as an overload lasts.
@@ -64,12 +84,16 @@ func (pr *preferences) tellBelow(share float64) {
 		if pr.budget.TwoWays() && !pr.budget.Cramped() {
 			now.CopyDelay = pr.budget.CopyDelayAt(now.Rank)
 		}
+		now.Resting = now.Rank > 0 && pr.mayRest()
 		was := p.prefer
-		if was == nil || was.Rank != now.Rank || now.Rank == 1 && (was.CopyDelay == 0) != (now.CopyDelay == 0) ||
+		if was == nil || was.Rank != now.Rank || was.Resting != now.Resting || now.Rank == 1 && (was.CopyDelay == 0) != (now.CopyDelay == 0) ||
 			now.RetryTimeout > was.RetryTimeout*5/4 || now.RetryTimeout.Seconds() < was.RetryTimeout.Seconds()*share ||
 			share > 0 && (now.Rate > 4*was.Rate || now.Rate < was.Rate/2 || (now.CopyDelay-was.CopyDelay).Abs() > was.CopyDelay/4) {
 			p.prefer, pr.toldAt = new(now), pr.env.Now()
 			p.link.Send(p.prefer)
+			if was != nil && was.Resting && !now.Resting {
+				p.wake()
+			}
 		}
 	}
 }

@@ -51,6 +51,14 @@ func (l *Set) Heard(p *Path) {
 	}
 }
 
+// wake expects the usual heartbeats again of a standby that has rested.
+func (p *Path) wake() {
+	if due := p.set.env.Now() + p.prefer.Heartbeat() + timers.QuietLink; due < p.beatDue {
+		p.beatDue = due
+		p.awaitHeartbeat()
+	}
+}
+
 func (p *Path) awaitHeartbeat() {
 	l := p.set
 	if p.beatDue > l.env.Now() {

@@ -8,5 +8,8 @@ func (f *Prefer) Heartbeat() time.Duration {
 	if f == nil {
 		return Heartbeat
 	}
+	if f.Resting {
+		return 3 * Heartbeat
+	}
 	return Heartbeat - min(max(f.RetryTimeout*3/2-2*time.Second, 0), 4*time.Second)
 }

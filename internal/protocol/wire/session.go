@@ -76,6 +76,8 @@ type Prefer struct {
 	RetryTimeout time.Duration
 	CopyDelay    time.Duration
 	Rate         int // of the device's downlink, in bytes a second, from which the relay works out its share
+	// Resting asks a standby for fewer heartbeats, since every third keep-alive goes through it anyway.
+	Resting bool
 }
 
 func (f *Prefer) Code(c *Coder) {
@@ -88,6 +90,9 @@ func (f *Prefer) Code(c *Coder) {
 		}
 	}
 	Int(c, &f.Rate, MaxRate)
+	if c.More() && (c.reading || f.Resting) {
+		c.Flags(&f.Resting)
+	}
 }
 
 // MaxRate is the highest rate that a device may claim.

@@ -141,6 +141,7 @@ func frames() map[string]wire.Frame {
 		"DevicesRequest":           &wire.DevicesRequest{After: "amina"},
 		"Desk":                     &wire.Desk{Ticket: 5, Payload: []byte("a call")},
 
+		"Prefer.resting":     &wire.Prefer{Rank: 2, RetryTimeout: time.Second, Resting: true},
 		"Prefer.copies":      &wire.Prefer{Rank: 1, RetryTimeout: time.Second, CopyDelay: 60 * time.Millisecond, Rate: 8000},
 		"Status.doubts":      &wire.Status{LostStore: storyTime, Copied: true, Mended: []wire.Removal{{Cell: "c01", Version: 6}}, Spares: 2, CopiedDevices: 3, Unreachable: []string{"c02"}, OnLostStores: true},
 		"Status.filling":     &wire.Status{LacksRecords: true},
