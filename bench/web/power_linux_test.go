@@ -121,6 +121,9 @@ func BenchmarkPowerCutsAndKills(b *testing.B) {
 				}
 				writing.Wait()
 				phone = reopen(b, browser, net.Site)
+				if stop == 0 { // or each cut would cost the app's own files again, and the benchmark would mostly download them
+					disk.run("sync", "-f", disk.dir)
+				}
 			}
 
 			phone.Run(`api("v1/send?to=bilal&wait=delivered", {method: "POST", body: "end"})`)

@@ -3,10 +3,12 @@
 import { Refusal } from "./api.js";
 import ar from "./languages/app-ar.js";
 import en from "./languages/app-en.js";
+import es from "./languages/app-es.js";
+import fr from "./languages/app-fr.js";
 import { locale, words } from "./words.js";
 
 /** @type {Record<string, typeof en>} */
-const languages = { en, ar };
+export const languages = { en, ar, es, fr };
 
 export const phrases = languages[locale.split("-")[0]] ?? en;
 

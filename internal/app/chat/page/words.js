@@ -3,9 +3,11 @@
 import { Refusal } from "./api.js";
 import ar from "./languages/ar.js";
 import en from "./languages/en.js";
+import es from "./languages/es.js";
+import fr from "./languages/fr.js";
 
 /** @type {Record<string, typeof en>} */
-export const languages = { en, ar };
+export const languages = { en, ar, es, fr };
 
 const base = (/** @type {string} */ tag) => tag.split("-")[0];
 // The page's port changes at each start, and only a cookie outlasts that. Earlier releases used the local storage.
