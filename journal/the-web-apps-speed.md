@@ -47,3 +47,45 @@ was not tried: it needs the stream, and the cached response's own address.
 
 `web/relink` depends on how Go lays out a function, and refuses an instruction that it does not know. Its test runs a program that grows
 its stack, switches goroutines and recovers from panics, with every part of every function in a piece of its own.
+
+## Before and after
+
+Three runs of each, in turn, on a quiet machine: 0947d683, and 850d5abc, which has other new features too. All times are slowed five times.
+
+| | Before | After |
+| --- | ---: | ---: |
+| Start to the passphrase's screen | 2.6 to 3.1 s | 1.2 to 2.8 s |
+| Start to three links | 7.5 to 10.1 s | 7.2 to 8.1 s |
+| The worst of 15 starts | 13.6 s | 8.6 s |
+| A text is saved, median | 272 to 300 ms | 125 to 141 ms |
+| The same, p95 | 391 to 509 ms | 182 to 209 ms |
+| Start with 1,000 waiting | 40 to 46 s | 19.3 to 20.5 s |
+| Memory in use | 216 to 221 MB | 167 to 175 MB |
+| Its peak at a start | 530 to 573 MB | 308 to 321 MB |
+
+The start's gain is within the noise, since the compiler had run on other cores. The app now asks for the passphrase while its program
+loads, which hides about two seconds behind the typing. The benchmark types in no time, and so gains nothing by that.
+
+## What stands in the way
+
+**The start.** One that was traced, unslowed on a busy machine, took 1,680 ms:
+
+| Step | ms |
+| --- | ---: |
+| The page, and reading and checking the program | 270 |
+| Its data, and Go's own start | 200 |
+| Argon2, over 32 MiB six times | 650 |
+| Opening the store, in code that is compiled as it first runs | 430 |
+| Three handshakes | 130 |
+
+Argon2 alone is about 3 s when slowed. Go's WebAssembly has no vector instructions, and a version with them should take about a quarter of that. It would be a binary from outside Go,
+or a primitive written here, so it was left. A cheaper Argon2 would help whoever seizes a phone. Even with none, the rest comes to about 4.5 s.
+
+**A text.** Of 25 ms in a trace, 10 were the page reading its 41 messages again, on the one thread, while the receipts waited. Reading only what has changed needs
+the device to say exactly what that is.
+
+**Memory.** A page with an empty worker peaks at 182 MB by this measure, which leaves 68. The program's code is 27 MB, its data 16, and Argon2 needs 32.
+WebAssembly's memory never shrinks, so those 32 stay in use. Checking the passphrase in a second worker, which then ends, would reach 150 MB in use, for a slower start
+and a higher peak. Go's table for finding a function by its address is 7.7 MB of the data, since each function has 65,536 addresses.
+
+**The roster.** When the other relays are in reach, the device learns of the one at its next keep-alive, as a laptop does. That wait is nearly all of the time.

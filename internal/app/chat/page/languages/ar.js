@@ -497,6 +497,7 @@ export default {
       "خوادم هذا الجهاز متوقفة، ولا تمرّر خوادم أخرى رسائله بعد، فلا يصله شيء.",
     "the recipient's relays are down, so it can arrive only while both devices are connected":
       "خوادم المستلم متوقفة، فلا تصل الرسالة إلا والجهازان متصلان معًا",
+    "This device's disk takes no writes, so it can neither send nor receive:": "قرص هذا الجهاز لا يقبل الكتابة، فلا يُرسَل شيء ولا يُستقبَل.",
     "no device is enrolled under that name": "لا يوجد جهاز مسجّل بهذا الاسم",
     "the recipient's device has been revoked or replaced": "أُلغي جهاز المستلم أو استُبدل",
     "the recipient's mailbox is full": "صندوق بريد المستلم ممتلئ",

@@ -517,6 +517,8 @@ export default {
       "Los servidores de este dispositivo están caídos, y ningún otro le pasa aún sus mensajes, así que no recibe nada.",
     "the recipient's relays are down, so it can arrive only while both devices are connected":
       "los servidores del destinatario están caídos, así que solo puede llegar mientras ambos dispositivos estén conectados",
+    "This device's disk takes no writes, so it can neither send nor receive:":
+      "El disco de este dispositivo no admite escrituras, así que no se envía ni se recibe nada.",
     "no device is enrolled under that name":
       "no hay ningún dispositivo inscrito con ese nombre",
     "the recipient's device has been revoked or replaced":

@@ -513,6 +513,8 @@ export default {
       "Les relais de cet appareil sont en panne, et aucun autre ne lui transmet encore ses messages : il ne reçoit rien.",
     "the recipient's relays are down, so it can arrive only while both devices are connected":
       "les relais du destinataire sont en panne : il ne peut arriver que si les deux appareils sont connectés",
+    "This device's disk takes no writes, so it can neither send nor receive:":
+      "Le disque de cet appareil refuse d'écrire : rien n'est envoyé ni reçu.",
     "no device is enrolled under that name":
       "aucun appareil n'est inscrit sous ce nom",
     "the recipient's device has been revoked or replaced":
