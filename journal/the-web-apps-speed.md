@@ -88,4 +88,4 @@ the device to say exactly what that is.
 WebAssembly's memory never shrinks, so those 32 stay in use. Checking the passphrase in a second worker, which then ends, would reach 150 MB in use, for a slower start
 and a higher peak. Go's table for finding a function by its address is 7.7 MB of the data, since each function has 65,536 addresses.
 
-**The roster.** When the other relays are in reach, the device learns of the one at its next keep-alive, as a laptop does. That wait is nearly all of the time.
+**The roster.** When the other relays are in reach, the device learns of the one at its next keep-alive, as a laptop does. That wait is probably most of the time, but was not traced.
