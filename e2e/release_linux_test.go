@@ -75,7 +75,7 @@ func checkPackagedApp(t *testing.T, in installation) {
 	size, err := strconv.Atoi(r.run(`cd site; for f in release index.html sw.js files/*; do
 		case $f in *.br | *.gz) ;; *) cat "$f.br" 2>/dev/null || cat "$f" ;; esac; done | wc -c`))
 	t.Logf("the web app's download is %d bytes", size)
-	if err != nil || size > 6_500_000 {
+	if err != nil || size > 6_000_000 {
 		t.Errorf("the web app's download has grown to %d bytes (%v)", size, err)
 	}
 }

@@ -16,7 +16,7 @@ The file is larger without inlining, 43.5 MB against 41.9, and compresses better
 
 With bridges and other changes, the program had grown to 6.08 MB. A constant, `egress.HasSockets`, then let the linker drop
 camps, lending, the web server and proxies, which a browser cannot use. That took 0.26 MB off at quality 9, and left all the app's files at 5.94 MB.
-The release's test fails only above 6.5 MB, so it catches an accident and not slow growth.
+[Relinking it](the-web-apps-speed.md) then left 5.29 MB, with some inlining, and the release's test fails above 6 MB.
 
 Brotli is a Go module here, and not Debian's program, so that a release's bytes depend on nothing but its commit and Go's version.
 The package carries the Brotli copies. The signer makes the gzip ones, which take seconds.
