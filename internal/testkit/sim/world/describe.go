@@ -27,8 +27,6 @@ func brief(v reflect.Value) string {
 		return value.Time().Format("04:05.000000")
 	case time.Time:
 		return value.Format(time.DateTime)
-	case []byte:
-		return fmt.Sprint(len(value), "B")
 	}
 	switch v.Kind() {
 	case reflect.Interface:
@@ -37,6 +35,9 @@ func brief(v reflect.Value) string {
 		return brief(v.Elem())
 	case reflect.Array, reflect.Slice:
 		if v.Type().Elem().Kind() == reflect.Uint8 {
+			if v.Kind() == reflect.Slice {
+				return fmt.Sprint(v.Len(), "B")
+			}
 			return fmt.Sprintf("%02x%02x", v.Index(0).Uint(), v.Index(1).Uint())
 		}
 		for i := range min(v.Len(), 4) {
