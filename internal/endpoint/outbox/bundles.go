@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -30,6 +31,8 @@ type bundling struct {
 	letters *recent.Map[uint64, bundled] // nil if there are none
 	forget  host.Alarm
 	gain    int // how many times as large the latest bundle was once unpacked, or zero if a letter has gone singly since
+
+	taggedUntil map[string]time.Duration // by cell
 }
 
 type bundled struct {
@@ -45,8 +48,20 @@ type departure struct {
 	path  *links.Path
 }
 
-func mayBundle(f *wire.Upload) bool {
-	return f.Letter.Form == wire.Shared && f.Before == nil && f.Former == nil
+// mayBundle is asked when a letter is about to leave. A bundle has no tags, so its letters need an owner's ration of signature
+// checks, which any thief or liar can use up. So once a refused letter must go again, its cell's letters have tags for a while.
+func (x *transmitter) mayBundle(m *message, f *wire.Upload) bool {
+	if f.Letter.Form != wire.Shared || f.Before != nil || f.Former != nil {
+		return false
+	}
+	b, cell := &x.bundling, x.env.CellOf(m.row.Peer).Name
+	if m.needsTags {
+		if b.taggedUntil == nil {
+			b.taggedUntil = make(map[string]time.Duration)
+		}
+		b.taggedUntil[cell] = x.env.Now() + timers.WithoutBundles
+	}
+	return x.env.Now() >= b.taggedUntil[cell]
 }
 
 // fellows takes the turns of the letters that can go with a first one. It looks at no window, or bundles would shrink
@@ -70,7 +85,7 @@ func (x *transmitter) fellows(first departure, p priority) []departure {
 		// A letter that must be sealed again is left to its own turn.
 		frame := &wire.Upload{Before: m.beforeAck, Former: m.formerAck()}
 		_, sound := x.outbox.storedLetter(m, &frame.Letter)
-		if !sound || x.outbox.hasStaleKey(m) || !mayBundle(frame) || !letter.Together(&first.frame.Letter, &frame.Letter) {
+		if !sound || x.outbox.hasStaleKey(m) || !x.mayBundle(m, frame) || !letter.Together(&first.frame.Letter, &frame.Letter) {
 			return false
 		}
 		all, room = append(all, departure{m, frame, x.entry(s)}), room-letter.BundledSize(&frame.Letter)

@@ -52,6 +52,7 @@ type message struct {
 	// awaitsWelcome says that it has waited through a restart or a time with no link, and that no relay has spoken since; see cancelmarks.go.
 	awaitsWelcome bool
 	sharing       sharing
+	needsTags     bool // an owner has refused its letter for a reason that may hold only in a bundle
 }
 
 // A waitingRow is what is stored of a message's progress.

@@ -14,7 +14,8 @@ import (
 
 // A phone that does not know the form of a letter to many would leave it waiting, and all later mail behind it. So a key
 // is sent that form only once two of its owners have proved that it has said that it reads it. That is stored. A key with no
-// such word is sent its letters singly, and is asked about again after a while.
+// such word is sent its letters singly, and is asked about again after a while. A phone can go back to an older
+// release, so one owner's word that it has makes the device ask again. If two then say no, the letter is sealed again singly.
 
 // A canvass asks owners about the keys for which crowds' messages wait.
 type canvass struct {
@@ -51,6 +52,32 @@ func (c *canvass) add(m *message) {
 	}
 	c.waiting[cell].add(m, env.Now())
 	c.alarm.NoLater(env.Host, c.sharer.dueAt(c.waiting[cell], false), c.serve)
+}
+
+// doubt follows an unproved word that a letter which has left is too new for its recipient.
+func (c *canvass) doubt(m *message) {
+	s, now := m.stream, c.sharer.env.Now()
+	if m.inCrowd && m.sharing != held && now >= s.trustUntil {
+		m.sharing, s.trustUntil = held, now+timers.DoubtReaderAgain
+		c.add(m)
+	}
+}
+
+// unshare seals a stream's mail again from a letter to many on. What is shown as saved stays so, since its owners keep those
+// letters too. A blank message has nothing else, so its letter waits for an upgrade.
+func (o *Outbox) unshare(m *message) {
+	var l wire.Letter
+	if o.sentLetterOf(m, &l) && l.Form == wire.Shared && !m.row.Blank {
+		o.unseal(m.stream, m.pos)
+	}
+}
+
+// sentLetterOf reads the letter of a message that has left, and still waits for its ack.
+func (o *Outbox) sentLetterOf(m *message, l *wire.Letter) (sound bool) {
+	if o.transmitter.sentWith(m.ref) == m && m.stage < acknowledged {
+		_, sound = o.storedLetter(m, l)
+	}
+	return sound
 }
 
 // serve asks about names a little faster than their letters can leave.
@@ -180,6 +207,11 @@ func (c *canvass) end(r *request, verdict bool) {
 			s.save(o.env.Store)
 		} else if verdict && r.heard() >= 2 {
 			s.singlyUntil = o.env.Now() + timers.AskReadersAgain
+			if r.heard()-r.ayes(place) >= 2 && m.left {
+				s.reader = wire.KeyID{}
+				s.save(o.env.Store)
+				o.unshare(m)
+			}
 		} else if verdict {
 			m.sharing = alone
 		}

@@ -144,6 +144,13 @@ func (x *transmitter) takeRejection(f *wire.Rejected) {
 		return
 	}
 	s, w := m.stream, &m.stream.wait
+	m.needsTags = m.needsTags || f.Reason == wire.Busy || f.Reason == wire.BadProof || f.Reason == wire.TooOld
+	if f.Reason == wire.TooOld {
+		x.outbox.sharer.canvass.doubt(m)
+		if m.pos <= s.confirmed { // it answers a poll
+			return
+		}
+	}
 	if w.latest.heardAt == 0 {
 		w.latest.heardAt = x.env.Now()
 		x.review(s)

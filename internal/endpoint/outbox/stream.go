@@ -47,6 +47,7 @@ type stream struct {
 
 	crowd       *crowd        // the latest that it has joined
 	singlyUntil time.Duration // its owners have said that its key reads no letter to many
+	trustUntil  time.Duration // they have been asked again, since one said so
 
 	transfer
 }

@@ -36,7 +36,7 @@ func (x *transmitter) upload(s *stream, turn priority) {
 	d := departure{message: s.nextUpload(), path: x.entry(s)}
 	switch d.frame = x.outbox.uploadOf(d.message); {
 	case d.frame == nil:
-	case mayBundle(d.frame):
+	case x.mayBundle(d.message, d.frame):
 		x.uploadTogether(x.fellows(d, turn))
 	default:
 		x.bundling.gain = 0

@@ -10,6 +10,10 @@ const (
 	LeastLull, LongestLull = 5 * time.Millisecond, 250 * time.Millisecond
 	// AskReadersAgain is how long a key is sent its letters singly, once its owners have said that it reads no others.
 	AskReadersAgain = time.Hour
+	// DoubtReaderAgain is how often one owner's word may have a key asked about afresh.
+	DoubtReaderAgain = 5 * time.Minute
+	// WithoutBundles is how long a cell's letters go singly, after one that an owner refused has had to go again.
+	WithoutBundles = 30 * time.Second
 	// BundledLetters is how long after its last bundle a device knows letters by their numbers. A relay forgets them sooner.
 	BundledLetters = 5 * time.Minute
 )

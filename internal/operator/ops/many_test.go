@@ -43,3 +43,32 @@ func TestLettersToManyWaitForEveryRelayAndSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestARosterSeatsNoRelayThatSaysItIsTooOldForLettersToMany(t *testing.T) {
+	live := roster.Roster{Issued: rostertest.Epoch, LettersToMany: true}
+	cells, _ := rostertest.Cells(rand.Reader, 2)
+	next := live
+	live.Cells, next.Cells = cells[:1], cells
+	b := rostertest.New(rand.Reader, "tideline").Sign(next)
+	for _, c := range []struct{ old, down, refused string }{
+		{},
+		{old: "c02-b", refused: "c02-b"},
+		{old: "c01-a"},  // it has its seat already, and must not hold up another's burn
+		{down: "c02-b"}, // nor must a replacement that has yet to start
+	} {
+		reports := make(map[roster.Key]report)
+		for _, relay := range next.AllRelays() {
+			status := wire.Status{Version: 1, Release: wire.NewestProtocol}
+			if relay.Name == c.old {
+				status.Release = 0
+			}
+			if reports[relay.Key] = (report{status: &status}); relay.Name == c.down {
+				reports[relay.Key] = report{err: ErrOtherKey}
+			}
+		}
+		refusal := newSurvey(b, reports, nil).seatsTooOld(&live)
+		if (refusal == nil) != (c.refused == "") || !strings.Contains(fmt.Sprint(refusal), c.refused) {
+			t.Errorf("%+v: %v", c, refusal)
+		}
+	}
+}

@@ -23,7 +23,7 @@ type Review struct {
 	// Unchecked is set if the network could not bear the roster out: too few showed the live one, or
 	// the relays' clocks have not reached its date.
 	Unchecked error
-	// TooEarly is set if it is the first to allow letters to many, and some server may not know them.
+	// TooEarly is set if it is the first to allow letters to many, and some server may not know them, or if it seats one that does not.
 	TooEarly error
 
 	next, own *roster.Bundle
@@ -70,6 +70,8 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 	}
 	if review.Live != nil && !review.Live.Roster.LettersToMany && next.Roster.LettersToMany {
 		review.TooEarly = asNext.tooEarlyForMany()
+	} else if review.Live != nil && review.Live.Roster.LettersToMany {
+		review.TooEarly = asNext.seatsTooOld(review.Live.Roster)
 	}
 	return review, nil
 }

@@ -10,6 +10,8 @@ import (
 const Shared Form = 5
 
 const (
+	// FirstWithMany is the first release that knows that form.
+	FirstWithMany = 5
 	// MostTreeDepth is that of the hash tree under one signature, which therefore has at most MostShared letters.
 	MostTreeDepth = 8
 	MostShared    = 1 << MostTreeDepth

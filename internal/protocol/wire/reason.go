@@ -17,6 +17,7 @@ const (
 	EnrollerRetired
 	BadCard
 	CatchingUp
+	TooOld
 	Reasons // how many there are
 )
 
@@ -33,6 +34,7 @@ var reasonTexts = [Reasons]string{
 	EnrollerRetired:  "the enroller of this device has been retired",
 	BadCard:          "no enroller in the roster signed this device's card",
 	CatchingUp:       "the recipient's relay is catching up, and does not yet know who is revoked",
+	TooOld:           "the recipient's device, or one of its relays, is too old for a letter to many",
 }
 
 func (r Reason) String() string {

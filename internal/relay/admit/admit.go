@@ -209,6 +209,18 @@ func (s *Sender) submit(r request) {
 	}
 }
 
+// MayUnpack reports whether all the letters of a bundle could wait. If not it is refused whole, before the work that it
+// stands for, which is up to forty times its own size. Its sender's timeout brings it again.
+func (s *Sender) MayUnpack() bool {
+	const unpacked = 2 * wire.MostUnpacked // with the letters' headers
+	if s.queued+unpacked > senderQueued || s.queued > 0 && s.gate.queued > allQueued {
+		s.gate.node.Counters.Refused[wire.Busy]++
+		s.Warn()
+		return false
+	}
+	return true
+}
+
 func (g *Gate) reviewSoon() {
 	g.review.NoLater(g.node.Host, g.node.Host.Now()+timers.AdmissionReview, g.reviewLines)
 }

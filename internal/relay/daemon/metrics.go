@@ -119,6 +119,7 @@ var reasonLabels = [wire.Reasons]string{
 	wire.NotOwner: "not_owner", wire.Gap: "gap", wire.BadProof: "bad_proof", wire.SenderQuota: "sender_quota",
 	wire.MailboxFull: "mailbox_full", wire.DiskFull: "disk_full", wire.Busy: "busy", wire.SenderRevoked: "sender_revoked",
 	wire.RecipientRevoked: "recipient_revoked", wire.EnrollerRetired: "enroller_retired", wire.BadCard: "bad_card", wire.CatchingUp: "catching_up",
+	wire.TooOld: "too_old",
 }
 
 // Describe implements prometheus.Collector. The metrics describe themselves.

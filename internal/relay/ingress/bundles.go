@@ -47,6 +47,9 @@ type giver struct {
 }
 
 func (s *session) takeBundle(f *wire.Bundle) {
+	if !s.sender.MayUnpack() {
+		return
+	}
 	in, atHome := s.in, s.in.node.Owns(s.card.Name)
 	s.bundling.used = true
 	for i, l := range letter.Unpack(f, s.card.Name, s.key) {

@@ -33,6 +33,7 @@ type Peer struct {
 	version     uint64
 	incarnation int  // as it last said, if it has since this relay started
 	reusesTag   bool // see tags.go
+	release     int  // as it last said, with its incarnation
 
 	held      []wire.Frame // see SendSoon
 	heldSince time.Duration
@@ -50,6 +51,9 @@ func (p *Peer) Cell() int { return p.cell }
 
 // Seat is the peer's place in its cell.
 func (p *Peer) Seat() int { return p.seat }
+
+// RunsReleaseBefore reports whether the peer has said so. One that has yet to speak has not.
+func (p *Peer) RunsReleaseBefore(release int) bool { return p.incarnation != 0 && p.release < release }
 
 // Open reports whether the link to the peer is up.
 func (p *Peer) Open() bool { return p.contact != nil }

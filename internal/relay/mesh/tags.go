@@ -38,7 +38,7 @@ func (m *Mesh) meet(p *Peer, f *wire.Incarnation) {
 	row, this := record.Key(node.TagTable, key[:]), usedTag{proof.Stamp(m.incarnation.Number, f.Number), f.Run}
 	var used usedTags
 	record.Get(m.node.Store, row, &used)
-	p.incarnation = f.Number
+	p.incarnation, p.release = f.Number, f.Release
 	p.reusesTag = slices.ContainsFunc(used, func(old usedTag) bool { return old.tag == this.tag && old.run != this.run })
 	if !slices.Contains(used, this) && !p.reusesTag {
 		used = append(used[max(len(used)+1-mostTags, 0):], this)

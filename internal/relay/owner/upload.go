@@ -130,6 +130,8 @@ func (o *Owner) checkLetter(device roster.Key, f *wire.Upload, place mailbox.Pla
 		return wire.None
 	case f.Letter.Form != wire.Shared:
 		return o.checkSignature(device, &f.Letter)
+	case o.hasOldMate(), o.hasSaid(f.Letter.ToKey, false): // with its tag it is taken, since it may be all that its sender has left
+		return wire.TooOld
 	}
 	signing := sharedSigning{device, letter.SigningOf(&f.Letter)}
 	if _, proved := o.shared.Get(signing); proved {
@@ -169,6 +171,9 @@ func (o *Owner) serveOffer(from node.Origin, device roster.Key, f *wire.Offer) {
 		if e, held := q.Find(ref); held && e.Sender().Key == device {
 			q.HeardFrom(e, from)
 			lastHeld = ref
+			if ref == f.Refs[0] && o.node.Roster().LettersToMany && o.isUnreadable(q, ref, f.Route.ToKey) {
+				o.reject(from, ref, wire.TooOld)
+			}
 		} else if kept := o.mail.LikelyAnswerTo(mailbox.PlaceOf(&f.Route, ref)); kept != nil {
 			o.Reply(from, &wire.Delivered{Answer: kept.Answer})
 		} else {

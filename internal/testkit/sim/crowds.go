@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -16,6 +18,28 @@ import (
 type listing struct {
 	busy   bool
 	behind []*Message
+	// current says of each row that the list has added to the outbox whether the roster allowed that, at that very moment.
+	current map[string]bool
+}
+
+// enteredLate is P4's question about a list's message. It is true too of one that was never seen to be entered.
+func (l *listing) enteredLate(pos uint64) bool {
+	return !l.current[string(rows.PositionKey(rows.OutboxTable, pos))]
+}
+
+// A listingStore sees when each of a list's messages is entered.
+type listingStore struct {
+	host.Store
+	device *Device
+}
+
+func (s listingStore) Put(key, value []byte) {
+	if l := &s.device.listing; l.busy && key[0] == rows.OutboxTable {
+		if _, seen := l.current[string(key)]; !seen {
+			l.current[string(key)] = !s.device.pastExpiry()
+		}
+	}
+	s.Store.Put(key, value)
 }
 
 // SendToAll hands the device one text for several others, who must have different names.
@@ -44,7 +68,7 @@ func (d *Device) handOverList(m *Message) {
 	terms := report.Terms{Key: fmt.Sprint(m.list[0].Number), ExpiresIn: m.Life}
 	post, err := d.Endpoint.PostFor(names, m.Body(), terms)
 	d.Net.Must(err)
-	d.listing.busy = true
+	d.listing.busy, d.listing.current = true, make(map[string]bool)
 	d.Endpoint.SendListed(post, names, len(m.list), m.Body(), terms, func(name string, out report.Outgoing, err error) { answers[name](out, err) }, func() {
 		behind := d.listing.behind
 		d.listing = listing{}

@@ -137,7 +137,7 @@ func (d *Device) Start() {
 		watch := &Meddler{Hear: d.noteArrival, Speak: host.Link.Send}
 		return adversary.Stack(d.Hold.Layer, d.Layer, watch.Layer)(p, func(h host.Host) host.Machine {
 			config := endpoint.Config{
-				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Brief: d.Brief, Notify: d.notify, Log: n.logger(d.Node),
+				Host: h, Store: listingStore{p.Store, d}, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Brief: d.Brief, Notify: d.notify, Log: n.logger(d.Node),
 			}
 			config.Encapsulate, config.LeastCrowd = n.encapsulate, n.Config.LeastCrowd
 			if n.Config.RollCalls {
@@ -226,14 +226,17 @@ func (d *Device) handOverNow(m *Message) {
 
 // noteHanded returns what takes the device's answer to a send.
 func (d *Device) noteHanded(m *Message) func(report.Outgoing, error) {
-	late, version := !m.handed && d.pastExpiry(), d.Version()
+	isNew, late := !m.handed, d.pastExpiry()
 	d.countGreetings()
 	m.handed, m.writtenUngreeted = true, m.writtenUngreeted || len(d.greetedBy) < 2
 	return func(out report.Outgoing, err error) {
 		d.pending = slices.DeleteFunc(d.pending, func(other *Message) bool { return other == m })
 		m.Err = err
+		if err == nil && isNew && m.list != nil {
+			late = d.listing.enteredLate(out.Pos)
+		}
 		switch {
-		case err == nil && late && (m.list == nil || version == d.Version()): // a list is entered a moment after it is handed over
+		case err == nil && isNew && late:
 			d.Net.Failf("P4: %s took %s under an expired roster", d, m)
 		case err == nil:
 			d.accepted(m, out)

@@ -25,6 +25,7 @@ type journey struct {
 // Journeys plays trips of some days, with restores, replacements, burns, timers and long texts. All mail must then arrive by pouch alone.
 func Journeys(t *testing.T, config Config) *Network {
 	config.Cells, config.Devices, config.Life = 2, 6, 30*24*time.Hour
+	config.LeastCrowd = int(config.Seed%2) * 2
 	cryptotest.SetGlobalRandom(t, config.Seed)
 	n := New(t, config)
 	j := &journey{Network: n, poster: n.Devices[5], stick: new(Stick), backups: make(map[*Device]Backup)}
@@ -59,6 +60,14 @@ func (j *journey) write() {
 	from, to := j.anyone(), j.anyone()
 	switch {
 	case from == to:
+	case j.Config.LeastCrowd > 0 && j.OneIn(3):
+		var others []*Device
+		for _, name := range j.names {
+			if d := j.Bearers[name]; d != from {
+				others = append(others, d)
+			}
+		}
+		from.SendToAll(others, 16+j.IntN(3000))
 	case j.OneIn(12):
 		from.Send(to, 300_000+j.IntN(1_200_000))
 	case j.OneIn(8):
