@@ -37,7 +37,7 @@ move, pouch or camp knows of any.
 3. **Short answers.** The entry adds up each owner's ordinary receipts by XOR, as the roll does with its tags, and strips acks of what their letters said.
 
 `internal/testkit/model/many` was written first. It visits 584,437 states, and finds a broken promise without each of eight rules.
-Three storms in seven now send to lists under this form, with liars that also stretch a joint receipt.
+Three seeds in seven of most storms now send to lists under this form, with liars that also stretch a joint receipt.
 
 ## What lost
 

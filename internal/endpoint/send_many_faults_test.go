@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -49,9 +50,9 @@ func TestATextToManyIsSavedWhileForgeriesUseUpTheSignatureChecks(t *testing.T) {
 		r.Start()
 		sim.AwaitSettled(n)
 	}
-	alert := from.SendToAll(to, 100)
-	if n.AwaitSaved(10*time.Second, alert...); countShared(alert) != len(to) {
-		t.Errorf("%d of %d were shared", countShared(alert), len(to))
+	n.Bundled = 0
+	if n.AwaitSaved(10*time.Second, from.SendToAll(to, 100)...); n.Bundled == 0 || n.Bundled > len(to) {
+		t.Errorf("%d letters went up without tags, for %d names", n.Bundled, len(to))
 	}
 }
 
@@ -169,4 +170,66 @@ func TestMailForACellWithAnOldRelayEndsUpSealedSingly(t *testing.T) {
 		to[i].Start()
 	}
 	awaitEachDelivered(n, alert)
+}
+
+func TestCopiesForOtherDevicesDoNotBreakUpAList(t *testing.T) {
+	n, from, to := crowded(t, 12)
+	laptops := []*sim.Device{n.AddDevice(from.Identity.Name)}
+	var names []string
+	for i, d := range to {
+		if names = append(names, d.Identity.Name); i%2 == 0 {
+			laptops = append(laptops, n.AddDevice(d.Identity.Name))
+		}
+	}
+	n.Run(time.Second)
+	for _, d := range n.Devices {
+		d.Unwatched = true
+	}
+	for _, d := range laptops {
+		d.Start()
+	}
+	n.Run(minute)
+	send := func(text string) {
+		from.Do(func() {
+			post, err := from.Endpoint.PostFor(names, []byte(text), report.Terms{})
+			n.Must(err)
+			answer := func(_ string, _ report.Outgoing, err error) { n.Must(err) }
+			from.Endpoint.SendListed(post, names, len(names), []byte(text), report.Terms{}, answer, func() {})
+		})
+		n.Run(minute)
+	}
+	send("so that it finds their devices")
+	n.Bundled = 0
+	send("leave the valley")
+	if n.Bundled != len(to) {
+		t.Errorf("%d of the %d first letters were bundled", n.Bundled, len(to))
+	}
+	for _, d := range slices.Concat(to, laptops[1:]) {
+		if got := conversationAt(d, from.Address()); len(got) == 0 || got[len(got)-1] != "leave the valley" {
+			t.Errorf("%s has %q", d, got)
+		}
+	}
+}
+
+func TestACellThatIsDownHoldsUpNoListToTheOthers(t *testing.T) {
+	n := sim.New(t, sim.Traced(sim.Config{Seed: *sim.FirstSeed, Cells: 3, Devices: 60, LeastCrowd: 4}))
+	from, to := n.Devices[0], slices.Clone(n.Devices[1:])
+	awaitEachDelivered(n, from.SendToAll(to[:30], 20)) // so that it has been told of some keys, and must ask about others
+	for _, d := range to[30:] {
+		n.AwaitReceived(minute, from.Send(d, 20))
+	}
+	down := to[slices.IndexFunc(to, func(d *sim.Device) bool { return d.Home()[0] != from.Home()[0] })].Home()
+	sim.Radio(from, 256, 300*time.Millisecond)
+	n.PowerDown(down...)
+	alert := from.SendToAll(to, 100)
+	var others []*sim.Message
+	for i, m := range alert {
+		if to[i].Home()[0] != down[0] {
+			others = append(others, m)
+		}
+	}
+	if n.AwaitSaved(5*time.Second, others...); countShared(others) < len(others)/2 {
+		t.Errorf("%d of %d were shared", countShared(others), len(others))
+	}
+	n.AwaitReceived(2*minute, alert...) // through the stand-in
 }

@@ -76,8 +76,9 @@ func (o *Outbox) enterInTurns(names []string, size int, send func(name string), 
 }
 
 // crowdFor returns the crowd that a new message joins, or nil. No name joins one twice, since equal texts would then have one id.
+// A copy for another device has its original's time and a salt of its own, so it joins none, and must not end its original's.
 func (o *Outbox) crowdFor(s *stream, p parcel) *crowd {
-	if !o.crowding.entering {
+	if !o.crowding.entering || p.original != nil {
 		return nil
 	}
 	c := o.crowding.latest
