@@ -102,7 +102,7 @@ func (d *Directory) ask() {
 		if len(d.urgentQueue) != 1 && !d.links.HasRoom(budget.Lookups, &d.resuming, d.ask) { // one urgent name may be that of a call for help
 			return
 		}
-		if d.pauses() {
+		if len(d.urgentQueue) != 1 && d.pauses() {
 			return
 		}
 		s := d.dequeue()
