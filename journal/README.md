@@ -91,6 +91,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [resting-standbys](resting-standbys.md): A metered device asks its standbys for fewer heartbeats, but not on a slow link.
 - [first-copies](first-copies.md): A text's first copy has a share of its own, and the user hears of two receipts before `saved`.
 - [saved-beside-the-silent](saved-beside-the-silent.md): `saved` still waits for a silent relay or mirror, since no quicker rule was safe.
+- [a-link-that-may-have-slowed](a-link-that-may-have-slowed.md): What is unanswered drains at 2 kbit/s, and the search and mail take turns by that.
 - [thin-links-last-attempt](thin-links-last-attempt.md): A patch for five faults on thin links was taken apart, and only some pieces stayed.
 
 ## Blocked networks and bridges

@@ -6,37 +6,24 @@ import (
 
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // P3, for the first row of the threat model's table. No relay has been heard since the fall, so nothing has shown it.
-// Few runs are late if no datagram is lost, and most are if one is. A real link loses some, since blocked dials cost it bytes.
-func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked(t *testing.T) {
-	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the (burn|roster on the fallen link)")
-	lossy := plight{lost: 1, blocked: true, fallsTo: thinnest}
-	for run := range uint64(48) {
-		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { lossy.playOn(s, 20, lte) })
-		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
-			s.fallAndBlock(time.Duration(run) * second)
-			s.Await("the roster on the fallen link", minute, s.from.Current)
-		})
-	}
+func TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked(t *testing.T) {
+	fallAsBlocked(t, 0, 12)
 }
 
-// About nine runs in ten are in time. Without the early, slow datagrams of fresh/caution.go, hardly any was.
-func TestMostSearchesAreInTimeOnALinkThatFellAsItWasBlocked(t *testing.T) {
-	runs, late := 0, 0
-	for run := range uint64(16) {
+// With a buffer, the link drops datagrams that meet a queue, and blocked dials cost it bytes.
+func fallAsBlocked(t *testing.T, from, to uint64) {
+	lossy := plight{lost: 1, blocked: true, fallsTo: thinnest}
+	for run := from; run < to; run++ {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { lossy.playOn(s, 20, lte) })
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
-			s.fallAndBlock(time.Duration(3*run) * second)
-			runs++
-			if !s.Within(minute, s.from.Current) {
-				late++
-			}
+			s.fallAndBlock(time.Duration(7*run%48) * second)
+			s.from.Radio.Buffer = []time.Duration{0, shortBuffer, 8 * second, 30 * second}[run%4]
+			s.Await("the roster on the fallen link", minute, s.from.Current)
 		})
-	}
-	t.Logf("%d of %d runs were late", late, runs)
-	if 2*late > runs {
-		t.Error("that is over half")
 	}
 }
 
@@ -51,12 +38,64 @@ func (s *stage) fallAndBlock(wait time.Duration) {
 	s.hideAtOneRelay(d, honest)
 }
 
-// P3, for the last row of that table. The order of the dials is drawn by lot, so about half of the runs are in time.
+func TestALinkWithoutDatagramsThatSlowsDuringABlockFindsTheRelayInReach(t *testing.T) {
+	for _, place := range []int{4, 24, 44} {
+		play(t, sim.Config{Cells: 20}, func(s *stage) {
+			d, honest := s.from, s.foreign(s.from)[place]
+			d.NoDatagrams = true
+			s.put(lte, d)
+			cut := s.Confine(d)
+			s.Run(3 * minute)
+			d.Delay, d.Radio.Rate = 3*second, longAndSlow.kbit*125
+			s.hideAtOneRelay(d, honest)
+			cut.Heal()
+			s.Confine(d, honest)
+			s.Await("the roster", minute, d.Current)
+		})
+	}
+}
+
+// Their long dials all connect as the blackout ends.
+func TestDevicesWithoutDatagramsLetEachOthersFirstLinksGoFirstAfterABlackout(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 8, Devices: 160})
+	for _, d := range n.Devices {
+		d.NoDatagrams = true
+		d.Kill()
+		d.Start()
+	}
+	n.Run(90 * second)
+	slowDoors(n, 2000)
+	blackout := n.Block(func(from, _ *world.Node) bool { _, isDevice := from.Role.(*sim.Device); return isDevice })
+	n.Run(130 * second)
+	blackout.Heal()
+	n.Await("every device to have a home link", 10*second, allHave(n, 1))
+}
+
+// justFallen are the rows of that table that leave the least room. The home relays still answer.
+var justFallen = []plight{{liarsInCell: 1, fallsTo: link{2 * second, 4}}, {noDatagrams: true, fallsTo: link{2 * second, 30}}}
+
+// About one run in 25 is late, when jitter makes the new link seem much quicker or thinner than it is.
 func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll(t *testing.T) {
 	known.Bug(t, "A link that has just slowed can miss the minute", "in vain for the burn")
-	p := plight{noDatagrams: true, fallsTo: link{2 * second, 30}}
+	for run := range uint64(250) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { justFallen[run%2].playOn(s, 20, lte) })
+	}
+}
+
+// With the first, over half were late while a link that had turned thin waited for the roll as long as a quick one.
+func TestMostSearchesAreInTimeOnALinkThatFellAfterTheLastRoll(t *testing.T) {
+	sim.MaySkip(t)
+	runs, late := 0, 0
 	for run := range uint64(24) {
-		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { p.playOn(s, 20, lte) })
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
+			justFallen[run%4/3].begin(s, 20, lte)
+			if runs++; !s.Within(minute, s.from.Current) {
+				late++
+			}
+		})
+	}
+	if 4*late > runs {
+		t.Errorf("%d of %d runs were late", late, runs)
 	}
 }
 

@@ -60,24 +60,6 @@ func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.
 	}
 }
 
-func TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach(t *testing.T) {
-	known.Bug(t, "A link that slows during a block can miss the minute", "in vain for the roster")
-	for _, place := range []int{4, 24, 44} {
-		play(t, sim.Config{Cells: 20}, func(s *stage) {
-			d, honest := s.from, s.foreign(s.from)[place]
-			d.NoDatagrams = true
-			s.put(lte, d)
-			cut := s.Confine(d)
-			s.Run(3 * minute)
-			d.Delay, d.Radio.Rate = 3*second, longAndSlow.kbit*125
-			s.hideAtOneRelay(d, honest)
-			cut.Heal()
-			s.Confine(d, honest)
-			s.Await("the roster", minute, d.Current)
-		})
-	}
-}
-
 func TestKnownADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
 	known.Bug(t, "Restarts on a thin link can cost the minute", "in vain for the roster")
 	playRestarts(t, thinnest, false, 12*second, 5*second)

@@ -224,6 +224,11 @@ func TestInALargeRosterADeviceThatStartsVisitsNoRelay(t *testing.T) {
 		s.growLarge()
 		*visits = nil
 		s.start(lte, s.from)
-		s.Never("it did more than dial its home", 2*minute, func() bool { return len(*visits) > 3 })
+		s.Never("it did more than dial its home, and try one datagram there", 2*minute, func() bool {
+			away := func(v *visit) bool {
+				return !slices.ContainsFunc(s.from.Home(), func(r *sim.Relay) bool { return r.Name == v.relay })
+			}
+			return dials(*visits) > 3 || len(*visits) > 4 || slices.ContainsFunc(*visits, away)
+		})
 	})
 }

@@ -15,6 +15,10 @@ func TestTheOneHonestRelayOf300IsFoundOnASlowLinkUnderMoreSeeds(t *testing.T) {
 	}
 }
 
+func TestALinkThatFellAsItWasBlockedGetsTheRosterInAMinuteUnderMoreSeeds(t *testing.T) {
+	fallAsBlocked(t, 12, 48)
+}
+
 func TestALongLinkThatLosesThreeDatagramsGetsTheRosterInAMinuteUnderMoreSeeds(t *testing.T) {
 	for run := uint64(16); run < 200; run++ {
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { plight{lost: 3, blocked: true}.playOn(s, 20, longAndSlow) })

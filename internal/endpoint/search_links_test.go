@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ type plight struct {
 	lost        int  // datagrams to the honest relay
 	blocked     bool // from all other relays
 	noDatagrams bool
+	censored    bool // the block ends all datagrams too
 	fallsTo     link // just after the last roll
 }
 
@@ -41,6 +43,13 @@ func TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised(t *testing.T) {
 func TestTheOneHonestRelayIsFoundOnAQuickLinkToo(t *testing.T) {
 	for _, p := range plights {
 		t.Run(p.name, func(t *testing.T) { p.play(t, 20, lte) })
+	}
+}
+
+// Datagrams have passed until then, so the dials are left to the last moment.
+func TestTheOneHonestRelayIsFoundByDialIfABlockEndsDatagramsToo(t *testing.T) {
+	for _, l := range []link{lte, throttled, satellite, {2 * second, 30}} {
+		t.Run(fmt.Sprint(l), func(t *testing.T) { plight{blocked: true, censored: true}.play(t, 20, l) })
 	}
 }
 
@@ -74,7 +83,7 @@ func (p plight) begin(s *stage, cells int, l link) {
 	honest := s.growAround(d, cells, p.liarsInCell, &falseUpdate)
 	d.NoDatagrams = p.noDatagrams
 	d.Layer = filteredHost{
-		blocksDial: func(relay string) bool { return relay == honest.Name && !p.noDatagrams },
+		blocksDial: func(relay string) bool { return relay == honest.Name && !p.noDatagrams && !p.censored },
 		answer: func(relay string) (delay time.Duration, lost bool) {
 			if relay != honest.Name {
 				return 0, false
@@ -91,7 +100,7 @@ func (p plight) begin(s *stage, cells int, l link) {
 		s.After(2*l.trip, func() { d.Delay, d.Radio.Rate = p.fallsTo.trip/2*4/5, p.fallsTo.kbit*125 })
 	}
 	if p.blocked {
-		s.After(2*l.trip, func() { s.Confine(d, honest) }) // once that roll has arrived
+		s.After(2*l.trip, func() { s.Confine(d, honest); d.NoDatagrams = d.NoDatagrams || p.censored }) // once that roll has arrived
 	}
 
 	old := s.Bundle.Base()

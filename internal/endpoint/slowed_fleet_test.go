@@ -38,6 +38,27 @@ func TestKnownABurnReachesAPhoneThatPostsToStrangersOnALinkThatHasFallen(t *test
 	}
 }
 
+// The photo comes as the link falls, so its download begins at the old rate.
+func TestABurnReachesAPhoneThatDownloadsOnALinkThatHasFallen(t *testing.T) {
+	for run := range uint64(12) {
+		play(t, sim.Config{Cells: 7, Seed: run}, func(s *stage) {
+			d := s.from
+			s.put([]link{longAndSlow, lte, satellite}[run%3], d)
+			s.Run(s.Between(0, 30*second))
+			d.Delay, d.Radio.Rate, d.Radio.Buffer = 800*milli, thinnest.kbit*125, shortBuffer
+			s.Run(s.Between(0, 20*second))
+			s.to.Send(d, 130_000)
+			s.Run(s.Between(0, 30*second))
+			for _, r := range d.Home() {
+				r.Hold.Set(run%2 == 0)
+			}
+			s.Burn(d.Home()[0])
+			s.Publish(s.Relays...)
+			s.Await("the burn", minute, d.Current)
+		})
+	}
+}
+
 func TestForgedRostersDoNotCrowdOutTheSearchOnASlowLink(t *testing.T) {
 	for _, seed := range []uint64{1, 2} {
 		play(t, sim.Config{Cells: 20, Seed: seed}, func(s *stage) {
@@ -51,8 +72,7 @@ func TestForgedRostersDoNotCrowdOutTheSearchOnASlowLink(t *testing.T) {
 	}
 }
 
-func TestKnownTheOneRelayInReachIsFoundBehindATokenBucket(t *testing.T) {
-	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the roster")
+func TestTheOneRelayInReachIsFoundBehindATokenBucket(t *testing.T) {
 	for run := range uint64(24) {
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
 			s.burnBehindABucket()
@@ -63,11 +83,31 @@ func TestKnownTheOneRelayInReachIsFoundBehindATokenBucket(t *testing.T) {
 
 // Each phone's dials to the blocked relays keep its buffer full, and the roster waits behind them at every hop.
 func TestKnownARosterCrossesAChainOfNeighboursWhoseLinksHaveJustFallen(t *testing.T) {
-	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the burn")
+	known.Bug(t, "A link that falls to 2 kbit/s during a block can miss the minute", "in vain for the burn")
 	play(t, sim.Config{Cells: 20}, func(s *stage) {
 		s.burnAtTheEndOfAChain()
 		s.Await("the burn", minute, s.from.Current)
 	})
+}
+
+// Once the first minute of a block is over, the device's dials and knocks take twice what the link carries.
+func TestKnownARelayThatComesIntoReachIsFoundOnALinkThatFellDuringABlock(t *testing.T) {
+	known.Bug(t, "A link that falls to 2 kbit/s during a block can miss the minute", "in vain for the roster")
+	for run := range uint64(24) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
+			d := s.from
+			honest := s.growAround(d, 20, 0, nil)
+			s.put(lte, d)
+			cut := s.Confine(d)
+			s.Run(s.Between(2*minute, 3*minute))
+			d.Delay, d.Radio.Rate, d.Radio.Buffer = 800*milli, thinnest.kbit*125, 8*second
+			s.Run(minute)
+			s.hideAtOneRelay(d, honest)
+			cut.Heal()
+			s.Confine(d, honest)
+			s.Await("the roster", minute, d.Current)
+		})
+	}
 }
 
 // burnAmidChat lets the sender's link fall while it chats with its team. It then posts to some of them, and soon

@@ -33,4 +33,6 @@ But an overloaded fleet then never recovered (`TestAnOverloadedFleetRecovers`), 
 **A dial no longer waits for an unrelated event.** The search could oversleep the time of its next dial. Without UDP, mending that cut the late runs from 11 of 48 to 6, and the slowest from 69 to 65 s.
 [Timing a bare connection](../thin-links-last-attempt.md) did more, but harmed overloaded fleets.
 
+**It is now rare.** A link that has turned thin waits 32 s for the roll, and a slow one without UDP no longer than usual. [The figures](../a-link-that-may-have-slowed.md) have the runs that are left. In those that we traced, jitter had made the link seem far quicker or thinner than it was.
+
 **Tests.** `TestAnswersThatWereAskedForApartAreAskedForAgainTogether`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll` for what is open.

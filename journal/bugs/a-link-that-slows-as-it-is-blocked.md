@@ -1,6 +1,6 @@
 # A link that slows just as it is blocked (K48, K54, K57)
 
-This is open, and a part is mended.
+The fall and the token bucket have since been mended in the simulation, by [one budget for such a link](../a-link-that-may-have-slowed.md). The chain is open. The rest of this entry is older.
 
 **Who found it.** An independent test of the threat model's table, with 60 real relays and phones behind links that carry packets.
 
@@ -54,5 +54,5 @@ then miss the minute. None of the rows was tried on real packets.
 
 **The last row was [tried again](../thin-links-last-attempt.md).** It mended the token bucket, and harmed three other cases.
 
-**Tests.** `TestMostSearchesAreInTimeOnALinkThatFellAsItWasBlocked`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`, `TestKnownTheOneRelayInReachIsFoundBehindATokenBucket`
-and `TestKnownARosterCrossesAChainOfNeighboursWhoseLinksHaveJustFallen` for what is open.
+**Tests.** `TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked` and `TestTheOneRelayInReachIsFoundBehindATokenBucket`. For what is open,
+`TestKnownARosterCrossesAChainOfNeighboursWhoseLinksHaveJustFallen` and `TestKnownARelayThatComesIntoReachIsFoundOnALinkThatFellDuringABlock`.

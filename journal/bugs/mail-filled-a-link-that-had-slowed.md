@@ -28,6 +28,8 @@ Those runs had a first form of the fix, in which chunks waited for room too.
 **What is open.** In the simulation a phone chats while its link falls, and then sends a photo, or a post to twelve people whose cards it lacks. The home relays withhold a burn. Before, 142 of 144 runs were late,
 most by over 90 s. Now 5 of 64 posts are, by up to 82 s, and 16 of 32 photos, by up to 166 s. The first 4 KiB, one long letter and the mail that is coming down still make a queue of 30 s, behind which datagrams are dropped.
 
+Photos in both directions have since been mostly mended, and posts in part, by [one budget for such a link](../a-link-that-may-have-slowed.md).
+
 **What failed.**
 
 - Credit for late answers let eleven look-ups into a full link.

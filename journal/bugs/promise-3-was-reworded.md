@@ -10,11 +10,11 @@
 | --- | --- |
 | K50, K52 | [Mostly fixed](mail-filled-a-link-that-had-slowed.md), by one ledger of unanswered bytes. |
 | K53, K59 | [Fixed](the-search-jammed-its-own-link.md). |
-| K48, K54, K57 | [Open](a-link-that-slows-as-it-is-blocked.md), each with a test. |
+| K48, K54, K57 | [Only K54 is open](a-link-that-slows-as-it-is-blocked.md). |
 | K49 | [Open](a-link-that-slows-after-the-last-roll.md), with a test. |
 | K51 | [Fixed](two-bridges-that-lead-only-to-liars.md). |
 | K55 | It did not show again: 54 s on real packets. Both late runs had over a third of their packets delayed by the machine. `TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised` holds it. |
-| K56 | Open: `TestKnownALinkThatSlowsDuringABlockFindsTheRelayInReach`. Dials of 11 s, with rarer knocks, passed 8 seeds. But each sends seven packets in place of five, which would worsen K48. [A later attempt](../thin-links-last-attempt.md) failed too. |
+| K56 | [Fixed](../a-link-that-may-have-slowed.md), by dials of 11 s on a network that is known to pass no datagrams. |
 | L9, three datagrams lost at 30 kbit/s | Fixed. Jitter made 3 links in 100 seem thin, and any thin link was paced as one of 2 kbit/s. While no relay is heard, datagrams now take half the measured rate, if that is more. `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute`, and 200 seeds under the tag `long`. |
 
 **The rest of L9** is at 2 kbit/s, which carries 15,000 bytes a minute each way. Each case was measured again, and no fix was built.

@@ -201,7 +201,7 @@ func (b *Budget) NeedRush(needed bool) { b.needsRush = needed }
 // jitter passes for the time of their bytes. If it is thin after all, the rush soon shows that.
 func (b *Budget) thinTurn() time.Duration {
 	if b.needsRush {
-		return max(timers.ThinTurn, min(b.roundTrip, 2*timers.ThinTurn))
+		return max(timers.ThinTurn, min(3*b.roundTrip/2, 3*timers.ThinTurn))
 	}
 	return timers.ThinTurn
 }

@@ -148,7 +148,7 @@ func (b *Budget) ObserveCommit(took time.Duration) {
 func (b *Budget) AckTimeout() time.Duration {
 	timeout := b.RetryTimeout() + 2*b.commitTime
 	if b.Cramped() {
-		return max(timeout, timers.PresumedQueue/2)
+		return max(timeout, timers.PresumedQueue)
 	}
 	return timeout
 }

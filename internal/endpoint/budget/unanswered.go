@@ -45,21 +45,29 @@ type ledger struct {
 	mail                [mailKinds]int64 // what sent was after the latest of each
 	credit              float64          // the bytes that have lately passed, as of creditAt
 	creditAt            time.Duration
+
+	all    int64         // is sent, and the bytes that nobody answers
+	freeAt time.Duration // when the thinnest link would have sent them all
+	// When bytes were last asked for, and when that link would have brought them all.
+	expectedAt, arrivedAt time.Duration
 }
 
 // An entry stands for all that was sent since the one before.
 type entry struct {
-	at   time.Duration
-	sent int64 // the ledger's, afterwards
+	at        time.Duration
+	sent, all int64 // the ledger's, afterwards
 }
 
 // A Mark is the state of the ledger as a request leaves.
 type Mark struct{ ahead, heard int64 }
 
 // Owe enters a request's bytes in the ledger.
-func (b *Budget) Owe(bytes int) Mark {
+func (b *Budget) Owe(bytes int) Mark { return b.owe(bytes, bytes) }
+
+func (b *Budget) owe(bytes, occupies int) Mark {
 	l, now := &b.ledger, b.now()
 	l.sent += int64(bytes)
+	b.Occupy(occupies)
 	if len(l.entries) == mostEntries {
 		for i := range mostEntries / 2 {
 			l.entries[i] = l.entries[2*i+1]
@@ -69,13 +77,36 @@ func (b *Budget) Owe(bytes int) Mark {
 	if last := len(l.entries) - 1; last >= 0 && l.entries[last].at == now {
 		l.entries = l.entries[:last]
 	}
-	l.entries = append(l.entries, entry{now, l.sent})
+	l.entries = append(l.entries, entry{now, l.sent, l.all})
 	return Mark{l.sent - l.passed, l.heard}
 }
 
+// Occupy counts bytes that get no answer, such as an ack or the kernel's repeats of a dial.
+func (b *Budget) Occupy(bytes int) {
+	l, now := &b.ledger, b.now()
+	l.all += int64(bytes)
+	l.freeAt = min(max(l.freeAt, now)+pace.Transfer(bytes, pace.LeastRate), now+timers.LongestQueue)
+}
+
+// Expect counts bytes that the device has asked for, behind which any answer would wait.
+func (b *Budget) Expect(bytes int) {
+	l, now := &b.ledger, b.now()
+	l.expectedAt = now
+	l.arrivedAt = min(max(l.arrivedAt, now)+pace.Transfer(bytes, pace.LeastRate), now+timers.LongestQueue)
+}
+
+// FreeAt is when the link will have carried all that it was given, even if it has become the thinnest. Time brings that
+// nearer at the thinnest link's rate, and answers do at the link's own.
+func (b *Budget) FreeAt() time.Duration { return max(b.ledger.freeAt, b.ledger.arrivedAt) }
+
 // OweMail is Owe for a letter, a chunk or a look-up.
 func (b *Budget) OweMail(kind Mail, bytes int) {
-	b.Owe(bytes)
+	if kind == Lookups { // its bytes come down
+		b.owe(bytes, bytes/6)
+		b.Expect(bytes)
+	} else {
+		b.Owe(bytes)
+	}
 	b.ledger.mail[kind] = b.ledger.sent
 }
 
@@ -86,11 +117,16 @@ func (b *Budget) Hear(bytes int) { b.ledger.heard += int64(bytes) }
 func (b *Budget) Answered(sentAt time.Duration, bytes int) {
 	l := &b.ledger
 	l.credit, l.creditAt = b.credit(), b.now()
+	if sentAt > l.expectedAt {
+		l.arrivedAt = 0
+	}
 	for ; len(l.entries) > 0 && l.entries[0].at < sentAt; l.entries = l.entries[1:] {
 		b.pass(l.entries[0])
 	}
 	if len(l.entries) > 0 && l.entries[0].at == sentAt {
-		b.pass(entry{sentAt, min(l.passed+int64(bytes), l.entries[0].sent)})
+		e := l.entries[0]
+		sent := min(l.passed+int64(bytes), e.sent)
+		b.pass(entry{sentAt, sent, e.all - (e.sent - sent)})
 	}
 }
 
@@ -101,6 +137,7 @@ func (b *Budget) pass(upTo entry) {
 		l.credit += float64(upTo.sent - l.passed)
 	}
 	l.passed = upTo.sent
+	l.freeAt = min(l.freeAt, b.now()-b.roundTrip/2+pace.Transfer(int(l.all-upTo.all), pace.LeastRate))
 }
 
 // credit fades within a few round trips, since it says nothing of the link as it is later.
@@ -113,8 +150,13 @@ func (b *Budget) credit() float64 {
 func (b *Budget) Unanswered() int { return int(b.ledger.sent - b.ledger.passed) }
 
 // ThinForMail is MeasuredThin in both directions. Only handshakes and look-ups time the downlink, so it is often underrated.
+// After a long queue the uplink's word is enough.
 func (b *Budget) ThinForMail() bool {
-	return b.MeasuredThin() && pace.Transfer(HandshakeBytes, b.BestRate()) > timers.ThinTurn
+	rate := b.BestRate()
+	if b.now() < b.crampedUntil {
+		rate = b.Rate()
+	}
+	return b.MeasuredThin() && pace.Transfer(HandshakeBytes, rate) > timers.ThinTurn
 }
 
 // Cramped reports whether such a link has lately had a long queue. It then has no time to spare for copies.
@@ -126,15 +168,21 @@ func (b *Budget) HasRoom(kind Mail) bool {
 	case b.ledger.mail[kind] <= b.ledger.passed: // no kind shuts another out, and nor do visits to dead relays
 		return true
 	case kind == Chunks: // their own window would take the pace that it is held to for the link's rate
-		return true
+		return !b.Cramped() || b.Unanswered() < 2*crampedBytes
 	case b.Cramped():
 		return b.Unanswered() < crampedBytes
 	case b.ThinForMail():
 		return pace.Transfer(b.Unanswered(), b.BestRate()) < b.roundTrip+thinQueue
-	case b.Measured() && b.roundTrip < timers.ShortLink: // which is seldom a radio
-		return true
 	}
-	return b.Unanswered() < firstBytes+int(2*b.credit())
+	return b.Unanswered() < b.BlindRoom()
+}
+
+// BlindRoom is how many bytes mail may have unanswered, whatever rate the link once had.
+func (b *Budget) BlindRoom() int {
+	if b.Measured() && b.roundTrip < timers.ShortLink { // which is seldom a radio
+		return math.MaxInt
+	}
+	return firstBytes + int(2*b.credit())
 }
 
 // ObserveQueue takes a request that has gone unanswered for some time, though the link was passing bytes all the while.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/shelf"
@@ -248,10 +249,11 @@ func (x *Downloader) open(d *download, path *links.Path, chunks int) {
 func (x *Downloader) pump() {
 	owners := x.owners()
 	x.callUp()
-	if len(x.running) == 0 || len(owners) == 0 || x.waitsForDisk() {
+	if len(x.running) == 0 || len(owners) == 0 || x.waitsForDisk() || !x.links.HasRoom(budget.Chunks, &x.unheld, x.pump) {
 		return
 	}
 	x.window.Begin(x.env.Now(), x.links.Budget().RoundTrip(), x.links.Budget().DownRate())
+	x.window.StartWithin(x.links.Budget().BlindRoom())
 	x.makeWay()
 	flying := 0
 	for _, d := range x.running {
@@ -303,6 +305,7 @@ func (x *Downloader) grant(d *download, owners []*links.Path, flying int) int {
 		size := int(d.Blob.Bytes(end) - d.Blob.Bytes(until))
 		d.flights = append(d.flights, flight{x.window.Launch(size, flying, now), end})
 		until, flying = end, flying+size
+		x.links.Budget().Expect(size)
 	}
 	switch {
 	case until == granted:

@@ -177,6 +177,7 @@ func (x *Uploader) Resume() {
 	x.pumping = true
 	defer func() { x.pumping = false }()
 	x.window.Begin(x.env.Now(), x.links.Budget().RoundTrip(), x.links.Budget().Rate())
+	x.window.StartWithin(x.links.Budget().BlindRoom())
 	for u := x.mostUrgent(); u != nil; u = x.mostUrgent() {
 		flying := 0
 		for _, other := range x.waiting {

@@ -4,32 +4,60 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/scale"
 )
 
-// mayHaveSlowed reports whether a quick link has fallen silent, so that nothing would show if it had become thin.
-func (s *sweep) mayHaveSlowed() bool { return !s.slow() && !s.progress.hurried() && s.links.Silent() }
+// A link that has fallen silent may have become the thinnest, and nothing would show that. So its visits begin as soon as
+// the roll is due, and go at the thinnest link's pace. Those that do not fit leave in a rush, at the last moment that suits
+// the link as it was measured. On a thin one, whatever follows the rush is too late.
 
-// cautiousAsk is the next datagram on such a link. They leave at the thinnest link's pace, from when the roll is due.
+// shortQueue is the most that a datagram joins.
+const shortQueue = 300 * time.Millisecond
+
+func (s *sweep) mayHaveSlowed() bool {
+	return !s.links.Budget().Thin() && !s.progress.hurried() && s.links.Silent() && (!s.slow() || s.fitsThinLink())
+}
+
+// fitsThinLink reports whether datagrams alone could keep P3 on the thinnest link, and have yet to show what this one is.
+// A device that has other ways needs the time to dial through each.
+func (s *sweep) fitsThinLink() bool {
+	const enough = 3
+	shown := len(s.answers) >= enough && s.answers[len(s.answers)-enough] > s.rolledAt+timers.KeepAlive/2
+	return s.answeredAt != 0 && !shown && !s.links.Dialer().HasChoice() && scale.Factor*len(s.targets) <= thinAsks
+}
+
+// spares reports whether dials and knocks then leave the link to them. That ends with the first rush.
+func (s *sweep) spares() bool {
+	return s.fitsThinLink() && s.mayHaveSlowed() && s.env.Now() < s.rolledAt+timers.Unbroken
+}
+
+// spareFor keeps knocks and dials off the link while a datagram is about to leave, unless one has just been answered.
+func (s *sweep) spareFor(ask visit) {
+	if now := s.env.Now(); ask.target != nil && ask.by < now+2*timers.ThinTurn && s.spares() && s.answeredAt < now-timers.LongestTrip {
+		s.links.Spare(ask.by + timers.QuietLink/2)
+	}
+}
+
 func (s *sweep) cautiousAsk() visit {
 	if !s.mayHaveSlowed() {
 		return visit{}
 	}
 	visits, tries, wait := make(agenda, 0, usualRelays), s.tries(), s.repeatWait()
 	for _, t := range s.targets {
-		if t.repeats(tries) && !s.probes.Pending(t.relay.Key) {
+		if t.repeats(tries) && !(t.home && s.spares()) && !s.probes.Pending(t.relay.Key) {
 			visits = visits.with(visit{t, max(t.clearAt+timers.KeepAlive, t.askedAt+wait)})
 		}
 	}
 	next := firstOf(visits, 0)
-	next.by = max(next.by, s.askedAt+pace.Transfer(probeBytes, pace.LeastRate))
+	next.by = max(next.by, s.links.Budget().FreeAt()-shortQueue)
 	return next
 }
 
-// rushDue is when a repeat can wait for that pace no longer, since a quick link needs the rest of the minute for the
-// passes that are left and for the roster. On a thin one, whatever follows the rush is too late.
+// rushDue leaves time for a relay's other visits, and for the roster.
 func (s *sweep) rushDue(t *target) time.Duration {
+	if s.spares() {
+		return t.clearAt + timers.RushEnd - 4*s.links.Budget().RoundTrip() - time.Duration(3*len(s.targets))*s.askGap()
+	}
 	pass := max(time.Duration(scale.Factor*len(s.targets))*s.askGap(), s.repeatWait())
 	return t.clearAt + timers.DialDue - 2*s.answerWait() - time.Duration(quickAsks-t.asks)*pass
 }

@@ -63,11 +63,17 @@ func (g *guests) review() {
 }
 
 // takeBackRush ends the dials that have jammed the link, since the kernel's repeats of their packets would keep it
-// so for minutes. They do not count as made.
+// so for minutes. They do not count as made. Nor do blind ones once the link is back, which would all get through together.
 func (g *guests) takeBackRush() {
 	for _, t := range g.sweep.targets {
-		if p := t.guest; p != nil && t.rushed && !p.Opened() && g.links.Budget().Jammed() {
+		switch p := t.guest; {
+		case p == nil || p.Opened():
+		case t.rushed && g.links.Budget().Jammed():
 			t.endDial(asked)
+			g.links.Close(p)
+		case t.blind && !p.Begun() && g.links.Connected():
+			t.endDial(silent)
+			t.dialledAt -= timers.BlindPass
 			g.links.Close(p)
 		}
 	}
@@ -131,6 +137,9 @@ func (g *guests) seek() {
 		at = max(at, since+2*time.Second+g.links.DialGrace())
 	}
 	at = max(at, g.links.RestUntil())
+	if g.sweep.spares() && g.sweep.answeredAt < now-timers.KeepAlive/2 { // until a relay has shown that it is in reach
+		at = max(at, g.links.Budget().FreeAt()+timers.ThinTurn)
+	}
 	if g.links.Budget().Thin() {
 		at = max(at, g.sweep.dialledAt+g.sweep.dialGap())
 	}

@@ -90,7 +90,7 @@ func TestARelayThatAnswersDatagramsIsTheFirstWayInToBeTried(t *testing.T) {
 		t.dialledAt = max(t.dialledAt, r.Now()-10*second)
 	}
 	began := r.Now()
-	r.run(34 * second)
+	r.run(44 * second) // its datagram is the last of a pass at the thinnest link's pace
 	dials := r.guestDials(began)
 	r.Expect(len(dials) > 0 && dials[0].Key == way.Key, "another came first")
 }

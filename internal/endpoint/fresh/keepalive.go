@@ -132,6 +132,8 @@ func (m *Monitor) awaitFrom(p *links.Path, askedAt, allowed time.Duration) {
 func (m *Monitor) askAgain(failed *links.Path) {
 	switch {
 	case !m.links.Connected():
+	case m.links.Doubted(): // the checks that are out will show as much
+		m.awaitProof(failed)
 	case m.leftToRoll():
 		m.awaitProof(m.search.roll.awaited().path)
 	default:

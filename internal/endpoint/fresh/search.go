@@ -226,7 +226,9 @@ func (s *search) beginTries() {
 	s.triedAt = s.env.Now()
 	s.since = max(s.since, s.triedAt-timers.SearchLife)
 	s.try(firstTry)
-	s.callRoll()
+	if !s.sweep.heardAll() { // the roll that ended a gap in the proofs may have had everybody's word
+		s.callRoll()
+	}
 }
 
 func (s *search) callRoll() {

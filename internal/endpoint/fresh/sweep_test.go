@@ -193,8 +193,9 @@ func TestLostDatagramsCauseNoDialWhileOtherRelaysAnswer(t *testing.T) {
 func TestTheFirstPassAfterAStartIsSpread(t *testing.T) {
 	r := start(t, 20, quick)
 	r.rolls = none
-	_, asked := r.during(20 * second)
-	took := r.Datagrams[len(r.Datagrams)-1].At - r.Datagrams[0].At
+	r.run(20 * second)
+	pass := r.Datagrams[1:] // after the scout
+	asked, took := len(pass), pass[len(pass)-1].At-pass[0].At
 	r.Expect(asked == 57 && took > 4*second, "it asked %d relays within %v", asked, took)
 }
 

@@ -41,6 +41,7 @@ type target struct {
 	slowUntil          time.Duration // how long its last slow answer bears out a cellmate's
 	guest              *links.Path   // of its last dial, until that is judged
 	rushed             bool          // that dial left at a quick link's pace
+	blind              bool          // or allowed for any link
 	owedUntil          time.Duration // a dial that it does not answer lasts until then at least
 
 	falseClaims         int // of a newer roster, in a row

@@ -48,7 +48,10 @@ func (s *sweep) visit() {
 	}
 	s.links.Budget().NeedRush(s.needsRush())
 	ask, dial := s.nextAsk(), s.nextDial()
-	if ask.target != nil && ask.by <= now {
+	if s.needsWholeLink(ask) {
+		s.links.YieldToSearch()
+	}
+	if ask.target != nil && s.roomAt(ask) <= now {
 		volley := s.volley(ask.target, !s.links.Budget().Thin())
 		for _, t := range volley {
 			s.ask(t)
@@ -58,6 +61,7 @@ func (s *sweep) visit() {
 		ask = s.nextAsk()
 		s.stepBy(s.askedAt + s.askGap()) // that relay's dial is yet to be timed
 	}
+	s.spareFor(ask)
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
 		volley := s.volley(dial.target, !s.slow())
 		for _, t := range volley {
@@ -69,45 +73,53 @@ func (s *sweep) visit() {
 		s.stepBy(dial.by)
 	}
 	if ask.target != nil {
-		s.stepBy(ask.by)
-		if s.needsWholeLink(ask) {
-			s.links.YieldToSearch()
+		next := s.roomAt(ask)
+		if s.links.Budget().Thin() { // mail must yield in time, and an answer may show that the queue has gone
+			next = min(next, max(ask.by-timers.LongestTrip, now+time.Second))
 		}
+		s.stepBy(next)
 	}
 	if dial.target != nil || s.probes.Busy() || s.probes.Fetching() {
 		s.stepBy(max(dial.by, now+min(s.dialGap(), time.Second)))
 	}
 }
 
-// needsWholeLink reports whether a thin link's next datagram is part of a pass that must end within P3's minute. That after
-// a start or a sleep does not count, or a phone that wakes only briefly would never send its mail.
+// roomAt is when a datagram leaves. A thin link's short buffer would drop one that joined its queue, so it waits for the
+// mail that is ahead. If more keeps coming, it waits only for a while.
+func (s *sweep) roomAt(ask visit) time.Duration {
+	free := s.links.Budget().FreeAt() - timers.ThinTurn
+	switch {
+	case !s.links.Budget().Thin():
+		return ask.by
+	case s.links.Yielding():
+		return max(ask.by, free)
+	}
+	return max(ask.by, min(free, ask.by+timers.LongestTrip))
+}
+
+// needsWholeLink reports whether a thin link is fetching a claim, or its next datagram is part of a pass that must end within
+// P3's minute. That after a start or a sleep does not count, or a phone that wakes only briefly would never send its mail.
 func (s *sweep) needsWholeLink(ask visit) bool {
-	now := s.env.Now()
-	heardInThisWake := ask.heardAt > s.pausedUntil
-	return heardInThisWake && ask.by <= now+timers.LongestTrip && s.repeats(ask.target) && s.links.Budget().Thin() && !s.visitsFew()
-}
-
-// onlyDialsPass reports whether relays that are known to be there have had time to answer datagrams, and have not.
-func (s *sweep) onlyDialsPass() bool {
-	return s.scouted >= blindAsks && s.answeredAt == 0 && s.env.Now() > s.scoutedAt+s.answerWait() && !s.links.Behind() && !s.links.Silent()
-}
-
-func (s *sweep) needsRush() bool {
-	return len(s.targets) > thinAsks || (s.scouted >= blindAsks && s.answeredAt == 0 && len(s.targets)-3 > thinDials)
+	now, budget := s.env.Now(), s.links.Budget()
+	switch {
+	case !budget.Thin():
+		return false
+	case s.probes.Fetching() && s.rolledAt > s.pausedUntil:
+		return true
+	case ask.target == nil || ask.heardAt <= s.pausedUntil:
+		return false
+	case ask.by > now+timers.LongestTrip && !(s.repeats(ask.target) && ask.asks > 0):
+		return false
+	}
+	const few = 3
+	missed := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.clearAt > ask.clearAt || !s.repeats(t) })
+	return len(missed) > few || budget.FreeAt() > max(ask.by, now)+timers.ThinTurn
 }
 
 // keepAlive brings routine visits forward.
 func (s *sweep) keepAlive(p *links.Path) {
 	s.aheadUntil = s.env.Now() + timers.KeepAlive
 	s.scout(p)
-}
-
-// scout has a slow link find out beforehand whether datagrams pass, from a relay that is known to be there.
-func (s *sweep) scout(p *links.Path) {
-	if s.slow() && s.answeredAt == 0 && s.scouted < quickAsks {
-		s.probes.Ask(p.Relay(), s.scouted)
-		s.scouted, s.scoutedAt = s.scouted+1, s.env.Now()
-	}
 }
 
 // timeLink sends the home relays a datagram each. A throttle that passes bursts makes a link seem quick until it
@@ -124,7 +136,7 @@ func (s *sweep) nextAsk() visit {
 	first, quick, later := make(agenda, 0, usualRelays), make(agenda, 0, usualRelays), make(agenda, 0, usualRelays)
 	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
 	// no time for so many dials, and so allows only for the datagrams.
-	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.dialGap()
+	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.handshakeGap()
 	if s.links.Budget().Thin() {
 		due, gap = timers.ThinSweepDue, s.askGap()
 	} else if s.links.Alive() {
@@ -152,12 +164,12 @@ func (s *sweep) nextAsk() visit {
 	next := firstOf(first, gap)
 	if next.target != nil {
 		next.by = max(next.by, s.rollDue(next.target))
+		if s.spares() {
+			next.by = max(next.by, s.rushDue(next.target))
+		}
 	}
 	next = s.soonest(next, firstOf(quick, 0), s.cautiousAsk(), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
-	if s.links.Backlogged() { // a short buffer drops what joins its queue, and a pass would be wasted
-		next.by = max(next.by, s.askedAt+timers.LongestTrip)
-	}
-	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil, s.links.DiallingUntil())
+	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil)
 	return next
 }
 
@@ -206,6 +218,9 @@ func (s *sweep) ask(t *target) {
 // asked follows ask, when the datagram has had its turn on the link.
 func (s *sweep) asked(relay roster.Relay) {
 	s.links.Budget().Spend(probeBytes)
+	if s.links.Budget().Thin() { // its pace may be above the thinnest link's
+		s.links.Budget().Occupy(int(s.askGap()*pace.LeastRate/time.Second) - probeBytes)
+	}
 	if t := s.byKey[relay.Key]; t != nil {
 		t.askedAt = s.env.Now()
 		if t.asks == 1 {
@@ -220,6 +235,8 @@ func (s *sweep) nextDial() visit {
 	period := timers.DialDue - min(s.links.DialGrace(), timers.DialDue-timers.SweepDue)
 	if s.links.Revoked() {
 		period = timers.IdlePass
+	} else if s.dialsBlind() {
+		period = timers.BlindPass
 	}
 	grace, cautious, claimantsAt := s.datagramsGrace(), s.mayHaveSlowed(), s.claimantsTurn()
 	for _, t := range s.targets {
@@ -234,7 +251,11 @@ func (s *sweep) nextDial() visit {
 			later = later.with(s.routine(t, t.dialledAt+period, t.dialAfter))
 		}
 	}
-	next := s.soonest(firstOf(first, 0), s.spread(s.ahead(firstOf(later, s.dialGap()), s.answerWait()), s.dialledAt, period), firstOf(claimants, 0))
+	due := firstOf(first, 0)
+	if due.target != nil && s.spares() {
+		due.by = max(due.by, min(s.rushDue(due.target), s.links.Budget().FreeAt()+timers.LongestTrip))
+	}
+	next := s.soonest(due, s.spread(s.ahead(firstOf(later, s.dialGap()), s.answerWait()), s.dialledAt, period), firstOf(claimants, 0))
 	next.by = max(next.by, s.dialledAt+s.dialGap(), s.pausedUntil)
 	return next
 }
@@ -327,14 +348,21 @@ func (s *sweep) visitsFew() bool {
 func (s *sweep) dial(t *target) {
 	// When a device's link returns, all the dials of a later pass get through within seconds.
 	var yield time.Duration
+	atLeast := t.owedUntil - s.env.Now()
 	if t.state == silent {
 		yield = timers.SweepYield
+	}
+	if t.blind = t.state == silent && s.dialsBlind(); t.blind {
+		atLeast = max(atLeast, timers.BlindDial)
 	}
 	if t.home {
 		defer s.links.Insist(t.relay.Key)
 	} else {
-		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, t.owedUntil-s.env.Now()), !s.links.Budget().Thin()
+		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, atLeast), !s.links.Budget().Thin()
 		scale.Dialled(t.relay)
+		if t.blind && t.guest != nil {
+			t.guest.LetHomeGoFirst()
+		}
 	}
 	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()
 	if t.state == asked || t.state == claiming {
@@ -367,8 +395,11 @@ func (s *sweep) rollTime() time.Duration { return wire.RollWait + s.answerWait()
 // would add to their load, so the device waits as long as P3 allows.
 func (s *sweep) rollDue(t *target) time.Duration {
 	usual := s.links.KeepAlive() + s.rollTime()
-	if s.quickAt <= t.clearAt {
+	switch {
+	case s.quickAt <= t.clearAt, s.slow() && s.blocksDatagrams(): // its dials need all the time that is left
 		return t.clearAt + usual
+	case s.links.Budget().Thin():
+		return t.clearAt + max(usual, timers.ThinLateRoll)
 	}
 	return t.clearAt + min(timers.LateRoll, max(usual, timers.LateRoll-s.headStart()))
 }
@@ -382,6 +413,9 @@ func (s *sweep) headStart() time.Duration {
 // Once no relay is heard, no mail needs the link, and they may take half of its measured rate.
 func (s *sweep) askGap() time.Duration {
 	budget := s.links.Budget()
+	if s.spares() {
+		return max(timers.ProbeGap/4, linkTime(s.links, probeBytes))
+	}
 	if !budget.Thin() {
 		return max(timers.ProbeGap, linkTime(s.links, probeBytes))
 	}
@@ -393,8 +427,15 @@ func (s *sweep) askGap() time.Duration {
 }
 
 func (s *sweep) dialGap() time.Duration {
+	if s.spares() {
+		return s.askGap() // hardly any will connect
+	}
+	return s.handshakeGap()
+}
+
+func (s *sweep) handshakeGap() time.Duration {
 	return max(min(timers.FirstPass/time.Duration(scale.Factor*len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
 }
 
 // slow reports whether the link's rate sets the pace of a rush of dials.
-func (s *sweep) slow() bool { return s.dialGap() > timers.RushGap }
+func (s *sweep) slow() bool { return s.handshakeGap() > timers.RushGap }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/pace"
 )
 
 // dialLimit is the host.Route.Limit of a dial that will be made again. Left open, one to a blocked relay has the
@@ -34,11 +33,5 @@ const dialBytes = 5 * 60
 
 func (l *Set) chargeDial() {
 	l.budget.Owe(connectBytes)
-	if l.budget.Thin() {
-		l.diallingUntil = max(l.diallingUntil, l.env.Now()) + pace.Transfer(dialBytes, pace.LeastRate)
-	}
+	l.budget.Occupy(dialBytes - connectBytes)
 }
-
-// DiallingUntil is when a thin link will have had the time for its dials' packets. Datagrams, which take all of its
-// rate, would otherwise build a queue on top of those, and lose the one answer that matters.
-func (l *Set) DiallingUntil() time.Duration { return l.diallingUntil }

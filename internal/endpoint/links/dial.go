@@ -130,7 +130,7 @@ func (l *Set) Tend() {
 		}
 		return a.path == nil && at <= now
 	}
-	turn := max(l.turns.at(true)-l.budget.RoundTrip(), l.turns.heldUntil)
+	turn := max(l.turns.at(true)-l.budget.RoundTrip(), l.turns.heldUntil, l.knocker.sparedUntil)
 	for way, s := range l.seats {
 		if l.short {
 			s.spareUntil = 0

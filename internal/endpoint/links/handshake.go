@@ -34,6 +34,10 @@ func (l *Set) connected(p *Path, proceed func()) {
 	if !wasThin && l.budget.Thin() && trip > time.Second && !l.Connected() {
 		defer l.timeAfresh()
 	}
+	if p.polite {
+		l.joinAfterHome(p, l.env.Now()+timers.LongestTurnWait-timers.QuietLink)
+		return
+	}
 	l.turns.join(p)
 	if p.AtHome() {
 		// A relay drops a connection that stays idle. It is dialled again when its turn is near.
@@ -43,6 +47,22 @@ func (l *Set) connected(p *Path, proceed func()) {
 		})
 	}
 	l.turns.give()
+}
+
+// LetHomeGoFirst has a guest that connects wait for a knock at home, and for that handshake. When a blackout ends, a fleet's
+// open dials all connect at once, and their handshakes would hold up everybody's first link.
+func (p *Path) LetHomeGoFirst() { p.polite = true }
+
+func (l *Set) joinAfterHome(p *Path, latest time.Duration) {
+	l.env.After(&p.silence, min(2*timers.KnockGap, latest-l.env.Now()), func() {
+		shaking := func(s *seat) bool { return s.direct.path != nil && !s.direct.path.Dialling() }
+		if l.env.Now() < latest && slices.ContainsFunc(l.seats, shaking) {
+			l.joinAfterHome(p, latest)
+			return
+		}
+		l.turns.join(p)
+		l.turns.give()
+	})
 }
 
 // timeAfresh is called when a connection was slow to open on a link that had been quick. The dial may only

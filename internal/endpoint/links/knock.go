@@ -21,6 +21,8 @@ type knocker struct {
 	knocks []*Path // that have yet to connect, and belong to no seat until then
 	turn   int
 
+	knockedAt, sparedUntil time.Duration // see Spare
+
 	// The link as it was when a relay was last heard. A break spoils the budget's own estimates.
 	trip, timeout time.Duration
 	hasRoom       bool
@@ -89,7 +91,10 @@ func (l *Set) knock() {
 	if now-k.since > timers.LongestKnocking {
 		return
 	}
-	k.stage = knocking
+	if k.stage != knocking {
+		k.stage, k.knockedAt = knocking, 0
+		defer l.hooks.Tended() // the search may have visits to bring forward
+	}
 	l.hooks.Ways.Review()
 	var bridging time.Duration // knocks through a bridge each cost a handshake, so they must not overlap
 	if l.hooks.Ways.Indirect() {
@@ -99,6 +104,11 @@ func (l *Set) knock() {
 	if !k.hasRoom || l.budget.Jammed() || slices.ContainsFunc(l.seats, l.inReach) {
 		return
 	}
+	if now < k.sparedUntil && now < k.knockedAt+timers.SparedKnockGap {
+		return
+	}
+	k.knockedAt = now
+	l.budget.Occupy(connectBytes)
 	// A relay that was already out of reach would waste its knocks.
 	likely := slices.DeleteFunc(slices.Clone(l.seats), func(s *seat) bool { return s.direct.failures > 0 && s.direct.failingSince < k.since })
 	if len(likely) == 0 {
@@ -117,6 +127,26 @@ func (l *Set) knock() {
 		p.closed, k.knocks = true, lists.Without(k.knocks, p)
 		p.link.Close()
 	})
+}
+
+// Doubted reports whether every path has been asked for an answer, and none has spoken since.
+func (l *Set) Doubted() bool {
+	k := &l.knocker
+	return k.stage != atRest && k.hasRoom && l.env.Now() > k.since+timers.QuietLink && !slices.ContainsFunc(l.ranked, func(p *Path) bool { return p.checkedAt == 0 })
+}
+
+// Spare leaves a silent link to the search's datagrams until some time. They show its return as well as knocks and dials do.
+func (l *Set) Spare(until time.Duration) { l.knocker.sparedUntil = until }
+
+// EndSparing follows a relay's word, by datagram, that it has no newer roster.
+func (l *Set) EndSparing() {
+	if k := &l.knocker; l.env.Now() < k.sparedUntil {
+		k.sparedUntil = 0
+		if k.stage == knocking {
+			l.knock()
+		}
+		l.tending.NoLater(l.env.Host, l.env.Now(), l.Tend)
+	}
 }
 
 // inReach reports whether a home relay's packets get through. One that is busy, slow or banned gains nothing by more calls.

@@ -55,10 +55,9 @@ type Set struct {
 	preferences *preferences
 	overload    *Overload
 
-	diallingUntil time.Duration
-	turnedAway    turnedAway
-	knocker       knocker
-	newest        struct{ dialledAt, trip time.Duration } // of the dials that have connected
+	turnedAway turnedAway
+	knocker    knocker
+	newest     struct{ dialledAt, trip time.Duration } // of the dials that have connected
 
 	lateAt          time.Duration // when a relay last spoke after its heartbeat was due
 	proofAskedAt    time.Duration // for the last good proof, or when the device started

@@ -23,6 +23,7 @@ type Path struct {
 	patient      bool          // the relay may put its dial off
 	queued       time.Duration // how long the relay says that its handshake stood in line
 	openedIn     time.Duration // the time of its handshake's first round trip
+	polite       bool          // see LetHomeGoFirst
 	brief        bool          // see dialLimit
 	saysHomeDown bool
 	pinned       bool
@@ -50,6 +51,7 @@ type Path struct {
 	grant
 	prefer *wire.Prefer // as last sent
 	clock  clock
+	acks   []queuedAck
 }
 
 // state is how far a path has come.
@@ -66,6 +68,9 @@ const (
 
 // Send queues a frame. It does nothing once the path is closed.
 func (p *Path) Send(frame wire.Frame) {
+	if p.repeatsQueuedAck(frame) {
+		return
+	}
 	p.noteSent(frame)
 	if !p.closed {
 		p.set.owe(frame)
@@ -95,6 +100,9 @@ func (p *Path) direct() bool { return p.via == roster.Key{} }
 
 // Dialling reports whether the relay has yet to accept the connection.
 func (p *Path) Dialling() bool { return p.state == dialling }
+
+// Begun reports whether the handshake has begun.
+func (p *Path) Begun() bool { return p.state >= shakingHands }
 
 // Opened reports whether the handshake has finished.
 func (p *Path) Opened() bool { return p.state >= greeting }

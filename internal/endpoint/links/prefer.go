@@ -90,6 +90,7 @@ func (pr *preferences) tellBelow(share float64) {
 			now.RetryTimeout > was.RetryTimeout*5/4 || now.RetryTimeout.Seconds() < was.RetryTimeout.Seconds()*share ||
 			share > 0 && (now.Rate > 4*was.Rate || now.Rate < was.Rate/2 || (now.CopyDelay-was.CopyDelay).Abs() > was.CopyDelay/4) {
 			p.prefer, pr.toldAt = new(now), pr.env.Now()
+			pr.budget.Occupy(requestBytes)
 			p.link.Send(p.prefer)
 			if was != nil && was.Resting && !now.Resting {
 				p.wake()

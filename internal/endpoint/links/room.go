@@ -25,9 +25,10 @@ const (
 
 // room is who waits to send mail.
 type room struct {
-	waiters                []waiter
-	clearing               host.Alarm // rings if no answer has made room for them
-	yieldSince, yieldUntil time.Duration
+	waiters     []waiter
+	clearing    host.Alarm // rings if no answer has made room for them
+	yieldUntil  time.Duration
+	yieldPaidAt time.Duration // when mail will have had its share of the time since
 }
 
 type waiter struct {
@@ -35,7 +36,7 @@ type waiter struct {
 	resume func()
 }
 
-// owe enters a frame in the ledger. One that gets no answer is small, and is left out.
+// owe enters a frame in the ledger.
 func (l *Set) owe(frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Upload:
@@ -44,10 +45,13 @@ func (l *Set) owe(frame wire.Frame) {
 		l.budget.OweMail(budget.Letters, Cost(f))
 	case *wire.Chunks:
 		l.budget.OweMail(budget.Chunks, len(f.Data))
+		l.budget.Occupy(requestBytes)
 	case *wire.Lookup:
 		l.budget.OweMail(budget.Lookups, LookupBytes)
 	case *wire.Offer, *wire.OfferClaim, *wire.FreshnessRequest, *wire.RollRequest:
 		l.budget.Owe(requestBytes)
+	default:
+		l.budget.Occupy(Cost(frame) + budget.PacketOverhead)
 	}
 }
 
@@ -102,11 +106,10 @@ func (l *Set) MayRepeat(sentAt time.Duration, bytes int, then func()) bool {
 	return !l.Behind() && l.budget.Unanswered()-bytes < budget.BlindBytes || l.Passed(sentAt, then)
 }
 
-// Backlogged reports whether checks are standing in a thin link's queue at this moment.
-func (l *Set) Backlogged() bool { return l.budget.Thin() && l.gauge.lateCheck() != nil }
-
 // Behind reports whether a late request more likely waits in a thin link's queue than is lost.
-func (l *Set) Behind() bool { return l.Queued() || l.Backlogged() }
+func (l *Set) Behind() bool {
+	return l.Queued() || l.budget.Thin() && (l.gauge.lateCheck() != nil || l.budget.FreeAt() > l.env.Now()+timers.LongestTrip)
+}
 
 // Yielding reports whether mail waits for the search. It does not once the link has turned out not to be thin.
 func (l *Set) Yielding() bool { return l.env.Now() < l.room.yieldUntil && l.budget.ThinForMail() }
@@ -118,8 +121,9 @@ func (l *Set) YieldToSearch() {
 	if !l.budget.ThinForMail() {
 		return
 	}
-	if r.yieldUntil == 0 || now >= r.yieldSince+timers.Unbroken {
-		r.yieldSince = now
+	until, from := now+timers.LongestTrip+timers.QuietLink, max(r.yieldUntil, now)
+	if r.yieldPaidAt < now+timers.Unbroken {
+		r.yieldPaidAt = max(r.yieldPaidAt, now) + (until-from)*(timers.Unbroken/time.Second)/(timers.LongestYield/time.Second)
+		r.yieldUntil = until
 	}
-	r.yieldUntil = min(now+timers.LongestTrip+timers.QuietLink, r.yieldSince+timers.LongestYield)
 }

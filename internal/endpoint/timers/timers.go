@@ -119,13 +119,16 @@ const (
 	RollGrudge = 10 * time.Minute
 
 	// LateRoll is how long after a relay was last heard from a quick link waits for the roll.
-	LateRoll = 36 * time.Second
+	// ThinLateRoll is the same for one that has seemed thin since.
+	LateRoll, ThinLateRoll = 36 * time.Second, 32 * time.Second
 	// SweepDue is how long after a relay was last heard from it must be asked by datagram.
 	SweepDue = 42 * time.Second
 	// LaterPass is the time between datagrams to a silent relay. The thinnest link then has time to fetch a burn.
 	LaterPass = 48 * time.Second
 	// DialDue, less the time of a handshake, is the same for dials.
 	DialDue = 55 * time.Second
+	// RushEnd is when a silent link's last visits must have brought the roster, if no packet is lost.
+	RushEnd = 57500 * time.Millisecond
 	// SlowestReprobe is for a relay that keeps claiming a roster that it does not supply.
 	SlowestReprobe = 6 * time.Hour
 	// SweepPause is what the home relays and the roll need, beyond a handshake, after a sleep or a change of network.
@@ -147,6 +150,9 @@ const (
 	// A dial that will be made again ends just short of the kernel's next repeat of its first packet.
 	LaterDial = 2950 * time.Millisecond // on a link that is or may be thin
 	LossyDial = 4950 * time.Millisecond // on others, where five tries outlast a loss of one packet in ten
+
+	// A device that has neither a link nor datagrams dials each relay every BlindPass, for BlindDial.
+	BlindPass, BlindDial = 30 * time.Second, 10950 * time.Millisecond
 
 	// A roster that is on its way is looked at every TransferLook, for up to LongestTransfer.
 	TransferLook, LongestTransfer = time.Second, 5 * time.Minute

@@ -76,6 +76,13 @@ func (w *Bulk) Begin(now, trip time.Duration, rate int) {
 	w.size = min(max(int(min(trip.Seconds()*1.5, 1)*float64(rate)), min(firstBulk, rate/2), leastBulk), 16*firstBulk)
 }
 
+// StartWithin keeps a window that has just begun to some bytes, until the link has shown that it still has its rate.
+func (w *Bulk) StartWithin(bytes int) {
+	if w.base == 0 {
+		w.size = min(w.size, bytes)
+	}
+}
+
 // Room is how many more bytes may be on their way. The window is rounded to the nearest frame.
 func (w *Bulk) Room(flying int, now time.Duration) int {
 	if flying > 0 && (w.draining || w.HeldUntil() > now) {
@@ -229,6 +236,9 @@ func (w *Bulk) start(f BulkFlight, took time.Duration) {
 		}
 		w.firstRate = max(w.firstRate, min(byTrip, bySpacing))
 		w.rates[1] = min(w.rates[1], w.firstRate) // that was only a guess
+	}
+	if took > 2*w.trip+Transfer(f.ahead+f.Size, 2*LeastRate) {
+		w.rates[1] = 0 // the guess was of a link that has since become the thinnest
 	}
 	if rate := w.rates[0]; rate > w.grownRate*5/4 {
 		w.grownRate, w.grownAt = rate, w.landedAt

@@ -44,6 +44,8 @@ type Config struct {
 	Host host.Host
 	Rank func() uint64 // of the newest roster that has been verified
 	Rate func() int    // bytes a second that the search may send
+	// Room, if set, is when the link's queue will be short enough for a request for a piece.
+	Room func() time.Duration
 	// Removed, if set, reports whether a relay has left the roster. It is sent nothing more (P3).
 	Removed func(roster.Key) bool
 	// Take verifies and stores an update, and reports whether it was newer.
@@ -130,6 +132,9 @@ func (s *Search) flush() {
 	s.skipRemoved()
 	// Once liars are suspected, every relay is asked before any more is fetched, since the honest one's update
 	// may be the smallest.
+	if s.Room != nil && s.dueClaim() != nil && !s.suspicious() {
+		s.freeAt = max(s.freeAt, min(s.Room(), now+time.Second))
+	}
 	if c := s.dueClaim(); now >= s.freeAt && c != nil && (s.fetchTurn && !s.suspicious() || len(s.questions) == 0) {
 		s.fetchTurn = false
 		s.askForPiece(c)
