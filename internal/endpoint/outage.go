@@ -31,7 +31,7 @@ func (e *Endpoint) homeDownCause() string {
 	switch {
 	case e.inbox.AwaitsOwners():
 		return report.HomeDownWaitCause
-	case !e.standIn.Listening():
+	case !e.standIn.Listening() && e.standIn.Owners() == 0:
 		return report.HomeDownAloneCause
 	}
 	return report.HomeDownCause

@@ -125,6 +125,40 @@ func TestMailPassesACellThatIsDown(t *testing.T) {
 	}
 }
 
+// The relay that is left may never have had a letter, and no one relay's word has saved mail uploaded again.
+func TestMailThatOnlyTheTwoDeadRelaysHavePassesThoughTheThirdServes(t *testing.T) {
+	for _, third := range []string{"honest", "lying"} {
+		t.Run(third, func(t *testing.T) {
+			play(t, sim.Config{Cells: 3}, func(s *stage) {
+				home := s.to.Home()
+				s.to.Kill()
+				away := s.Confine(home[0])
+				m := s.from.Send(s.to, 100)
+				s.AwaitSaved(minute, m)
+				cut := s.PowerDown(home[1:]...)
+				s.Run(minute)
+				s.taps[home[0]].Speak = func(l host.Link, f wire.Frame) {
+					if _, tells := f.(*wire.Outages); third == "honest" || !tells && !isMail(f) {
+						l.Send(f)
+					}
+				}
+				away.Heal()
+				s.to.Start()
+				s.awaitOutage()
+				s.awaitDelivery(20*second, m, s.from.Send(s.to, 6000), s.from.SendFile(s.to, 50_000))
+				s.taps[home[0]].Speak = nil
+				cut.Heal()
+				home[1].Start()
+				home[2].Start()
+				s.Await("her to leave the stand-ins", 5*minute, func() bool {
+					status := s.to.Status()
+					return !status.HomeDown && !slices.ContainsFunc(s.standIns(), func(r *sim.Relay) bool { return slices.Contains(status.Connected, r.Name) })
+				})
+			})
+		})
+	}
+}
+
 func TestMailPassesBetweenTwoDevicesOfTheCellThatIsDown(t *testing.T) {
 	play(t, sim.Config{Cells: 3, Devices: 12}, func(s *stage) {
 		s.from = s.Devices[slices.IndexFunc(s.Devices, func(d *sim.Device) bool { return d != s.to && d.Home()[0] == s.to.Home()[0] })]

@@ -19,19 +19,55 @@ func (s *Set) followOutage(c *call) {
 	}
 	c.outage = s.outages
 	if s.hadHome || c.outageMs == 0 || latest.After(time.UnixMilli(c.outageMs).Add(sameOutage)) {
-		s.doubtSafety(c, earliest)
+		c.outageMs = max(earliest.UnixMilli(), 1)
+		s.doubtSafety(c)
 	}
 }
 
 // noteOutage is for a call that starts during one, and so has no answers in the cell that is down.
 func (s *Set) noteOutage(c *call) {
+	if c.mine {
+		c.owners = s.owners()
+	}
 	if earliest, _, down := s.HomeDown(); down && c.mine && !c.recovered {
 		c.outage, c.outageMs = s.outages, max(earliest.UnixMilli(), 1)
 	}
 }
 
-func (s *Set) doubtSafety(c *call, since time.Time) {
-	c.era, c.outageMs, c.eraOfOutage = s.newEra(), max(since.UnixMilli(), 1), true
+// An ownerID is the start of a relay's key.
+type ownerID [8]byte
+
+func (s *Set) owners() (owners []ownerID) {
+	for _, relay := range s.Env.Home().Relays {
+		owners = append(owners, ownerID(relay.Key[:]))
+	}
+	return owners
+}
+
+// followOwners is for a caller who was told of no outage, because it was off or its relays lied. If two of them have
+// left the roster since it last looked, they may have taken a call for help with them.
+func (s *Set) followOwners(c *call) {
+	now := s.owners()
+	if !c.mine || !s.mends(c) || slices.Equal(c.owners, now) {
+		return
+	}
+	gone := slices.Clone(c.owners)
+	for _, cell := range s.Env.Roster().Cells {
+		for _, relay := range cell.Relays {
+			gone = slices.DeleteFunc(gone, func(o ownerID) bool { return o == ownerID(relay.Key[:]) })
+		}
+	}
+	c.owners = now
+	endsKnownOutage := c.outage != 0 && c.outage == s.outages && s.Env.Now() < s.downAt+sameOutage
+	if len(gone) >= 2 && !endsKnownOutage {
+		s.doubtSafety(c)
+	} else {
+		s.save(c)
+	}
+}
+
+func (s *Set) doubtSafety(c *call) {
+	c.era, c.eraOfOutage = s.newEra(), true
 	s.save(c)
 	for _, p := range slices.Collect(s.peers(c, "")) {
 		// A device that has not answered may have called for help there, while another of hers says "safe".

@@ -94,3 +94,69 @@ func TestALargeRollCallGetsThroughAnOutageOnASlowLink(t *testing.T) {
 		})
 	}
 }
+
+// leaveHelpInCallersCell has her safe in his table, and her call for help saved for him. Both phones are then off.
+func (s *scene) leaveHelpInCallersCell() {
+	s.caller.Kill()
+	s.answer(rollcall.Help)
+	s.Await("it to be saved", time.Minute, func() bool { return s.at(s.her).Delivery == report.Saved })
+	s.her.Kill()
+}
+
+func TestACallerDoubtsASafeThoughOneOfItsRelaysStillServesIt(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe)
+	home := s.caller.Home()
+	away := s.Confine(home[0])
+	s.leaveHelpInCallersCell()
+	s.PowerDown(home[1:]...)
+	s.Run(time.Minute)
+	away.Heal()
+	s.caller.Start()
+	s.awaitRow(rollcall.Seen, rollcall.CellDown)
+	s.her.Start()
+	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	s.her.Kill()
+	s.caller.Kill()
+	s.caller.Start()
+	s.Never("one outage is allowed for twice", 2*time.Minute, func() bool { return s.row().State != rollcall.Safe })
+}
+
+func TestACallerWhoWasOffWhileItsCellWasLostAndReplacedDoubtsASafe(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe)
+	s.leaveHelpInCallersCell()
+	s.loseCallersCell()
+	s.caller.Start()
+	s.awaitRow(rollcall.Seen, rollcall.CellDown)
+	s.her.Start()
+	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+}
+
+func (s *scene) loseCallersCell() {
+	home := s.caller.Home()
+	sim.DestroyAll(home)
+	s.ReplaceCell(home[0].Cell)
+	s.Publish()
+	s.Run(time.Minute)
+}
+
+func TestNeitherOneBurnNorTheEndOfAKnownOutageCastsANewDoubt(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe)
+	isDoubted := func() bool { return s.row().State != rollcall.Safe }
+	for seat := range 2 {
+		s.Burn(s.caller.Home()[seat])
+		s.Publish()
+		s.Never("a burn casts a doubt", 2*time.Minute, isDoubted)
+	}
+	s.takeCallersCellDown()
+	s.Run(time.Minute)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	s.her.Kill()
+	s.loseCallersCell()
+	s.Never("the replacement casts a doubt", 2*time.Minute, isDoubted)
+}

@@ -57,8 +57,9 @@ type Set struct {
 	outlook        outlook
 	reviewing      host.Alarm
 	pacing         pacing
-	outages        int  // of its own cell, in this run
-	hadHome        bool // in this run
+	outages        int           // of its own cell, in this run
+	hadHome        bool          // two owners have served it in this run, since the last of those
+	downAt         time.Duration // when it last knew its own cell to be down
 
 	changed      []*call // since the last events
 	announcement host.Alarm
@@ -141,7 +142,8 @@ type outlook struct {
 	hindrance     endpoint.Hindrance
 	linked        bool // to two relays, as a look-up needs
 	homeDown      bool
-	timed, inCamp bool // it has the relays' time, or a member's
+	version       uint64 // of the roster
+	timed, inCamp bool   // it has the relays' time, or a member's
 }
 
 // Review implements endpoint.RollCalls.
@@ -149,19 +151,25 @@ func (s *Set) Review() {
 	if len(s.calls) == 0 {
 		return
 	}
-	ready := 0
+	ready, owners := 0, 0
 	for _, p := range s.Links.Ranked() {
 		if p.Ready() {
 			ready++
-			s.hadHome = s.hadHome || p.AtHome()
+			if p.AtHome() {
+				owners++
+			}
 		}
 	}
-	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2}
+	s.hadHome = s.hadHome || owners >= 2
+	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2, version: s.Env.Roster().Version}
 	_, now.timed = s.nowMs()
 	_, now.inCamp = s.MembersClock()
 	_, _, now.homeDown = s.HomeDown()
 	if now.homeDown && !s.outlook.homeDown {
 		s.outages++
+	}
+	if now.homeDown || s.outlook.homeDown {
+		s.downAt = s.Env.Now()
 	}
 	if now != s.outlook {
 		s.outlook = now
@@ -172,6 +180,7 @@ func (s *Set) Review() {
 func (s *Set) followOutlook() {
 	for _, c := range s.calls {
 		s.date(c)
+		s.followOwners(c)
 		s.followOutage(c)
 		if s.outlook.linked {
 			s.lookUpAfter(c, s.restLeft(c)) // a sleep stops timers

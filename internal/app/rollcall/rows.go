@@ -48,6 +48,7 @@ type call struct {
 	alerts      int        // how often it has had something urgent for the user
 	outageMs    int64      // when relays found the last outage of its caller's cell that it has allowed for
 	eraOfOutage bool       // its era began with one
+	owners      []ownerID  // the relays that kept its caller's mail, when it last looked
 
 	// These are not stored.
 	id        id
@@ -114,6 +115,9 @@ func (c *call) Code(w *wire.Coder) {
 	}
 	if w.More() {
 		wire.Int(w, &c.further, math.MaxInt32)
+	}
+	if w.More() {
+		wire.List(w, &c.owners, 3, func(o *ownerID, w *wire.Coder) { w.Fixed(o[:]) })
 	}
 }
 

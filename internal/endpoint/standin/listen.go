@@ -48,7 +48,8 @@ func newListening() listening { return listening{accepted: recent.New[acceptance
 func (s *Service) wantedStandIns() []roster.Relay {
 	r := s.env.Roster()
 	cell, found := wire.StandIn(r, s.env.Identity.Name, s.isDown)
-	if !found || s.isServed() || s.Cards.Revoked() || len(s.witnesses(s.env.Home().Name)) == 0 && !s.Listening() {
+	owners, said := s.Owners(), len(s.witnesses(s.env.Home().Name)) > 0
+	if !found || owners >= 2 || s.Cards.Revoked() || !said && (owners > 0 || !s.Listening()) {
 		return nil
 	}
 	return r.Cells[cell].Relays[:]

@@ -68,7 +68,7 @@ func (s *Service) reviewOutages() {
 	}
 	before, wasHomeless := s.down, s.homeless
 	saidOfHome := named[s.env.Home().Name]
-	s.down, s.homeless = slices.Sorted(maps.Keys(named)), !s.isServed() && (saidOfHome >= 2 || saidOfHome == 1 && !s.Links.HomeUntried())
+	s.down, s.homeless = slices.Sorted(maps.Keys(named)), s.Owners() < 2 && (saidOfHome >= 2 || saidOfHome == 1 && !s.Links.HomeUntried())
 	for _, cell := range s.env.Roster().Cells {
 		if down := s.isDown(cell.Name); down != slices.Contains(before, cell.Name) {
 			s.Outbox.FollowOutage(cell.Name, down)
@@ -81,9 +81,14 @@ func (s *Service) reviewOutages() {
 
 func (s *Service) isDown(cell string) bool { return slices.Contains(s.down, cell) }
 
-// isServed reports whether some owner gives the device its mail. One is enough for that.
-func (s *Service) isServed() bool {
-	return slices.ContainsFunc(s.Links.Ranked(), func(p *links.Path) bool { return p.AtHome() && p.Ready() })
+// Owners counts those that give the device its mail. It takes two to be sure of all that is saved, since any one may lack some.
+func (s *Service) Owners() (count int) {
+	for _, relay := range s.env.Home().Relays {
+		if slices.ContainsFunc(s.Links.Ranked(), func(p *links.Path) bool { return p.Relay().Key == relay.Key && p.AtHome() && p.Ready() }) {
+			count++
+		}
+	}
+	return count
 }
 
 // Down lists the cells that are down. The caller must not change the list.
@@ -94,7 +99,7 @@ func (s *Service) LacksHome(name string) bool {
 	return len(s.down) > 0 && s.isDown(s.env.CellOf(name).Name)
 }
 
-// Homeless reports whether the device's own cell is down, and none of that cell serves it. One relay's word counts only once the dials to all three have ended.
+// Homeless reports whether the device's own cell is down, and at most one of that cell serves it. One relay's word counts only once the dials to all three have ended.
 func (s *Service) Homeless() bool { return s.homeless }
 
 // HomelessSince gives the earliest and the latest time at which those relays found it.
