@@ -158,6 +158,8 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
 	case *wire.SlowDown:
 		r.gate.TakeRest(p, f.Wait)
+	case *wire.Syncing:
+		r.ingress.PassBack(p, f.Ticket, f)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
 	case *wire.AnswersRequest:

@@ -8,7 +8,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -272,15 +271,9 @@ func TestOneSlowDiskCostsNoMoreThanOneDeadRelay(t *testing.T) {
 
 // A sync takes as long for one letter as for thousands, so admitting fewer would not shorten it.
 func TestACellKeepsItsRateWhenAllItsSyncsGetSlow(t *testing.T) {
-	for name, stalling := range map[string]int{"no disk stalls": 0, "one keeps stalling": 1} {
+	for name, stalling := range map[string]int{"no disk stalls": 0, "one keeps stalling": 1, "two do": 2, "all do": 3} {
 		t.Run(name, func(t *testing.T) { floodSlowDisks(t, stalling) })
 	}
-}
-
-// No ack passes before it is on a disk, so senders' windows fill while the disks stall.
-func TestKnownACellKeepsItsRateWhileItsDisksStallTogether(t *testing.T) {
-	known.Bug(t, "Busy senders pause while a cell's disks stall together", "the cell fell")
-	floodSlowDisks(t, 3)
 }
 
 func floodSlowDisks(t *testing.T, stalling int) {

@@ -233,6 +233,8 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 		o.transmitter.takeBundleAnswers(p, f)
 	case *wire.Readers:
 		o.sharer.canvass.take(p, f)
+	case *wire.Syncing:
+		o.transmitter.takeSyncing(f)
 	case *wire.Rejected:
 		o.transmitter.takeRejection(f)
 	case *wire.Want:

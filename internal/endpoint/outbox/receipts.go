@@ -203,6 +203,7 @@ func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
 	s.cramped = max(s.cramped-1, 0)
 	x.outbox.setReason(s, "")
 	s.beginWait(now)
+	s.syncing.since = now
 	if len(s.flights) > 0 && s.flights[0].path.Closed() {
 		x.reroute(s) // the new wait must not forget that the rest went with a path that is gone
 	}

@@ -26,6 +26,7 @@ type transfer struct {
 	wait    wait
 	offer   *offer // the latest
 	gapFill gapFill
+	syncing syncing
 	chase   *chase // nil unless an ack has overtaken an earlier one
 
 	alarm  host.Alarm
@@ -129,7 +130,7 @@ func (s *stream) dropReceipt(seat int) {
 	for _, m := range s.between(0, s.reached[seat]) {
 		m.receipts[seat] = receipt{}
 	}
-	s.reached[seat] = 0
+	s.reached[seat], s.syncing.upTo[seat] = 0, 0
 	for _, m := range s.between(s.saved, s.confirmed) {
 		if !m.receipts.paired() {
 			s.confirmed = min(s.confirmed, m.pos-1)

@@ -123,6 +123,8 @@ func (x *transmitter) phaseEnd(s *stream, phase phase) time.Duration {
 		return x.window.Due(first, patience)
 	case phase == sending:
 		return x.window.Due(s.flights[0].Flight, patience)
+	case phase == probing && s.awaitsDisks():
+		return s.syncing.patienceEnd()
 	case phase == probing:
 		return x.window.Due(pace.Flight{At: w.latest.at, Ahead: x.window.Flying()}, patience)
 	case phase == blocked && w.latest.outcome == overQuota:

@@ -90,6 +90,7 @@ func (s *stream) hasBacklog() bool {
 func (x *transmitter) rewind(s *stream, from uint64) {
 	x.abandonFlights(s, from)
 	s.sent = min(s.sent, from-1)
+	s.syncing.forget(from)
 	if from <= s.confirmed {
 		s.forgetReceipts(from)
 	}

@@ -45,6 +45,8 @@ const (
 	LongestBan = 10 * time.Minute
 	// RestPerFlood, times the time for which a flood took the link, is the longest ban of a device's last way in.
 	RestPerFlood = 4
+	// StalledDisks is how long a sender waits for receipts from owners that say that their disks are slow.
+	StalledDisks = 5 * time.Second
 	// ShortLink is the round trip below which texts take one way.
 	ShortLink = 45 * time.Millisecond
 	// LongestTrip is the round trip of the slowest link. What a trip takes beyond it is a queue.

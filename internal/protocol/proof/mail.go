@@ -10,6 +10,7 @@ const (
 	letterTagPrefix = "driftwood/3 upload\x00"
 	answerTagPrefix = "driftwood/3 answer tag\x00"
 	receiptPrefix   = "driftwood/3 receipt\x00"
+	syncingPrefix   = "driftwood/5 syncing\x00"
 	wantPrefix      = "driftwood/3 want\x00"
 	replyPrefix     = "driftwood/3 reply\x00"
 	claimLackPrefix = "driftwood/3 claim lacks\x00"
@@ -45,6 +46,14 @@ func (p *Pair) CheckReceipt(ref wire.Ref, version uint64, proof []byte) (stamps 
 		return Stamps{}, false
 	}
 	return readStamps(proof), same(p.tag(receiptPrefix, refBytes(ref), number(version), proof[:stampsSize]), proof[stampsSize:])
+}
+
+// SyncingTag is an owner's proof that it has had a letter, though perhaps not on its disk.
+func (p *Pair) SyncingTag(ref wire.Ref) wire.Tag { return p.tag(syncingPrefix, refBytes(ref)) }
+
+// CheckSyncingTag is the sender's check of a SyncingTag.
+func (p *Pair) CheckSyncingTag(ref wire.Ref, tag wire.Tag) bool {
+	return same(p.SyncingTag(ref), tag[:])
 }
 
 // Want is an owner's proof that it lacked letters when the offer with that nonce came.

@@ -69,6 +69,7 @@ var frameTypes = [...]func() Frame{
 	58: blank[Echo],
 	59: blank[Readers],
 	63: blank[Wake],
+	64: blank[Syncing],
 	67: blank[MailboxesRequest],
 	68: blank[Mailboxes],
 	69: blank[Adoptions],

@@ -33,6 +33,22 @@ type Receipts struct {
 
 func (f *Receipts) Code(c *Coder) { c.subjectRef(&f.Ref); List(c, &f.Vouches, 3, (*Vouch).Code) }
 
+// Syncing is an owner's word that it has a letter, and that its disk is slow. The sender may go on, but the letter is not saved.
+// Between relays it has no Return around it, since release 4.0.0 would take that for the owner's one answer.
+type Syncing struct {
+	Ticket uint64 // as in a Return; zero on a device's link
+	Ref    Ref
+	Seat   int
+	Tag    Tag
+}
+
+func (f *Syncing) Code(c *Coder) {
+	c.Uint(&f.Ticket)
+	f.Ref.Code(c)
+	Int(c, &f.Seat, 2)
+	c.Fixed(f.Tag[:])
+}
+
 // Rejected tells a sender why an owner did not take a letter. It proves nothing, so the sender
 // only shows it, and tries again.
 type Rejected struct {

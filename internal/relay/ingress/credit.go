@@ -18,6 +18,7 @@ type credit struct {
 	answers int // a recipient's, alone or in a Reply
 	refs    int // in a Want
 	passing int // bytes of passages
+	syncing int // at most one for each of those frames
 	records int // may fall below zero, since a name's records come together
 
 	spareAnswersAt time.Duration // when answers may next be topped up
@@ -45,6 +46,10 @@ func (s *session) expect(p *mesh.Peer, request wire.Frame) {
 	case *wire.FreshnessRequest, *wire.ReadersRequest:
 		c.frames++
 	}
+	switch request.(type) {
+	case *wire.Upload, *wire.Offer:
+		c.syncing = min(c.syncing+1, c.frames)
+	}
 	c.answers += answers
 	if now := s.in.node.Host.Now(); answers > 0 && c.answers < spareAnswers && now >= c.spareAnswersAt {
 		c.answers, c.spareAnswersAt = c.answers+spareAnswers, now+timers.SpareAcks
@@ -59,6 +64,8 @@ func (s *session) expected(p *mesh.Peer, answer wire.Frame) bool {
 	switch f := answer.(type) {
 	case *wire.Cards:
 		return c.records > 0
+	case *wire.Syncing:
+		c.syncing--
 	case *wire.Delivered:
 		c.answers--
 	case *wire.Reply:
@@ -70,7 +77,7 @@ func (s *session) expected(p *mesh.Peer, answer wire.Frame) bool {
 	default:
 		c.frames--
 	}
-	if min(c.frames, c.answers, c.refs, c.passing) < 0 {
+	if min(c.frames, c.answers, c.refs, c.passing, c.syncing) < 0 {
 		return false
 	}
 	// In time a device asks every cell for freshness proofs, so spent credits must not pile up.

@@ -170,6 +170,9 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		pass = in.isPlain(f)
 	case *wire.Passing:
 		pass = s.returnPassing(from, f)
+	case *wire.Syncing:
+		_, bundled := s.findBundled(f.Ref.ID) // a word for each of those would fill the link
+		f.Ticket, pass = 0, !bundled
 	case *wire.Rejected, *wire.ClaimStatus:
 	default:
 		pass = false

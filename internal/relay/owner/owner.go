@@ -52,6 +52,7 @@ type Owner struct {
 	repairs    pace.Ration
 
 	awaitingDisk int // of the frames given to Reply
+	sync         syncWatch
 
 	busyEntries busyEntries
 }

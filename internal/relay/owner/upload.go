@@ -64,6 +64,7 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 		return outcome.Refused
 	case outcome.Answer != nil:
 		o.Reply(from, &wire.Delivered{Answer: outcome.Answer.Answer})
+		o.tellIfSyncing(from, device, ref)
 		return wire.None
 	case young:
 		o.vouch(from, device, place)
@@ -166,7 +167,7 @@ func (o *Owner) serveOffer(from node.Origin, device roster.Key, f *wire.Offer) {
 	}
 	q := o.mail.Queue(mailbox.Address{Name: f.Route.To, Key: f.Route.ToKey}, f.Route.From)
 	want := &wire.Want{From: f.Route.From, To: f.Route.To}
-	var lastHeld wire.Ref
+	var lastHeld, lastAnswered wire.Ref
 	for _, ref := range f.Refs {
 		if e, held := q.Find(ref); held && e.Sender().Key == device {
 			q.HeardFrom(e, from)
@@ -176,6 +177,7 @@ func (o *Owner) serveOffer(from node.Origin, device roster.Key, f *wire.Offer) {
 			}
 		} else if kept := o.mail.LikelyAnswerTo(mailbox.PlaceOf(&f.Route, ref)); kept != nil {
 			o.Reply(from, &wire.Delivered{Answer: kept.Answer})
+			lastAnswered = ref
 		} else {
 			want.Refs = append(want.Refs, ref)
 		}
@@ -189,6 +191,8 @@ func (o *Owner) serveOffer(from node.Origin, device roster.Key, f *wire.Offer) {
 	if f.Unsaved && !lastHeld.IsZero() {
 		o.giveReceipt(from, device, q.Place(lastHeld))
 		o.hurryRepair(q)
+	} else if f.Unsaved && !lastAnswered.IsZero() {
+		o.tellIfSyncing(from, device, lastAnswered)
 	}
 }
 
@@ -235,6 +239,7 @@ func (o *Owner) vouch(to node.Origin, device roster.Key, place mailbox.Place) {
 			o.giveReceipt(to, device, place)
 		}
 	})
+	o.tellIfSyncing(to, device, place.Ref)
 }
 
 func (o *Owner) reject(to node.Origin, ref wire.Ref, reason wire.Reason) {

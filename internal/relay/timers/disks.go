@@ -17,6 +17,8 @@ const (
 	LongestLook = time.Second
 	// ScrubRest is the pause after all files have been read.
 	ScrubRest = time.Hour
+	// StalledSync is how long receipts wait for a sync before senders are told that they may go on.
+	StalledSync = time.Second / 4
 	// HungDisk is how long a disk may take over one job before the relay says that it fails.
 	HungDisk = 20 * time.Second
 	// RoomMeasure is how long a measure of the folder's room stands.

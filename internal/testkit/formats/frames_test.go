@@ -39,6 +39,7 @@ func frames() map[string]wire.Frame {
 	return map[string]wire.Frame{
 		"Upload":       &wire.Upload{Letter: sealed, Tags: seats, Copy: true, Before: &answer, Card: []byte("a card")},
 		"Receipts":     &wire.Receipts{Ref: ref, Vouches: proved},
+		"Syncing":      &wire.Syncing{Ticket: 5, Ref: ref, Seat: 2, Tag: seats[0]},
 		"Rejected":     &wire.Rejected{Ref: ref, Reason: wire.Busy},
 		"Delivered":    &wire.Delivered{Answer: answer},
 		"Offer":        &wire.Offer{Route: route, Refs: refs, Unsaved: true, Nonce: 5},
