@@ -1,19 +1,20 @@
-# Busy senders pause while a cell's disks stall together
+# Busy senders paused while a cell's disks stalled together
 
-Open. `TestKnownACellKeepsItsRateWhileItsDisksStallTogether` shows it. It is a cost of [holding acks for the disk](an-ack-reached-its-sender-before-any-disk.md).
+Fixed. It was a cost of [holding acks for the disk](an-ack-reached-its-sender-before-any-disk.md).
 
 **Who found it.** `TestACellKeepsItsRateWhenAllItsSyncsGetSlow`, in which one sync in 32 took up to 3 s by chance.
 
-**How it shows.** At 2,000 texts a second the cell fell up to 2.5 s behind, with 2 seeds of 10. Release 3.0.0 fell 0.2 s behind with all ten. With two disks that stall
-all the time, it falls 1.3 s behind with 2 seeds of 16.
+**How it showed.** With all three disks taking 3 s, at 2,000 texts a second, the cell fell 14.8 s behind. The test allows 1 s.
 
-**Cause.** A sender's window opens only for two receipts or an ack. Acks used to pass without a disk, and so kept it open.
+**Cause.** A sender's window opened only for two receipts or an ack, and both wait for a disk. A larger window still left it 5.5 s behind.
 
-**Tried.** Having overloaded owners pass acks on too changed nothing. Nor did a larger window, in the test in which all three disks stall and the cell falls 14.8 s behind:
+**Fix.** An owner whose sync has taken 250 ms sends `Syncing` for each further letter, with a MAC. Once two owners have, the letter leaves the window, and is not tried again for up to 5 s.
+That never counts as a receipt. The limit keeps an entry relay from using it to withhold receipts for long, so **senders still pause in a stall of over 5 s.** Letters of a bundle get no such word.
 
-| The least window, which is 8 KiB | Behind |
-| --- | ---: |
-| What the link carries in 300 ms | 5.7 s |
-| 64 KiB | 5.5 s |
+**Wrong guesses.**
 
-The test allows 1 s, and the second also broke four tests of the window's queue. A fix needs a new frame that opens the window and says nothing of delivery.
+- Only letters that wait got the word at first, and the cell fell 1.5 s behind. Most were already acknowledged, and their acks were waiting for the disk.
+- A sender that no longer timed the late receipts went on sending a copy of every text. `TestSlowRelaysAreNotSentACopyOfEveryText` caught that.
+- Inside a `Return`, an entry relay of 4.0.0 would have counted the frame as the owner's one answer, and dropped the receipt.
+
+**Tests.** That test with two and with three stalled disks, `TestMailThatOnlyStalledDisksHadIsNotSavedAndGoesAgain` and `TestAnEntryRelayCannotHoldMailBackWithWordOfSlowDisks`.
