@@ -15,7 +15,7 @@ by side, and both releases were driven by the same light devices (`bench/load`, 
 | A cell's CPU a message at 2,000 a second, µs | 409 to 460 | 374 to 393 | 300 | The same |
 | The same at 1,500, with a round trip of 200 ms | 578 to 695 | 587 to 627 | | The same; within the noise |
 
-The rate under real devices, whose target is 24,000, was not measured. Live mail's p99 during the refill of 400,000 rose from 31–35 ms to 44–72.
+The profiles below are single runs on a busy Xeon. The rate under real devices, whose target is 24,000, was not measured. Live mail's p99 during the refill of 400,000 rose from 31–35 ms to 44–72.
 
 **The load generator.** Light devices now send a copy through their second relay and ask for copies, within a real device's share. At 200 ms four in
 five texts take two ways, and a message costs a relay a quarter to a half more than on loopback, as it does with real devices.
@@ -41,7 +41,7 @@ encodings that are not canonical, and scalars that are too large.
 | The log and checkpoints | 8% | 8% |
 | Compactions | 3% | under 1% |
 | Reading, decoding and refs | 6% | 8% |
-| Cores in use | 1.1 | 1.9 |
+| Cores in use | 1.1 | 1.8 |
 
 Compactions had risen to 15% once the refill was quicker, since each checkpoint's leftovers spanned both cellmates' fronts. A checkpoint now cuts its tables at each gap in its keys.
 
