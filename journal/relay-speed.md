@@ -5,7 +5,7 @@ by side, and both releases were driven by the same light devices (`bench/load`, 
 
 | | 4.0.0 | Now | Target | The change |
 | --- | ---: | ---: | ---: | --- |
-| Refill of 2 million letters, s | 73 to 78 | REFILL | 20 | The next two rows' |
+| Refill of 2 million letters, s | 73 to 78 | not timed since [the mistake](#starting) was mended | 20 | The next two rows' |
 | Refill of 600,000, 50 a pair, letters a second | 23,500 to 29,900 | 51,700 to 55,300 | | Checks in batches on both cores, and one read of each row |
 | Refill of 400,000, one a pair | 11,400 to 12,700 | 23,300 to 23,800 | | The same |
 | The same | 10,600 to 11,400 | 33,900 to 38,900 | 40,000 | And nothing is offered back, and each key is unpacked once |
