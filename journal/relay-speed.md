@@ -5,17 +5,19 @@ by side, and both releases were driven by the same light devices (`bench/load`, 
 
 | | 4.0.0 | Now | Target | The change |
 | --- | ---: | ---: | ---: | --- |
-| Refill of 2 million letters, s | 73 to 78 | not timed since [the mistake](#starting) was mended | 20 | The next two rows' |
+| Refill of 2 million letters, s | 73 to 78 | 28.0 to 28.1 † | 20 | The next two rows' |
 | Refill of 600,000, 50 a pair, letters a second | 23,500 to 29,900 | 51,700 to 55,300 | | Checks in batches on both cores, and one read of each row |
 | Refill of 400,000, one a pair | 11,400 to 12,700 | 23,300 to 23,800 | | The same |
 | The same | 10,600 to 11,400 | 33,900 to 38,900 | 40,000 | And nothing is offered back, and each key is unpacked once |
 | Start with 10 million letters, s | 14.3 to 15.9 | 3.6 to 3.9 | 3 | [Summaries](starting-from-summaries.md) |
 | A saturated cell, messages a second | 20,400 to 25,200 | 31,500 to 35,600 | | [Young letters](young-letters.md) |
-| The rate with a p99 under 100 ms | 2,000 once, and 24,000 twice | 24,000 once, and 32,000 twice | 40,000 | The same |
-| A cell's CPU a message at 2,000 a second, µs | 409 to 460 | 374 to 393 | 300 | The same |
+| The rate with a p99 under 100 ms, six runs | 2,000, 16,000 and 24,000, twice each | 24,000 and 32,000, three times each | 40,000 | The same |
+| A cell's CPU a message at 2,000 a second, µs, six runs | 409 to 489 | 374 to 476 | 300 | The same |
 | The same at 1,500, with a round trip of 200 ms | 578 to 695 | 587 to 627 | | The same; within the noise |
 
-The profiles below are single runs on a busy Xeon. The rate under real devices, whose target is 24,000, was not measured. Live mail's p99 during the refill of 400,000 rose from 31–35 ms to 44–72.
+† These ran half an hour after 4.0.0's, and not in turn with them. The start and the smaller refills were timed before [the mistake](#starting) was mended.
+
+The profiles below are single runs on a busy Xeon. The rate under real devices, whose target is 24,000, was not measured. Live mail's p99 during the refill of 400,000 rose from 31–35 ms to 44–72. During that of 2 million it fell from 35–39 to 15–20.
 
 **The load generator.** Light devices now send a copy through their second relay and ask for copies, within a real device's share. At 200 ms four in
 five texts take two ways, and a message costs a relay a quarter to a half more than on loopback, as it does with real devices.
@@ -56,6 +58,7 @@ All of it is on one core, and decoding on the other is not built.
 
 **A mistake.** A queue at first gave up its cached entries when it was summed. Under a long fill each letter then cost two searches of the disk, which slowed the fill, so that more queues rested.
 Summing took a quarter of the CPU, and three runs with 2 million letters did not end in four minutes. Only a relay that is catching up frees them now, and a search counts for four times as much in the pace.
+The first 800,000 letters of the fill then take 38 to 56 µs each, and in one run on a contended host up to 75, against 33 to 57 in 4.0.0.
 
 ## A cell's rate
 
