@@ -244,7 +244,9 @@ func waitingIn(segments ...*oldSegment) (texts []string) {
 
 // check requires each message once, whole, and marked as a possible repeat. One store's mail comes in order, with no other
 // mark. Nothing proves the order of two stores' mail, so what is overtaken there must be marked.
-func (p *oldPair) check() {
+func (p *oldPair) check() { p.checkWithin(2 * settleBound) }
+
+func (p *oldPair) checkWithin(limit time.Duration) {
 	want := waitingIn(p.segments()...)
 	for _, d := range []*Device{p.writer, p.reader} {
 		d.Unthrottle()
@@ -255,7 +257,7 @@ func (p *oldPair) check() {
 		}
 	}
 	inbox := func() []report.Incoming { return p.reader.Endpoint.Inbox(0, math.MaxInt) }
-	if !p.Within(2*settleBound, func() bool { return len(inbox()) >= len(want) && p.writer.Status().Undelivered == 0 }) {
+	if !p.Within(limit, func() bool { return len(inbox()) >= len(want) && p.writer.Status().Undelivered == 0 }) {
 		p.Failf("P2: %d of %d old messages have come, and the sender has %d undelivered\n%s", len(inbox()), len(want), p.writer.Status().Undelivered, p.describe())
 	}
 	p.Run(restSpan)
