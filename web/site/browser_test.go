@@ -265,3 +265,24 @@ func TestLostFilesAreFetchedAgainButNeverAnOlderRelease(t *testing.T) {
 	s.open("/")
 	s.shows("three")
 }
+
+func TestACacheThatCannotBeListedIsMadeAnew(t *testing.T) {
+	s := newStage(t)
+	s.publish(1, "one")
+	const breaking = `{
+		const keys = Cache.prototype.keys;
+		Cache.prototype.keys = async function () {
+			if (await this.match("/broken")) throw new DOMException("Unexpected internal error.", "UnknownError");
+			return keys.call(this);
+		};
+	}`
+	path := filepath.Join(s.dir, Worker)
+	script, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, append(script, breaking...), 0o644))
+	s.open("/")
+	s.shows("one")
+	s.eval(`caches.open("files").then((cache) => cache.put("/broken", new Response("")))`)
+	s.open("/")
+	s.shows("one")
+}

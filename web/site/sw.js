@@ -83,14 +83,15 @@ async function missing(release) {
   return release.files.filter((file) => !held.has(address(file)));
 }
 
-/** @param {Release | undefined} release */
-const isWhole = async (release) => release !== undefined && !(await missing(release)).length;
+/** A cache that cannot be listed is as good as empty. @param {Release | undefined} release */
+const isWhole = async (release) => release !== undefined && missing(release).then(({ length }) => !length, () => false);
 
-/** Drops the files that a power cut or the disk has damaged, so that they are fetched again. @param {Release} release */
+/** Drops the files that a power cut or the disk has damaged, so that they are fetched again. @param {Release} [release] */
 async function dropDamaged(release) {
   try {
     const cache = await caches.open("files");
-    for (const file of release.files) {
+    await cache.keys(); // which a power cut can make fail for good
+    for (const file of release?.files ?? []) {
       const sound = await cached(file).then((found) => found?.arrayBuffer()).then((body) => body && isSigned(file, body)).catch(() => false);
       if (!sound) await cache.delete(address(file));
     }
@@ -172,7 +173,7 @@ async function fetchFiles(release, progress) {
 /** Downloads the site's release if it is newer, and otherwise whatever the newest one lacks. @param {boolean} mend @param {Progress} progress */
 async function update(mend, progress) {
   const { running, newest } = await releases();
-  if (mend && newest) await dropDamaged(newest);
+  if (mend) await dropDamaged(newest);
   const offered = await fetchRelease();
   const next = !newest || offered.number > newest.number ? offered : newest;
   await dropOthers(running, newest, next);

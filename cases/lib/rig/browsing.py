@@ -12,11 +12,16 @@ class WebFarm(Farm):
         super().write_plan()
         (WORK / "plan.toml").write_text(f'site = "http://localhost:{phone.PORT}"\n' + (WORK / "plan.toml").read_text())
 
+    def sign_site(self):
+        call("driftwood-root", "site", "--dir", self.root, "--app", self.app, "--out", "site", "--yes", *SECRET)
+        self.site_root = self.root
+
     def enrol(self, names, *flags, **more):
         super().enrol([name for name in names if name not in self.web], *flags, **more)
         if not (app := os.environ.get("APP")):
             subprocess.run(["go", "run", "./web/build", app := WORK / "app"], check=True)
-        call("driftwood-root", "site", "--dir", self.root, "--app", app, "--out", "site", "--yes", *SECRET)
+        self.app = app
+        self.sign_site()
         phone.serve_site(WORK / "site")  # for the desk, which watches it
         (WORK / "phones.csv").write_text("\n".join(["name", *self.web, ""]))
         desk = "--dir", "desk", "--roster", self.newest, *SECRET
@@ -58,6 +63,11 @@ class Browsing(Camping):
 
     def start(self, life):
         open_phone(life.folder) if life.name in WebFarm.web else super().start(life)
+
+    def publish(self, *flags):
+        super().publish(*flags)
+        if self.net.site_root != self.net.root:  # as the manual says
+            self.net.sign_site()
 
     def camps(self, name):
         return name not in WebFarm.web and super().camps(name)
