@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/device"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 	"tideline.example/driftwood/internal/testkit/webtest"
 )
@@ -97,6 +99,40 @@ func TestDutyTheSecondDeskRingsThoughTheFirstAndThePhoneAreDead(t *testing.T) {
 	}
 }
 
+func TestDutyOnlyADispatcherOrAManagerRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	n, _ := startDuty(t)
+	n.enrol("bilal", "mallory")
+	n.run("driftwood team set --dir bilal north amina; echo amina >names")
+	n.eventually("she is invited", func() bool { return n.try("driftwood team accept --dir amina north").status == 0 })
+	n.run("driftwood block --dir amina security") // which spares its roll calls
+	for _, caller := range []string{"mallory", "bilal", "night"} {
+		n.run("driftwood rollcall start --dir %s --to-file names 'EVACUATE, says %[1]s' --wait delivered", caller)
+	}
+	calls := objects[struct {
+		Text string
+		Owed bool
+	}](n.site, "driftwood rollcall list --dir amina --json")
+	for _, c := range calls {
+		if c.Owed == strings.HasSuffix(c.Text, "mallory") || len(calls) != 3 {
+			t.Errorf("she has %+v", calls)
+		}
+	}
+	n.awaitOutput("driftwood conversations --dir amina | grep mallory", "[request]")
+	n.run("driftwood block --dir amina mallory; driftwood send --dir mallory amina again --wait delivered")
+	n.run("driftwood block --dir amina mallory --undo; driftwood send --dir mallory amina sorry --wait delivered")
+	var inbox []string
+	for _, m := range n.inbox("amina") {
+		inbox = append(inbox, m.Body)
+	}
+	if !slices.Equal(inbox, []string{"EVACUATE, says mallory", "EVACUATE, says bilal", "EVACUATE, says night", "sorry"}) {
+		t.Errorf("her inbox has %q", inbox)
+	}
+	if blocked := n.run("driftwood block --dir amina"); blocked != "security" {
+		t.Errorf("she has blocked %q", blocked)
+	}
+}
+
 func TestDutyOnThePage(t *testing.T) {
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), dt.Context(t)
@@ -123,4 +159,17 @@ func TestDutyOnThePage(t *testing.T) {
 	phone.Shows("#help", "All clear")
 	phone.Shows("#help button", "Call for help")
 	phone.Look("help-closed")
+
+	stranger := net.Colleague("mallory")
+	dt.Must(stranger.RollCalls().Start(ctx, device.Question{Text: "EVACUATE NOW", To: []string{"farah"}}))
+	phone.Tap("#requests", "Requests: 1")
+	phone.Shows("#conversations a", "mallory")
+	if webtest.Get[bool](phone, `document.body.innerText.includes("EVACUATE") || !!document.querySelector("#rollcalls .row")`) {
+		t.Error("a stranger's order is put before her")
+	}
+	phone.Tap("#conversations a", "mallory")
+	phone.Shows(".notice", "Take no orders")
+	phone.Look("request")
+	phone.Tap(".notice button", "Block")
+	phone.Shows(".notice", "You have blocked mallory")
 }

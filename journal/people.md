@@ -59,3 +59,10 @@ Each device that has a call works out its state from the call and the seats' wor
 
 `TestWatches` found three faults before this landed. A seat that had missed her details never got them. A revocation reopened nothing
 if the device had kept no card of that seat. A seat that was found just after an hourly repeat waited for the next.
+
+## Authority
+
+A team is accepted unasked if the user has written to its manager. With authority, one reply to a stranger would then have let him
+raise alarms through a team of his own. So that rule ends on a device that has a duty address.
+
+Blocked mail is acknowledged like any other. A refusal would tell its sender, and make him seal it again without end.

@@ -15,6 +15,8 @@ type Conversation struct {
 	DisplayName    string
 	DeskName       string // the same if the desk signed it, and otherwise empty
 	KeyChanged     bool
+	Request        bool  // it is a stranger's: show it apart, and in silence
+	Blocked        bool  // likewise
 	Team           *Team // nil if it is with a person
 	Unread         int64
 	Read           int64    // the Order of the last message that has been read
@@ -35,6 +37,7 @@ type Conversation struct {
 func conversation(c device.Conversation) *Conversation {
 	shown := &Conversation{
 		ConversationID: c.ID, Order: int64(c.Order), DisplayName: c.DisplayName, DeskName: c.DeskName, KeyChanged: c.KeyChanged,
+		Request: c.Request, Blocked: c.Blocked,
 		Unread: int64(c.Unread), Read: int64(c.Read), Draft: c.Draft.Text, DraftReplyTo: c.Draft.ReplyTo, TimerMs: c.Timer.Milliseconds(),
 		SharedTimerMs: c.SharedTimer.Milliseconds(), TimerBy: c.TimerBy,
 		Unsent: int64(c.Unsent), SendingProtected: c.Protected.Sending, ReceivingProtected: c.Protected.Receiving,
@@ -156,6 +159,16 @@ func (c *Conversations) SetDraft(conversationID, text, replyTo string) (*Convers
 // SetTimer has new messages disappear, in both directions, or ends that with 0. In a team that the user does not manage, it covers only hers.
 func (c *Conversations) SetTimer(conversationID string, timerMs int64) (*Conversation, error) {
 	return oneConversation(c.device.Conversations().SetTimer(context.Background(), conversationID, time.Duration(timerMs)*time.Millisecond))
+}
+
+// Block hides a person's new mail, and erases it after 30 days.
+func (c *Conversations) Block(name string) (*Conversation, error) {
+	return oneConversation(c.device.Conversations().Block(context.Background(), name))
+}
+
+// Accept ends a block, and makes a person's conversation no request.
+func (c *Conversations) Accept(name string) (*Conversation, error) {
+	return oneConversation(c.device.Conversations().Accept(context.Background(), name))
 }
 
 // A ConversationListener is told of changes, one call at a time, on a thread of the library's.

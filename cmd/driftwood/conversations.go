@@ -71,6 +71,12 @@ func (c *conversationsCommand) Run(ctx context.Context) error {
 		if found.Team != nil {
 			line = text.Safe(found.ID)
 		}
+		if found.Request {
+			line += "  [request]"
+		}
+		if found.Blocked {
+			line, found.Last = line+"  [blocked]", nil
+		}
 		if found.Unread > 0 {
 			line += fmt.Sprintf("  [%d unread]", found.Unread)
 		}

@@ -43,6 +43,7 @@ type commands struct {
 	Secrecy       secrecyCommand       `cmd:"" help:"Say whether a conversation has forward secrecy yet, or why not."`
 	Search        searchCommand        `cmd:"" help:"Print the messages that have some words in them."`
 	Draft         draftCommand         `cmd:"" help:"Keep or print a conversation's draft."`
+	Block         blockCommand         `cmd:"" help:"Hide a person's mail, or print who is blocked."`
 	Timer         timerCommand         `cmd:"" help:"Set or print after how long a conversation's messages disappear."`
 
 	Passphrase passphraseCommand `cmd:"" help:"Set or change what locks this device's folder."`

@@ -55,6 +55,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/recovery"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/screen"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/standin"
 	"tideline.example/driftwood/internal/endpoint/teams"
@@ -123,6 +124,7 @@ type Endpoint struct {
 	shelf      *shelf.Shelf
 	waking     *waking.Wish
 	duty       *duty.Set
+	screen     screen.Screen
 	rollCalls  RollCalls
 }
 
@@ -166,6 +168,7 @@ func New(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e.assemble(config, counts)
+	e.screen = screen.Screen{Env: e.env, Cards: e.cards, Index: e.index, Teams: e.teams, Persons: &e.people, Duty: e.duty}
 	e.rollCalls.Open(e.mail())
 	if salvaged {
 		e.outbox.Salvage()
@@ -277,7 +280,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		BreakUndated: func() bool { return e.inbox.History().BreakUndated() },
 	})
 	e.openPeople(counts)
-	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Devices: e.people.Others, Wrote: e.index.Wrote, Joined: e.index.Raise, Inbox: func() teams.Inbox {
+	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Devices: e.people.Others, Trusts: e.screen.Trusts, Joined: e.index.Raise, Inbox: func() teams.Inbox {
 		return teams.Inbox{
 			Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy(),
 			Greeted: e.inbox.History().Greeted(),

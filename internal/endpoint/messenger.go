@@ -27,6 +27,7 @@ func (e *Endpoint) Conversation(id string) report.Conversation {
 		c.DisplayName, c.DeskName, c.KeyChanged = contact.DisplayName, contact.DeskName, contact.KeyChanged
 	}
 	c.Protected = e.protectionOf(&c)
+	e.screen.Annotate(&c)
 	return c
 }
 

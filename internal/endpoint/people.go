@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/people"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/screen"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -29,6 +30,9 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 		e.env.Store.Sync(func() { e.env.Notify(report.Event{Kind: report.StatusChanged}) })
 	}
 }
+
+// Screen has the user's blocks.
+func (e *Endpoint) Screen() *screen.Screen { return &e.screen }
 
 // Duty has the calls for help.
 func (e *Endpoint) Duty() *duty.Set { return e.duty }
@@ -61,6 +65,7 @@ func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
 	e.people.Take(m, by)
 	e.duty.Take(m, by)
 	e.rollCalls.Take(m, by)
+	e.screen.Take(m, func() report.RollCallMark { return e.rollCalls.Mark(m, false) })
 }
 
 func (e *Endpoint) ended(pos uint64, m *rows.Message) {

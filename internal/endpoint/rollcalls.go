@@ -39,6 +39,8 @@ type Mail struct {
 
 	Hindrance    func() Hindrance
 	WatchWaits   func(func(from string, waits bool)) // tells whether the inbox knows of a name's mail that it has yet to take
+	IsBlocked    func(address string) bool
+	MayAlarm     func(caller string) bool
 	InCamp       func() bool
 	HomeDown     func() (earliest, latest time.Time, down bool) // when relays found the device's own cell down, if it is
 	BrokeOff     func() bool                                    // the device has found that it does not continue the last store under its name
@@ -49,6 +51,7 @@ func (e *Endpoint) mail() Mail {
 	return Mail{
 		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Persons: &e.people, Offline: e.offline,
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
+		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm,
 		InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock, HomeDown: e.standIn.HomelessSince,
 	}
 }

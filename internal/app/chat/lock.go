@@ -88,6 +88,9 @@ func (l *lock) waiting(w http.ResponseWriter, _ *http.Request) {
 	calls, _ := l.device.RollCalls().List()
 	var owed, help, ended, alerts int
 	for _, c := range calls {
+		if c.Quiet {
+			continue
+		}
 		alerts += c.Alerts
 		if !c.Mine && c.ClosingText != "" {
 			ended++

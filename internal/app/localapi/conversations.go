@@ -29,6 +29,8 @@ type Conversation struct {
 	Unread      int      `json:"unread"`
 	Read        uint64   `json:"read"`
 	KeyChanged  bool     `json:"key_changed"`
+	Request     bool     `json:"request,omitempty"`
+	Blocked     bool     `json:"blocked,omitempty"`
 	Draft       *Draft   `json:"draft,omitempty"`
 	Unsent      int      `json:"unsent,omitempty"`
 	Timer       string   `json:"timer,omitempty"`
@@ -79,6 +81,7 @@ type Quote struct {
 func conversation(c device.Conversation) Conversation {
 	shown := Conversation{ID: c.ID, Order: c.Order, Name: teamName(c.ID), Unread: c.Unread, Read: c.Read, KeyChanged: c.KeyChanged, Unsent: c.Unsent, Protected: c.Protected}
 	shown.DisplayName, shown.DeskName, shown.Timer = shownAs(shown.Name, c.DisplayName), c.DeskName, seconds(c.Timer)
+	shown.Request, shown.Blocked = c.Request, c.Blocked
 	shown.SharedTimer, shown.TimerBy = seconds(c.SharedTimer), c.TimerBy
 	if c.Team.ID != "" {
 		shown.Team = new(briefTeam(c.Team))
@@ -131,6 +134,9 @@ func (s *server) routeConversations(mux *http.ServeMux) {
 	mux.Handle("GET /v1/conversations", route(s.conversations, "before", "limit"))
 	mux.Handle("GET /v1/conversations/{id}", route(about(func(c *call, id string) error { return c.conversation(all.Find(id)) })))
 	mux.Handle("POST /v1/conversations/{id}/check", route(about(func(c *call, id string) error { return c.conversation(all.Check(c.Context(), id)) })))
+	mux.Handle("POST /v1/conversations/{id}/block", route(about(func(c *call, id string) error { return c.conversation(all.Block(c.Context(), id)) })))
+	mux.Handle("POST /v1/conversations/{id}/accept", route(about(func(c *call, id string) error { return c.conversation(all.Accept(c.Context(), id)) })))
+	mux.Handle("GET /v1/blocked", route(s.blocked))
 	mux.Handle("DELETE /v1/conversations/{id}", route(about(func(c *call, id string) error { return all.Delete(c.Context(), id) })))
 	mux.Handle("GET /v1/conversations/{id}/messages", route(about(func(c *call, id string) error {
 		return c.messages(func(before uint64) iter.Seq2[device.Message, error] { return all.Messages(id, before) })
@@ -214,6 +220,19 @@ func (s *server) setTimer(c *call, id string) error {
 		return badRequest("expires_in must be a duration such as 24h")
 	}
 	return c.conversation(s.device.Conversations().SetTimer(c.Context(), id, timer))
+}
+
+// Blocked is a person whom the user has blocked.
+type Blocked struct {
+	Name string `json:"name"`
+}
+
+func (s *server) blocked(c *call) error {
+	names, err := s.device.Conversations().Blocked()
+	for _, name := range names {
+		err = cmp.Or(err, c.line(Blocked{name}))
+	}
+	return err
 }
 
 // seconds writes a duration as expires_in takes it. It is empty for zero.

@@ -89,6 +89,7 @@ var knownErrors = []struct {
 	{device.ErrNotSeat, "not_on_duty", http.StatusForbidden},
 	{device.ErrNoHelpCall, "no_help_call", http.StatusNotFound},
 	{device.ErrHelpChanged, "help_changed", http.StatusConflict},
+	{device.ErrNotBlockable, "bad_request", http.StatusBadRequest},
 	{device.ErrBadHelpText, "bad_request", http.StatusBadRequest},
 	{device.ErrHelpElsewhere, "help_elsewhere", http.StatusConflict},
 	{device.ErrBadRollCall, "bad_request", http.StatusBadRequest},

@@ -43,6 +43,7 @@ type RollCall struct {
 	NotAsked    []string `json:"not_asked,omitempty"` // they have joined its team since
 
 	Owed          bool     `json:"owed"`
+	Quiet         bool     `json:"quiet,omitempty"` // its caller has no authority here
 	Seen          bool     `json:"seen"`
 	Answers       []Answer `json:"answers,omitempty"`
 	Delivery      string   `json:"delivery,omitempty"`       // of the last of those
@@ -104,6 +105,8 @@ type RollCallMark struct {
 	Topic   string    `json:"topic,omitempty"` // the start of the question
 	Team    string    `json:"team,omitempty"`
 	Started time.Time `json:"started"`
+
+	Quiet bool `json:"quiet,omitempty"`
 }
 
 // Audience is a team, or else some names.
@@ -126,7 +129,7 @@ func rollCallOf(r device.RollCall) RollCall {
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
 		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, Alerts: r.Alerts, NotAsked: r.NotAsked,
-		Owed: r.Owed, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
+		Owed: r.Owed, Quiet: r.Quiet, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {
 		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}

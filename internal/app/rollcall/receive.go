@@ -302,5 +302,11 @@ func (s *Set) Mark(m *rows.Message, sent bool) report.RollCallMark {
 		ID: idOf(c.caller, n.salt).String(), State: state,
 		Kind:   cmp.Or(map[noteKind]string{questionNote: "question", closeNote: "close"}[n.kind], n.answer.state().String()),
 		Caller: s.Cards.AddressOf(c.caller), Topic: about.topic, Team: about.team, Started: time.UnixMilli(about.startMs).UTC(),
+		Quiet: !sent && ((c.unconfirmed && s.IsBlocked(m.Person())) || s.isQuiet(c)),
 	}
+}
+
+// isQuiet reports whether someone else's call is kept from alarming the user. One that she has answered never is.
+func (s *Set) isQuiet(c *call) bool {
+	return !c.mine && !s.MayAlarm(c.caller) && len(s.peer(c, c.caller).answers) == 0
 }

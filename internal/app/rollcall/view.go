@@ -109,6 +109,7 @@ type Call struct {
 	NotAsked    []string    // members of its Team who have no row, while it is open
 
 	// Otherwise:
+	Quiet    bool // its caller has no authority here, so it is not Owed and should raise no alarm
 	Owed     bool // the user should answer
 	Seen     bool
 	Answers  []Answer
@@ -198,7 +199,8 @@ func (s *Set) describe(c *call) Call {
 	}
 	p := s.peer(c, c.caller)
 	d.AnsweredOn, d.HelpElsewhere = s.elsewhere(c)
-	d.Owed = d.Phase == Open && ((len(p.answers) == 0 && d.AnsweredOn == "") || p.unsure)
+	d.Quiet = s.isQuiet(c)
+	d.Owed = d.Phase == Open && !d.Quiet && ((len(p.answers) == 0 && d.AnsweredOn == "") || p.unsure)
 	d.Revoked = p.revoked
 	d.Seen, d.Answers = p.seen, p.answers.describe(c)
 	if len(p.answers) > 0 && !s.owes(duty{c.id, p.name}) { // or the caller may have lost it

@@ -22,11 +22,11 @@ func (in *Inbox) attribute(m *rows.Message, address string) {
 	}
 }
 
-// OwnCopies lists the positions of what the user has sent from her other devices, among at most so many rows after a position. It also
+// OwnCopies lists the positions of what the user has sent from her other devices, and of blocked mail, among at most so many rows after a position. It also
 // returns the last position that it has read, or zero at the end.
 func (in *Inbox) OwnCopies(after uint64, limit int) (positions []uint64, last uint64) {
 	rows.Page(in.env.Store, rows.InboxTable, after, in.synced, limit, func(pos uint64, m *rows.Message) {
-		if last = pos; m.IsOwnCopy() {
+		if last = pos; m.IsAside() {
 			positions = append(positions, pos)
 		}
 	})

@@ -17,7 +17,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	if plate, found := m.Fields.Get(label.Nameplate); found {
 		in.cards.TakeNameplate(m.Peer, plate)
 	}
-	if readable(m) && sender != nil && in.hooks.Timer != nil && !in.cards.View(m.Peer).Excludes(sender.KeyID()) {
+	if readable(m) && !m.Blocked && sender != nil && in.hooks.Timer != nil && !in.cards.View(m.Peer).Excludes(sender.KeyID()) {
 		in.hooks.Timer(m)
 	}
 	news, isNews := m.Fields.Team(label.TeamNews)
@@ -65,7 +65,7 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	in.noteOld(m)
 	in.planExpiry(pos, m)
 	in.env.Store.Put(rows.PositionKey(rows.InboxTable, pos), wire.Marshal(make([]byte, 0, len(m.Body)+128), m))
-	if m.IsOwnCopy() {
+	if m.IsAside() {
 		in.answers.tell(report.Event{Kind: report.ConversationChanged, Conversation: m.Conversation()})
 	} else {
 		in.answers.tell(report.Event{Kind: report.Received, Incoming: in.describe(pos, m), Conversation: m.Conversation()})
@@ -106,7 +106,7 @@ func (in *Inbox) List(after uint64, limit int) (received []report.Incoming) {
 	for more := true; more; {
 		more = false
 		in.expiry.Page(rows.InboxTable, after, in.synced, limit-len(received), func(pos uint64, m *rows.Message) {
-			if after = pos; m.IsOwnCopy() {
+			if after = pos; m.IsAside() {
 				more = true
 			} else {
 				received = append(received, in.describe(pos, m))

@@ -26,6 +26,8 @@ type Conversation struct {
 	DisplayName string // of a person, as in Contact
 	DeskName    string // the same if the desk signed it, and otherwise empty
 	KeyChanged  bool
+	Request     bool // it is a stranger's, and should be shown apart and in silence
+	Blocked     bool // likewise
 	Protected   Secrecy
 	Team        Team // without an ID if it is with a person
 	Unread      int

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -23,3 +24,6 @@ type PersonsDevice struct {
 	Joined time.Time // zero if its card has no date
 	New    bool      // the user has not confirmed this key
 }
+
+// ErrNotBlockable is for a team, or the user's own address.
+var ErrNotBlockable = errors.New("only another person can be blocked or accepted so; a team is left, or accepted, as a team")

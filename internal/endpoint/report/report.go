@@ -183,6 +183,8 @@ type RollCallMark struct {
 	Topic   string // the start of its question
 	Team    string
 	Started time.Time
+
+	Quiet bool // it should raise no alarm
 }
 
 // A Gap is mail that was delivered to this device and is not in its inbox, because the device

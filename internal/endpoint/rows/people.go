@@ -16,6 +16,7 @@ const (
 	RoundTable   = 0xc8 // one row
 	SiblingTable = 0xc3 // of package app/rollcall: id, and name of another of the user's devices
 	HelpTable    = 0xc9 // of package duty: name of the device that has called
+	ChoiceTable  = 0xcb // of package screen: address that the user has blocked or accepted
 )
 
 // Shared is what a message's row says if either end has several devices. Otherwise it is zero, and takes no room.
@@ -27,10 +28,12 @@ type Shared struct {
 	Lead       uint64   // in a copy, that one's position
 	Copies     []uint64 // in a lead, theirs
 	Superseded bool     // its own device was revoked, and another has it
+
+	Blocked bool // in the inbox: it came while its sender was, so only its conversation has it
 }
 
 func (s *Shared) isZero() bool {
-	return s.Address == "" && s.To == "" && s.Lead == 0 && s.Copies == nil && !s.Superseded
+	return s.Address == "" && s.To == "" && s.Lead == 0 && s.Copies == nil && !s.Superseded && !s.Blocked
 }
 
 func (s *Shared) code(c *wire.Coder) {
@@ -38,7 +41,7 @@ func (s *Shared) code(c *wire.Coder) {
 	c.String(&s.To, math.MaxInt16)
 	c.Uint(&s.Lead)
 	wire.List(c, &s.Copies, math.MaxInt16, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
-	c.Flags(&s.Superseded)
+	c.Flags(&s.Superseded, &s.Blocked)
 }
 
 // Person is the address at the message's other end.
@@ -46,6 +49,9 @@ func (m *Message) Person() string { return cmp.Or(m.Address, m.Peer) }
 
 // IsOwnCopy reports whether the message is between two of the user's devices, and tells what she has sent to someone else.
 func (m *Message) IsOwnCopy() bool { return m.To != "" }
+
+// IsAside reports whether a received message is left out of the inbox's list.
+func (m *Message) IsAside() bool { return m.IsOwnCopy() || m.Blocked }
 
 // device is the Peer, if the Person does not say it.
 func (m *Message) device() string {

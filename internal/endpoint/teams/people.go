@@ -81,6 +81,11 @@ func (s *Set) Person(name string) Person {
 	return person
 }
 
+// IsManager reports whether someone manages an accepted team.
+func (s *Set) IsManager(name string) bool {
+	return slices.ContainsFunc(s.all(), func(h *held) bool { return h.state == report.Accepted && h.open() && h.list.Manages(name) })
+}
+
 // Names lists at most limit members of accepted teams, in order, from the first that comes after after.
 func (s *Set) Names(after string, limit int) []string {
 	names := s.everyone().names

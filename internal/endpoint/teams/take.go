@@ -204,7 +204,7 @@ func (h *held) isKnownTo(list *team.List, self string) bool {
 // trusts reports whether a new team needs no accepting: the user already deals with a manager of it, and it
 // can't be taken for another.
 func (s *Set) trusts(id team.ID, manager string) bool {
-	known := manager == s.self() || s.hooks.Wrote(manager)
+	known := manager == s.self() || s.hooks.Trusts(manager)
 	for other, h := range s.load() {
 		if h.state != report.Invited && other.Name == id.Name && other != id {
 			return false

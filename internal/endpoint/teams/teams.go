@@ -24,7 +24,7 @@ import (
 
 // Hooks connect a Set to the user's conversations.
 type Hooks struct {
-	Wrote   func(name string) bool    // the user has written to the name
+	Trusts  func(manager string) bool // her new team needs no accepting
 	Joined  func(conversation string) // the device is new to a team
 	Inbox   func() Inbox
 	Devices func(address string) []string // that get its mail, but for this one

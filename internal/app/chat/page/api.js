@@ -13,7 +13,7 @@ import { host } from "./host.js";
  *   key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
  *   display_name?: string, rollcall?: RollCallMark}} Incoming
  * @typedef {{id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"] | "deleted", caller: string,
- *   topic?: string, team?: string, started: string}} RollCallMark
+ *   topic?: string, team?: string, started: string, quiet?: boolean}} RollCallMark
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string, erased?: boolean,
  *   where?: {place: "recipient" | "courier" | "relays" | "two_relays", since: string}}} Outgoing
@@ -31,7 +31,7 @@ import { host } from "./host.js";
  * @typedef {{id: string, body: string, written: string, reply_to?: string, location?: Place, expires_in?: string,
  *   attachments?: Attachment[], unkept?: number, reason?: string, key_changed?: boolean, started?: boolean}} Unsent
  * @typedef {{id: string, order: number, name: string, display_name: string, desk_name?: string, team?: Team, unread: number,
- *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, timer_by?: string, last?: Message,
+ *   read: number, key_changed: boolean, request?: boolean, blocked?: boolean, draft?: Draft, unsent?: number, timer?: string, timer_by?: string, last?: Message,
  *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string, unchecked?: boolean}}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, address: string, devices?: PersonsDevice[], duty?: string[], on_duty?: boolean, key: string, network: string, version: number, expires: string, connected: string[],
@@ -48,7 +48,7 @@ import { host } from "./host.js";
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number, alerts: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
  *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean, put_away?: boolean, not_asked?: string[],
- *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
+ *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, quiet?: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {{id: string, from: string, device: string, desk_name?: string, mine: boolean, revoked?: boolean, to: string[], text?: string, location?: Place,
  *   since: string, state: "not_sent" | "saved" | "delivered" | "taken" | "closed", ringing?: boolean, by?: string, by_name?: string, reply?: string}} HelpCall
  * @typedef {Record<string, string | number | undefined>} Query

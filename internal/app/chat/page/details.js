@@ -17,6 +17,12 @@ import { words } from "./words.js";
 /** @import {Contact, Conversation, Team} from "./api.js" */
 /** @import {Choice} from "./sheet.js" */
 
+/**
+ * @param {string} id
+ * @param {"accept" | "block"} verb
+ */
+const choose = (id, verb) => attempt(() => post(`${conversationPath(id)}/${verb}`));
+
 /** @param {Conversation} conversation */
 export const canWrite = ({ team }) => !team || (isIn(team) && (!team.announcements || team.managers.includes(status.address)));
 
@@ -31,10 +37,14 @@ const isIn = ({ state }) => state === "accepted" || state === "invited";
 export function notice(conversation, eraseDraft) {
   const { id, team, draft } = conversation;
   const name = nameOf(id, conversation.display_name);
+  if (conversation.blocked) return box("notice", fill(words.blockedNote, { name }), button(words.unblock, () => choose(id, "accept")));
   if (conversation.key_changed) return box("notice", fill(words.keyChanged, { name }), button(words.checkKey, () => checkKey(conversation)));
   const accept = () => attempt(() => post(`${teamPath(id)}/accept`));
   if (team?.state === "invited") {
     return box("notice", fill(words.invited, { name: team.added_by ?? team.manager }), box("buttons", button(words.accept, accept), button(words.leave, () => leave(id))));
+  }
+  if (conversation.request) {
+    return box("notice", fill(words.requestNote, { name }), box("buttons", button(words.accept, () => choose(id, "accept")), button(words.block, () => choose(id, "block"))));
   }
   if (team?.doubts) return doubtNotice(team, team.doubts[0]);
   if (canWrite(conversation)) return box("");
@@ -76,6 +86,7 @@ export async function openDetails(conversation, deleted, ...more) {
       managing && ["team", words.editTeam, () => editTeam(team)],
       managing && ["close", words.disband, () => confirmSheet(words.disband, words.disbandNote, () => erase(teamPath(id)))],
       team && !managing && ["close", words.leave, () => leave(id)],
+      !conversation.team && !conversation.blocked && id !== status.address && ["cancelled", words.block, () => choose(id, "block")],
       ["delete", words.deleteConversation, () => confirmSheet(words.delete, words.deleteConversationNote, () => eraseConversation(id).then(deleted).then(() => go("")))],
     ),
     team && box("members",

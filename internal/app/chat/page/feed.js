@@ -16,7 +16,7 @@ import { sleep } from "./pace.js";
 const retryMs = 1000;
 
 /** @param {Incoming} incoming */
-const isUrgent = ({ rollcall }) => !!rollcall && rollcall.kind !== "safe" && (rollcall.kind !== "question" || rollcall.state === "open");
+const isUrgent = ({ rollcall }) => !!rollcall && !rollcall.quiet && rollcall.kind !== "safe" && (rollcall.kind !== "question" || rollcall.state === "open");
 
 /**
  * @param {any[]} events

@@ -14,9 +14,16 @@ import { words } from "./words.js";
 
 const pageSize = 50;
 
+/** @param {Conversation} conversation */
+const isAside = ({ request, blocked }) => request || blocked;
+
 export class List {
   /** @type {Conversation[]} */
   conversations = [];
+  /** @type {Conversation[]} the requests and the blocked ones, as far back as the others reach */
+  #aside = [];
+  #showsAside = false;
+  #isWhole = false;
   view = element("div", { id: "conversations" });
   #limit = pageSize;
   #isRead = false;
@@ -28,7 +35,13 @@ export class List {
   constructor(sender, drawn) {
     this.sender = sender;
     this.refresh = paced(async () => {
-      this.conversations = await call(address("v1/conversations", { limit: this.#limit }), {}, this.#limit);
+      // However many strangers have written, they push nobody else out of the list.
+      for (let [limit, isShort] = [this.#limit, true]; isShort; limit *= 2) {
+        /** @type {Conversation[]} */
+        const all = await call(address("v1/conversations", { limit }), {}, limit);
+        [this.conversations, this.#aside, this.#isWhole] = [all.filter((each) => !isAside(each)), all.filter(isAside), all.length < limit];
+        isShort = !this.#isWhole && this.conversations.length < this.#limit;
+      }
       this.#isRead = true;
       this.draw();
       drawn();
@@ -36,7 +49,7 @@ export class List {
     this.view.onscroll = () => {
       const { scrollTop, scrollHeight, clientHeight } = this.view;
       if (scrollTop === 0) this.#limit = pageSize;
-      if (scrollTop + 2 * clientHeight < scrollHeight || this.conversations.length < this.#limit) return;
+      if (scrollTop + 2 * clientHeight < scrollHeight || this.#isWhole) return;
       this.#limit += pageSize;
       this.refresh();
     };
@@ -44,7 +57,7 @@ export class List {
 
   /** Takes the mail off the page until it is read again. */
   hide() {
-    this.conversations = [];
+    [this.conversations, this.#aside] = [[], []];
     this.#isRead = false;
     this.draw();
   }
@@ -66,8 +79,16 @@ export class List {
         arrange(made, [{ key: [], make: () => avatar(id) }, { key, make }]);
       },
     });
+    const requests = this.#aside.filter(({ request }) => request).length;
+    const toggle = () => [(this.#showsAside = !this.#showsAside), this.draw()];
     arrange(this.view, [
-      this.#isRead && !this.conversations.length && !stranded.size && { key: [], make: () => element("p", { className: "hint" }, words.noConversations) },
+      this.#aside.length > 0 && {
+        key: ["requests", requests, this.#showsAside],
+        make: () => element("button", { id: "requests", className: "row last", ariaExpanded: String(this.#showsAside), onclick: toggle },
+          requests ? fill(words.requests, { n: requests }) : words.blockedMark),
+      },
+      ...(this.#showsAside ? this.#aside : []).map((conversation) => row(conversation.id, [conversation], () => summary(conversation, 0))),
+      this.#isRead && !this.conversations.length && !this.#aside.length && !stranded.size && { key: [], make: () => element("p", { className: "hint" }, words.noConversations) },
       ...[...stranded.values()].map(({ to, id, body, failure }) => row(to, [id, failure], () => box("lines",
         box("line", who(to)), box("line", speaker(failure ? words.notSentMark : words.unconfirmedMark, true), text("last", firstLine(body) || words.message))))),
       ...this.conversations.filter(({ id }) => !stranded.has(id)).map((conversation) => {
@@ -90,7 +111,8 @@ const speaker = (name, isUnsent) => element("span", { className: isUnsent ? "spe
  * @param {Conversation} conversation
  * @param {number} stuck how many of its messages are not sent
  */
-function preview({ team, last, draft, unread }, stuck) {
+function preview({ team, last, draft, unread, request, blocked }, stuck) {
+  if (request || blocked) return [text("last", blocked ? words.blockedMark : words.requestMark)];
   const unsent = stuck > 0 && count(words.unsentCount, stuck);
   if (unsent && !unread) return [text("last drafted", unsent)];
   if (draft && !unread) return [speaker(words.draft, true), text("last", firstLine(draft.body) || (draft.unkept ? words.attachment : words.reply))];

@@ -92,8 +92,8 @@ const announce = paced(async () => {
   arrived.clear();
   for (const id of ids) {
     /** @type {Conversation[]} */
-    const [{ display_name: name, desk_name, unread }] = await call(conversationPath(id));
-    if (!unread) continue;
+    const [{ display_name: name, desk_name, unread, request }] = await call(conversationPath(id));
+    if (!unread || request) continue;
     const body = count(words.unread, unread);
     const listIsHidden = !document.querySelector("nav")?.offsetParent;
     if (listIsHidden && route().id !== id) {

@@ -140,7 +140,7 @@ export class Pane {
       { key: [], make: () => avatar(id) },
       { key: [name, desk_name, note], make: () => box("lines", element("h2", {}, who(id, name, desk_name)), text("last", note)) },
     ]);
-    arrange(this.#notice, [{ key: [name, team?.state, team?.doubts?.[0].id, key_changed, canWrite(conversation), !canWrite(conversation) && draft], make: () => notice(conversation, () => this.composer.clear()) }]);
+    arrange(this.#notice, [{ key: [name, team?.state, team?.doubts?.[0].id, key_changed, conversation.request, conversation.blocked, canWrite(conversation), !canWrite(conversation) && draft], make: () => notice(conversation, () => this.composer.clear()) }]);
     this.composer.view.hidden = !canWrite(conversation);
     this.composer.draw();
   }

@@ -125,7 +125,7 @@ function urgency(roll) {
  * @param {RollCall} roll
  */
 function matters(roll) {
-  return roll.state === "open" || canPutAway(roll) || (roll.answers?.at(-1)?.state === "help" && roll.delivery !== "delivered");
+  return (roll.state === "open" && !roll.quiet) || canPutAway(roll) || (roll.answers?.at(-1)?.state === "help" && roll.delivery !== "delivered");
 }
 
 /**
