@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -71,6 +72,25 @@ func TestARestoredCallerShowsNobodySafeUntilEachOfHerDevicesHasSpoken(t *testing
 	s.ByCommand = true
 	s.caller.Restore(backup)
 	s.Never("she is safe", 2*time.Minute, func() bool { return s.row().State == rollcall.Safe })
+	laptop.Start()
+	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+}
+
+func TestACallerWhoseCellIsDownShowsNobodySafeUntilEachOfHerDevicesHasSpoken(t *testing.T) {
+	s := newScene(t)
+	laptop := s.withLaptop()
+	s.caller.Kill()
+	away := s.Confine(s.her)
+	s.Must(s.answerOn(laptop, rollcall.Help))
+	s.Await("it to be saved", time.Minute, func() bool { return s.at(laptop).Delivery == report.Saved })
+	laptop.Kill()
+	s.PowerDown(s.caller.Home()...)
+	s.answer(rollcall.Safe)
+	s.Run(time.Minute)
+	s.caller.Start()
+	away.Heal()
+	s.Await("her phone's answer", 5*time.Minute, func() bool { return len(s.row().Answers) > 0 })
+	s.Never("she is safe", 5*time.Minute, func() bool { return s.row().State == rollcall.Safe })
 	laptop.Start()
 	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
 }
