@@ -215,7 +215,7 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 	tally = report.Post{ID: hex.EncodeToString(id[:]), Recipients: int(p.left + p.erased), Cancelled: int(p.cancelled)}
 	x.undelivered(p.first-1, func(pos uint64) bool {
 		switch sent, onDisk := x.hooks.Outgoing(pos); {
-		case pos > p.last, onDisk && sent.Post != tally.ID, !onDisk && x.isCopy(pos):
+		case pos > p.last, onDisk && sent.Post != tally.ID, !onDisk && !x.countsFor(id, pos):
 		case sent.State == report.Queued:
 			tally.Queued++
 			if x.store.Get(rows.PositionKey(rows.CancelledTable, pos)) != nil {
@@ -243,10 +243,10 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 	return tally, true
 }
 
-// isCopy reports whether a message is for a further device. No post's tally has it.
-func (x *Index) isCopy(pos uint64) bool {
+// countsFor reports whether a message is in a post's tally. Other mail may lie between its messages, and one for a further device is in none.
+func (x *Index) countsFor(post proof.MessageID, pos uint64) bool {
 	var m rows.Message
-	return record.Get(x.store, rows.PositionKey(rows.OutboxTable, pos), &m) && m.Lead != 0
+	return record.Get(x.store, rows.PositionKey(rows.OutboxTable, pos), &m) && m.Post == post && m.Lead == 0
 }
 
 // isIn also counts a delivered message as queued while the first of its copies is. The others are then listed by themselves.
