@@ -1,0 +1,21 @@
+# Loads under all faults, on the way to 5.0.0
+
+The aim was five fresh seeds of `FAULTS=all cases/load` in a row on one build, and one upgrade from 4.0.0 under the same faults. **Upgrades pass. Five in a row did not:** the longest run of passes was three.
+No run lost a saved text. The machine's load was 30 to 780 on 32 cores, and the builds followed other work on the core. No run was repeated, so a fix is shown only by its own test.
+
+| Seeds | As they ran | Cause |
+| --- | --- | --- |
+| 960101, 960105 to 960107, 960111, 960112, 960123, 960135, 960142, 960144 | passed | |
+| Upgrades 960201 to 960203, 960205, 960206 | passed | The first two are of the build before this work. |
+| 960102 | failed | A file's ack was lost with its links. Fixed. |
+| 960103 | failed | A given-up text's file was awaited after its recipient's owners had changed. Fixed. |
+| 960122 | failed | [Word of arrears was lost with a link](bugs/word-of-arrears-was-lost-with-a-link.md). Fixed. It also met a stated limit. |
+| 960141 | failed | [A post's tally counted other mail](bugs/a-posts-tally-counted-other-mail.md). Fixed. |
+| 960104, 960108, 960113, 960114, 960121, 960124, and upgrade 960204 | failed | [The checker](changed-scripts.md). Each record passes the mended one. |
+| 960143 | failed | A needless `order_unknown`, which is [open](open-without-a-test.md). |
+| 960145 | failed | Two limits, for which the checker still knows no cause. A damaged phone left no last backup, so files that it awaited were lost with a gap once their sender was wiped. And a text that had gone back from `saved` to `queued` was given up, and came all the same, marked `late`. |
+| 960131, 960133 | did not start | The relays were not ready within 40 s, at a load of over 500. |
+
+About one run in two still fails, and mostly on a mix of faults that the checker has not met. So a failure needs tracing, and a pass says little by itself.
+
+Of about 1,900 fresh seeds of ten scenarios of the simulation at 99cac494, two failed: [one for a bug](bugs/a-silent-owner-put-off-a-new-phones-gaps.md), and [one for its checker](changed-scripts.md#an-ack-that-stayed-on-a-stick).
