@@ -33,3 +33,5 @@ This rests on how Chromium is built, and not on a standard. So the minute's wait
 The benchmark of power cuts no longer syncs the disk after its join, and makes its first cut within seconds of that.
 
 A bucket is not covered by the site's own `persist()`, so each start asks for it to be kept too.
+
+Both browsers then kept all 600 acknowledged messages through 50 stops. The early cut did cost [the app's own files](bugs/a-power-cut-just-after-installing.md).
