@@ -401,3 +401,21 @@ func TestADeviceWithOnlyBridgesIsReachedWhileItsCellIsDown(t *testing.T) {
 		})
 	}
 }
+
+// A passage that fails does not say which of its two relays is to blame.
+func TestALiarThatIsBothEntryRelayAndStandInCostsFewTries(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		s.takeDown()
+		passed := s.passedLetters()
+		for round := range 30 {
+			for seat, r := range s.standIns() {
+				s.meddleWithPassages(r, func(f *wire.Passing) bool { return seat != round%3 || f.Kind != wire.Data })
+			}
+			*passed = 0
+			if s.awaitDelivery(10*minute, s.from.Send(s.to, 100)); *passed > 4 {
+				t.Errorf("round %d took %d tries", round, *passed)
+			}
+			s.Run(30 * second)
+		}
+	})
+}

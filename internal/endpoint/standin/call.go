@@ -28,9 +28,31 @@ type caller struct {
 	tries    []*try // the latest few, since an answer may be slow
 	count    int    // of its calls
 	failures int    // passages in a row that came to nothing
+	suspects suspects
+	spare    func() // opens a passage through the least suspect stand-in that has answered
+	spareVia string
 	isDue    bool
 	alarm    host.Alarm
-	fallback host.Alarm // takes the shunned stand-in, if no other answers
+	fallback host.Alarm // takes the spare, if no better answers
+}
+
+// suspects has the entry relay and the stand-in of each of the last few passages that came to nothing. A liar is in
+// more of those than any honest relay, so trying the least suspect finds a way in a few tries.
+type suspects []string
+
+func (s suspects) with(p *passage) suspects {
+	const most = 16
+	s = append(slices.Clone(s), p.path.Relay().Name, p.via)
+	return s[max(len(s)-most, 0):]
+}
+
+func (s suspects) blame(relay string) (times int) {
+	for _, name := range s {
+		if name == relay {
+			times++
+		}
+	}
+	return times
 }
 
 type try struct {
@@ -145,19 +167,19 @@ func (s *Service) makeCall(c *caller, class budget.Class) {
 	c.count++
 }
 
-// entryFor takes the relays in turn. After two failures it leaves that to chance, or a bad entry relay and a bad stand-in could take turns too.
+// entryFor takes the relays in turn, the least suspect first.
 func (s *Service) entryFor(c *caller) *links.Path {
 	paths := s.witnesses(s.env.CellOf(c.name).Name)
 	if len(paths) == 0 {
 		return nil
 	}
-	if c.failures >= 2 {
-		return paths[s.env.Chance.IntN(len(paths))]
-	}
-	return paths[(max(slices.Index(paths, s.entry), 0)+c.count+c.failures)%len(paths)]
+	first := max(slices.Index(paths, s.entry), 0)
+	paths = slices.Concat(paths[first:], paths[:first])
+	slices.SortStableFunc(paths, func(a, b *links.Path) int { return c.suspects.blame(a.Relay().Name) - c.suspects.blame(b.Relay().Name) })
+	return paths[c.count%len(paths)]
 }
 
-// takeAccept opens a passage through the first stand-in that brings the answer, unless that has just failed.
+// takeAccept opens a passage through the first stand-in that brings the answer, unless that has lately failed.
 func (s *Service) takeAccept(from *links.Path, f *wire.Passing) (wanted bool) {
 	c := s.callers[f.Route.To]
 	if c == nil {
@@ -174,14 +196,18 @@ func (s *Service) takeAccept(from *links.Path, f *wire.Passing) (wanted bool) {
 		s.forget(c)
 		s.entry = from
 		p := s.open(&recipient, from, f.Via, false)
-		p.failures = c.failures
+		p.failures, p.suspects = c.failures, c.suspects
 		s.Mail.Serve(p)
 	}
-	if f.Via == s.shunned {
-		c.fallback.NoLater(s.env.Host, s.env.Now()+timers.PassageQueue+f.Patience/2, begin)
-	} else {
+	blame := c.suspects.blame(f.Via)
+	if blame == 0 && f.Via != s.shunned {
 		begin()
+		return true
 	}
+	if least := c.suspects.blame(c.spareVia); c.spare == nil || blame < least || blame == least && c.spareVia == s.shunned {
+		c.spare, c.spareVia = begin, f.Via
+	}
+	c.fallback.NoLater(s.env.Host, s.env.Now()+timers.PassageQueue+f.Patience/2, func() { c.spare() })
 	return true
 }
 
@@ -193,7 +219,7 @@ func (s *Service) callAgain(p *passage) {
 		return
 	}
 	c := s.callerFor(name)
-	s.shunned, c.failures = p.via, p.failures+1
+	s.shunned, c.failures, c.suspects = p.via, p.failures+1, p.suspects.with(p)
 	if p.delivered || s.env.Now() > p.openedAt+timers.SlowestCall {
 		c.failures = 1
 	}

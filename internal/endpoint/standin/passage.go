@@ -41,6 +41,7 @@ type passage struct {
 
 	// At the sender:
 	failures  int // of the passages before it
+	suspects  suspects
 	checks    int // in a row, with nothing else to send
 	spares    int // acceptances that have come through other stand-ins
 	delivered bool

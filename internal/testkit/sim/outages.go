@@ -101,11 +101,18 @@ func (o *outage) begin() {
 	away := o.Confine(o.her)
 	o.burst(o.anyDevice(), o.her)
 	o.Run(o.Between(0, 2*time.Second))
-	o.PowerDown(o.down...)
-	o.cell[0].Kill()
-	o.cell[0].Start()
+	o.strike()
 	away.Heal()
 	o.Run(o.Between(0, OutageNotice))
+}
+
+// strike may leave a third relay running. One that restarts has nobody to catch up with, and serves no device.
+func (o *outage) strike() {
+	o.PowerDown(o.down...)
+	if o.Config.Seed%4 < 2 {
+		o.cell[0].Kill()
+		o.cell[0].Start()
+	}
 }
 
 // demandMail is for two devices that need no owners, since neither is new or has gone back.
@@ -115,15 +122,10 @@ func (o *outage) demandMail() {
 	}
 	o.easeBlockade()
 	o.Heal()
-	o.PowerDown(o.down...)
-	o.cell[0].Kill()
-	o.cell[0].Start()
+	o.strike()
 	o.Run(OutageNotice)
 	from := o.anyDevice()
 	lasts := o.Time().Add(2 * settleBound).Before(o.Bundle.Roster.Expires)
-	if len(o.down) == 2 && !o.cell[0].Honest() { // a liar can say that it serves her
-		return
-	}
 	if from == o.her || !isWhole(from) || !isWhole(o.her) || !slices.Equal(o.her.Home(), o.cell) || o.sole || len(o.Bundle.Roster.Cells) == 1 || !lasts {
 		return
 	}
