@@ -419,3 +419,36 @@ func TestALiarThatIsBothEntryRelayAndStandInCostsFewTries(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileComesOnceWhileOneRelayIsLeftAndThatCannotDoleItOut(t *testing.T) {
+	const size = 200_000
+	for _, third := range []string{"honest", "dripping"} {
+		t.Run(third, func(t *testing.T) {
+			play(t, sim.Config{Cells: 3}, func(s *stage) {
+				s.put(edge, s.to)
+				s.PowerDown(s.to.Home()[1:]...)
+				s.awaitOutage()
+				s.Run(minute)
+				var held time.Duration
+				s.taps[s.to.Home()[0]].Speak = func(l host.Link, f wire.Frame) {
+					if _, isBulk := f.(*wire.Chunks); isBulk && third == "dripping" && l.Peer() == s.to.Key {
+						held += second
+						s.After(held, func() { l.Send(f) })
+					} else {
+						l.Send(f)
+					}
+				}
+				came := sim.Tally(s.Network, func(_, to *world.Node, f wire.Frame) int {
+					if to != s.to.Node {
+						return 0
+					}
+					return cost(f)
+				})
+				s.awaitDelivery(20*second, s.from.SendFile(s.to, size))
+				if third == "honest" && *came > size*5/4 {
+					t.Errorf("%d bytes came for a file of %d", *came, size)
+				}
+			})
+		})
+	}
+}

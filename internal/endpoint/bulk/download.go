@@ -52,6 +52,7 @@ type download struct {
 	parked bool
 	stale  bool          // it is parked, and has stood still for a while
 	askAt  time.Duration // when another relay may next be asked whether it is overloaded too
+	fed    time.Duration // until when the owners count as bringing it; see Feeding
 }
 
 const (
@@ -314,6 +315,9 @@ func (x *Downloader) grant(d *download, owners []*links.Path, flying int) int {
 		path := owners[max(slices.Index(owners, x.favourite), 0)]
 		x.open(d, path, until-d.Have)
 		d.source, d.audit.at, d.audit.chunks = d.portOn(path), now, d.Have
+		if d.fed == 0 {
+			d.fed = now + x.feedingGrace()
+		}
 	default:
 		d.source.until = max(d.source.until, until)
 		d.source.path.Send(&wire.Fetch{Handle: d.source.handle, From: d.Have, Until: d.source.until, Run: x.window.Run()})
@@ -355,6 +359,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		x.links.Budget().NoteBulk()
 	}
 	if fresh > 0 {
+		x.noteFed(d, fresh)
 		x.rota.quiet = 0
 		x.line.fix(d)
 	}

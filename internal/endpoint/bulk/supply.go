@@ -2,7 +2,9 @@ package bulk
 
 import (
 	"slices"
+	"time"
 
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -34,4 +36,21 @@ func (x *Downloader) Lacks(b wire.Blob) (from int, fetching bool) {
 		return 0, false
 	}
 	return d.Have, true
+}
+
+// Feeding reports whether an owner is bringing an attachment at a fair pace, so that a second way over the same link
+// would only double the bytes. An owner that doles it out soon stops counting.
+func (x *Downloader) Feeding(b wire.Blob) bool {
+	d := x.downloads[b]
+	return d != nil && !d.urgent && d.source != nil && d.source.path.Ready() && x.env.Now() < d.fed
+}
+
+func (x *Downloader) feedingGrace() time.Duration {
+	return dryWait + 2*x.links.Budget().RetryTimeout() + x.links.Budget().PartTime()
+}
+
+// noteFed takes a third of the link's rate for fair.
+func (x *Downloader) noteFed(d *download, chunks int) {
+	now := x.env.Now()
+	d.fed = min(max(d.fed, now)+3*pace.Transfer(chunks*wire.ChunkSize, x.links.Budget().DownRate()), now+x.feedingGrace())
 }

@@ -74,7 +74,9 @@ func (s *session) fetch() {
 	var next wire.Blob
 	have, least := 0, math.MaxInt
 	for _, o := range s.offers {
-		if from, wanted := s.Inbox.Files().Downloads().Lacks(o.blob); wanted && o.blob.Chunks()-from < least {
+		if s.member.Relayed() && s.Inbox.Files().Downloads().Feeding(o.blob) {
+			s.fetchSoon(timers.HoldLook)
+		} else if from, wanted := s.Inbox.Files().Downloads().Lacks(o.blob); wanted && o.blob.Chunks()-from < least {
 			next, have, least = o.blob, from, o.blob.Chunks()-from
 		}
 	}
