@@ -11,5 +11,8 @@ relay's word makes a sender upload saved mail again.
 down, and doubts its roll calls. So a third relay that lies can no longer keep its devices from the stand-ins.
 
 **Cost.** While just two relays are down, a letter may reach its recipient both ways, and `SyncUntil` stays until its deadline.
+At first a file came both ways too: 415 kB and 14.4 s for one of 200 kB at 256 kbit/s. The passage now leaves an attachment to an owner
+that brings it at a third of the link's rate or more, which takes 209 kB and 7.8 s.
 
-**Tests.** `TestMailThatOnlyTheTwoDeadRelaysHavePassesThoughTheThirdServes`, `TestACallerDoubtsASafeThoughOneOfItsRelaysStillServesIt`.
+**Tests.** `TestMailThatOnlyTheTwoDeadRelaysHavePassesThoughTheThirdServes`, `TestACallerDoubtsASafeThoughOneOfItsRelaysStillServesIt`,
+`TestAFileComesOnceWhileOneRelayIsLeftAndThatCannotDoleItOut`. Half the storms with two relays down now leave the third running, and none excuses it for lying.
