@@ -91,5 +91,16 @@ The roll call's question is held up by its acks, 75 bytes each on the way down, 
 
 **An answer costs 301 bytes among 3,000 people, and 460 among 10,000.** At 301 the table would be exact in 8.2 min. `-test.v` lists what comes by its type of frame.
 It shows that the letters grow from 271 bytes to 428 within the first seconds, which is the size of a card, and that none of the standbys' notices come, which was the first guess.
-Only the relay that unpacked the bundles knows which cards the caller has, so most likely another has become the lead. The device should say so itself, by a flag in `Prefer`. That is not built.
+Only the relay that unpacked the bundles knows which cards the caller has, so most likely another has become the lead. The device could say so itself, by a flag in `Prefer`. That was tried, and is not taken yet.
+In the simulation, with 699 people at 64 kbit/s and the entry killed, it cut an answer from 403 bytes to 257, but the table took 45 s both times.
+With 10,000 real devices, all on four busy cores, letters stayed at about 274 bytes. But 14,800 came in the first 156 s, and then about 10 a second, and the run was stopped at 250 s with
+about one answer in seven still missing. That is not traced, and had no run without the flag beside it. The flag also costs a stranger's letter a round trip.
 A "seen" note, which the benchmark does not send, costs about as much as an answer.
+
+Without the cards, the owners are asked about keys in small lots, as the cards come: 575 requests for 1,500 people at 64 kbit/s in the simulation.
+
+## A second reading
+
+It found [an old release](bugs/old-release-met-letters-to-many.md), [forgeries](bugs/forgeries-held-up-every-bundle.md), [unpacking](bugs/bundles-were-unpacked-only-to-be-refused.md)
+and [second devices](bugs/second-devices-broke-up-a-list.md). The check of P4 had spared a list if a roster came while it was entered. It now asks at the moment when each row is written.
+The tests that use form 7 in place of 5 for an unknown one, and the signer's test that turns the line off, are as strict as before.
