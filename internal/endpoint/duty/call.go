@@ -25,8 +25,9 @@ type call struct {
 	words   []word
 
 	// At the device that has called:
-	sent       []uint64 // positions in the outbox
-	delivered  bool
+	sent       []uint64 // positions in the outbox, of the last version
+	delivered  bool     // a seat has that
+	calledMs   int64
 	repeatedMs int64
 
 	device string
@@ -69,24 +70,43 @@ func (v *call) Code(c *wire.Coder) {
 	wire.List(c, &v.words, mostWords, (*word).Code)
 	wire.List(c, &v.sent, 2, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 	c.Flags(&v.delivered)
+	c.Count(&v.calledMs)
 	c.Count(&v.repeatedMs)
 }
 
 func (v *call) has(i id) bool { return i == v.last || slices.Contains(v.earlier, i) }
 
 // standing returns the word that has closed the call, or else the latest that has taken it, or nil. A closing word
-// that came before some details counts for nothing, since nobody has read those.
+// that came before some details does not close it, since nobody has read those. It still ends the takes that went before,
+// since those dispatchers have been told that the call is over.
 func (s *Set) standing(c *call) (found *word) {
+	counts := func(w *word) bool {
+		return w.press == c.press && slices.Contains(c.desks, s.cards.AddressOf(w.seat))
+	}
+	var sinceClose []id // the versions after the latest close; nil if there has been none
 	for i := range c.words {
 		switch w := &c.words[i]; {
-		case w.press != c.press || !slices.Contains(c.desks, s.cards.AddressOf(w.seat)):
-		case w.closed && w.last == c.last:
+		case !counts(w) || !w.closed:
+		case w.last == c.last:
 			return w
-		case !w.closed:
+		case sinceClose == nil || len(c.after(w.last)) < len(sinceClose):
+			sinceClose = c.after(w.last)
+		}
+	}
+	for i := range c.words {
+		if w := &c.words[i]; counts(w) && !w.closed && (sinceClose == nil || slices.Contains(sinceClose, w.last)) {
 			found = w
 		}
 	}
 	return found
+}
+
+// after lists the versions that are known to have followed an earlier one.
+func (v *call) after(i id) []id {
+	if at := slices.Index(v.earlier, i); at >= 0 {
+		return append(slices.Clone(v.earlier[at+1:]), v.last)
+	}
+	return []id{v.last}
 }
 
 func (s *Set) isOpen(c *call) bool {
@@ -99,8 +119,11 @@ func (s *Set) advance(c *call, n *note, place *label.Location) {
 	if !s.isOpen(c) {
 		c.sinceMs, c.text, c.place = s.nowMs(), "", nil
 	}
-	if c.last != (id{}) {
+	if c.earlier = slices.DeleteFunc(c.earlier, func(i id) bool { return i == n.last }); c.last != (id{}) {
 		c.earlier = append(c.earlier[max(len(c.earlier)-mostEarlier+1, 0):], c.last)
+	}
+	if n.press != c.press { // a caller that is restored may go back to that press, and nobody attends to it then
+		c.words = slices.DeleteFunc(c.words, func(w word) bool { return w.press == c.press })
 	}
 	c.version, c.desks, c.alerts = n.version, n.desks, c.alerts+1
 	if place != nil {
@@ -154,7 +177,7 @@ func (s *Set) describe(c *call) report.HelpCall {
 		Revoked: s.cards.View(c.device).Excludes(c.key),
 	}
 	switch w := s.standing(c); {
-	case w != nil:
+	case w != nil && (c.device != s.self() || c.delivered || w.last == c.last): // a word says nothing of an addition that no seat has
 		shown.State, shown.By, shown.ByName, shown.Reply, shown.At = report.HelpTaken, w.seat, s.cards.Nameplate(w.seat).Text, w.text, time.UnixMilli(w.atMs)
 		if w.closed {
 			shown.State = report.HelpClosed

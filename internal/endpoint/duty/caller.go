@@ -13,7 +13,10 @@ import (
 // opening starts the text, so that any release and any script shows what it is.
 const opening = "HELP"
 
-// Call calls for help, even under an expired roster. While a call is open, a text or a place adds to it, and a call with neither
+// addsFor is how long after her last word a text is still about the same trouble. A dispatcher may have forgotten to close the call.
+const addsFor = time.Hour
+
+// Call calls for help, even under an expired roster. While a call is open and recent, a text or a place adds to it. Any other
 // rings everywhere again.
 func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) {
 	desks, text := s.Addresses(), strings.TrimSpace(text)
@@ -35,12 +38,12 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 	}
 	c, n := s.callOf(s.self()), &note{desks: desks}
 	s.env.Host.Random(n.last[:])
-	if isOpen := s.isOpen(c); isOpen && (text != "" || place != nil) {
+	if isOpen := s.isOpen(c); isOpen && (text != "" || place != nil) && s.since(c.calledMs) < addsFor {
 		n.press = c.press
 	} else {
-		n.press, n.overdue = n.last, isOpen
-		c.sent, c.delivered, c.repeatedMs = nil, false, s.nowMs()
+		n.press, n.overdue, c.repeatedMs = n.last, isOpen, s.nowMs()
 	}
+	c.sent, c.delivered, c.calledMs = nil, false, s.nowMs()
 	if s.advance(c, n, place); text == "" {
 		n.text = c.text // a seat may have missed it
 	}
@@ -48,9 +51,7 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 	c.key = s.env.Identity.KeyID()
 	for _, desk := range desks {
 		s.persons.Watch(desk, time.Minute, true)
-		if pos := s.outbox.SendAtAnyTime(desk, body, place, n.field()); n.press == n.last {
-			c.sent = append(c.sent, pos)
-		}
+		c.sent = append(c.sent, s.outbox.SendAtAnyTime(desk, body, place, n.field()))
 	}
 	s.save(c)
 	return s.describe(c), nil
@@ -62,7 +63,7 @@ func (s *Set) Ended(m *rows.Message) {
 	if c == nil || c.delivered || m.Cancelled || m.Superseded || m.Lost || m.IsOwnCopy() || !s.cards.IsSeat(m.Peer) {
 		return
 	}
-	if n, found := noteOf(m.Fields); found && !n.isWord && n.press == c.press {
+	if n, found := noteOf(m.Fields); found && !n.isWord && n.version == c.version {
 		c.delivered = true
 		s.save(c)
 	}
@@ -96,7 +97,7 @@ func (s *Set) progress(c *call) report.HelpState {
 func (s *Set) repeat(c *call) {
 	const untaken, taken = 5 * time.Minute, time.Hour
 	w := s.standing(c)
-	if since := s.since(c.repeatedMs); !s.isOpen(c) || since < untaken || (w != nil && since < taken) {
+	if since := s.since(c.repeatedMs); !s.isOpen(c) || since < untaken || (w != nil && c.delivered && since < taken) {
 		return
 	}
 	if s.outbox.MayKeep(len(c.text), 1) != nil {

@@ -24,7 +24,9 @@ const (
 // takeCall is for a seat, or for another of the caller's devices.
 func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
 	c, now := s.callOf(m.Peer), s.nowMs()
-	if c.has(n.last) { // she has not heard that it is closed, and some seat may not have either
+	// A repeat says how the call stands at her device. If that has gone back, a word on a later version would never reach her.
+	wentBack := n.last != c.last && m.Fields.Automatic() && !m.Late && !s.isOpen(c)
+	if c.has(n.last) && !wentBack { // she has not heard that it is closed, and some seat may not have either
 		if n.last == c.last && m.Fields.Automatic() {
 			if c.text, c.place = n.text, placeField(m.Fields.Location()); n.overdue {
 				c.ringMs = min(c.ringMs, now)

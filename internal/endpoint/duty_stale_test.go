@@ -1,0 +1,93 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// takenCall has a call for help, and the first seat take it.
+func (w *watch) takenCall(text string) {
+	w.press(w.a, text)
+	w.Await("a ring", sim.Soon, ring(w.first...))
+	w.Must(w.answer(w.first[0], callAt(w.first[0]).ID, false))
+	w.awaitCall(report.HelpTaken, sim.Soon, append(w.seats(), w.a)...)
+}
+
+func TestAnAdditionThatCrossesACloseRingsThoughAnotherSeatTookTheCall(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("flat tyre")
+	w.a.Kill()
+	w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, true))
+	w.awaitCall(report.HelpClosed, sim.Soon, w.seats()...)
+	cut := w.Confine(w.a)
+	w.a.Start()
+	w.press(w.a, "shots fired")
+	cut.Heal()
+	w.Await("it to ring again", minute, ring(w.first...))
+	w.awaitCall(report.HelpDelivered, sim.Soon, w.a)
+
+	w.Must(w.answer(w.first[2], callAt(w.first[2]).ID, false))
+	w.awaitCall(report.HelpTaken, sim.Soon, append(w.seats(), w.a)...)
+	w.press(w.a, "at the bridge")
+	w.Never("a ring for details", 5*minute, anyRings(w.seats()...))
+}
+
+func TestAnAdditionIsNotShownAsTakenUntilASeatHasIt(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("flat tyre")
+	for _, seat := range w.seats() {
+		seat.Kill()
+	}
+	w.On(w.a, func() {
+		c, err := w.a.Endpoint.Duty().Call("shots fired", nil)
+		if w.Must(err); c.State != report.HelpNotSent {
+			t.Errorf("before it has left, she sees %v", c.State)
+		}
+	})
+	w.awaitCall(report.HelpSaved, sim.Soon, w.a)
+	w.first[0].Start()
+	w.awaitCall(report.HelpTaken, sim.Soon, w.a)
+}
+
+func TestACallRingsThoughAnOldOneWasNeverClosed(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("flat tyre")
+	w.Run(2 * time.Hour)
+	w.press(w.a, "shots fired")
+	w.Await("a ring", sim.Soon, ring(w.first...))
+	w.awaitCall(report.HelpDelivered, sim.Soon, w.a)
+}
+
+func TestARestoredCallerIsNotAnsweredByTheWordOnAnEarlierCall(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("flat tyre")
+	backup := sim.BackUpAndRestart(w.a)
+	w.press(w.a, "")
+	w.Await("a ring", sim.Soon, ring(w.first...))
+	w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, true))
+	w.awaitCall(report.HelpClosed, sim.Soon, append(w.seats(), w.a)...)
+	w.a.Restore(backup)
+	w.a.Start()
+	w.Run(minute)
+	w.press(w.a, "shots fired")
+	w.Await("a ring", minute, ring(w.first...))
+}
+
+func TestACallThatIsOpenAtARestoredCallerRingsAtSeatsThatHaveClosedALaterOne(t *testing.T) {
+	w := startWatch(t)
+	w.press(w.a, "flat tyre")
+	w.awaitCall(report.HelpDelivered, sim.Soon, w.a)
+	backup := sim.BackUpAndRestart(w.a)
+	w.press(w.a, "")
+	w.Await("a ring", sim.Soon, ring(w.seats()...))
+	w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, true))
+	w.awaitCall(report.HelpClosed, sim.Soon, append(w.seats(), w.a)...)
+	w.a.Restore(backup)
+	w.a.Start()
+	w.Await("a ring", 11*minute, ring(w.first...))
+	w.Must(w.answer(w.first[0], callAt(w.first[0]).ID, true))
+	w.awaitCall(report.HelpClosed, sim.Soon, append(w.seats(), w.a)...)
+}
