@@ -6,9 +6,11 @@ started, its table said `safe` with no doubt, and would have until the other pho
 **Cause.** Only the relays' word that the cell is down cast the doubt, and that word ends with the outage. Seized relays never give it.
 
 **Fix.** Each call stores which relays kept its caller's mail. If two of them have left the roster when it next looks, it begins a new era,
-as it does in an outage. A caller that has just allowed for the outage is spared a second one.
+as it does in an outage. So it does if its mailbox has moved while two owners did not serve it, since the former cell may be down.
+A caller that has just allowed for the outage is spared a second one.
 
 **Cost.** The caller cannot tell whether the old relays handed their mail over. So it also asks everybody again after its cell is retired, or
-after two burns in it that both came while it was off.
+after a move, or two burns in its cell, that came while it was off.
 
-**Tests.** `TestACallerWhoWasOffWhileItsCellWasLostAndReplacedDoubtsASafe`, `TestNeitherOneBurnNorTheEndOfAKnownOutageCastsANewDoubt`.
+**Tests.** `TestACallerWhoWasOffWhileItsCellWasLostAndReplacedDoubtsASafe`, `TestNeitherOneBurnNorTheEndOfAKnownOutageCastsANewDoubt`,
+`TestAMoveCastsADoubtUnlessTheCallerWasServedUntilThen`.

@@ -45,13 +45,16 @@ func (s *Set) owners() (owners []ownerID) {
 }
 
 // followOwners is for a caller who was told of no outage, because it was off or its relays lied. If two of them have
-// left the roster since it last looked, they may have taken a call for help with them.
+// left the roster since it last looked, they may have taken a call for help with them. A cell that its mailbox has moved
+// from may be down too, unless that served it until the move.
 func (s *Set) followOwners(c *call) {
 	now := s.owners()
 	if !c.mine || !s.mends(c) || slices.Equal(c.owners, now) {
 		return
 	}
-	gone := slices.Clone(c.owners)
+	const justNow = 10 * time.Second
+	gone := slices.DeleteFunc(slices.Clone(c.owners), func(o ownerID) bool { return slices.Contains(now, o) })
+	movedUnserved := len(gone) >= 2 && (!s.hadHome || s.Env.Now() > s.servedAt+justNow)
 	for _, cell := range s.Env.Roster().Cells {
 		for _, relay := range cell.Relays {
 			gone = slices.DeleteFunc(gone, func(o ownerID) bool { return o == ownerID(relay.Key[:]) })
@@ -59,7 +62,7 @@ func (s *Set) followOwners(c *call) {
 	}
 	c.owners = now
 	endsKnownOutage := c.outage != 0 && c.outage == s.outages && s.Env.Now() < s.downAt+sameOutage
-	if len(gone) >= 2 && !endsKnownOutage {
+	if (len(gone) >= 2 || movedUnserved) && !endsKnownOutage {
 		s.doubtSafety(c)
 	} else {
 		s.save(c)

@@ -160,3 +160,31 @@ func TestNeitherOneBurnNorTheEndOfAKnownOutageCastsANewDoubt(t *testing.T) {
 	s.loseCallersCell()
 	s.Never("the replacement casts a doubt", 2*time.Minute, isDoubted)
 }
+
+func TestAMoveCastsADoubtUnlessTheCallerWasServedUntilThen(t *testing.T) {
+	t.Run("away from a cell that is down", func(t *testing.T) {
+		s := newScene(t)
+		s.startAndAnswer(0, rollcall.Safe)
+		s.leaveHelpInCallersCell()
+		s.PowerDown(s.caller.Home()...)
+		sim.AddHomeFor(s.Network, s.caller)
+		s.Publish()
+		s.Run(time.Minute)
+		s.caller.Start()
+		s.awaitRow(rollcall.Seen, rollcall.CellDown)
+		s.her.Start()
+		s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+	})
+	t.Run("served", func(t *testing.T) {
+		s := newScene(t)
+		s.startAndAnswer(0, rollcall.Safe)
+		s.her.Kill()
+		s.Run(time.Minute)
+		cell := sim.AddHomeFor(s.Network, s.caller)
+		s.Publish()
+		s.Never("the move casts a doubt", 2*time.Minute, func() bool { return s.row().State != rollcall.Safe })
+		if s.caller.Status().Cell != cell {
+			t.Error("it has not moved")
+		}
+	})
+}

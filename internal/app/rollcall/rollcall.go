@@ -60,6 +60,7 @@ type Set struct {
 	outages        int           // of its own cell, in this run
 	hadHome        bool          // two owners have served it in this run, since the last of those
 	downAt         time.Duration // when it last knew its own cell to be down
+	servedAt       time.Duration // when two owners last served it
 
 	changed      []*call // since the last events
 	announcement host.Alarm
@@ -142,6 +143,7 @@ type outlook struct {
 	hindrance     endpoint.Hindrance
 	linked        bool // to two relays, as a look-up needs
 	homeDown      bool
+	served        bool   // by two owners
 	version       uint64 // of the roster
 	timed, inCamp bool   // it has the relays' time, or a member's
 }
@@ -161,7 +163,7 @@ func (s *Set) Review() {
 		}
 	}
 	s.hadHome = s.hadHome || owners >= 2
-	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2, version: s.Env.Roster().Version}
+	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2, served: owners >= 2, version: s.Env.Roster().Version}
 	_, now.timed = s.nowMs()
 	_, now.inCamp = s.MembersClock()
 	_, _, now.homeDown = s.HomeDown()
@@ -170,6 +172,9 @@ func (s *Set) Review() {
 	}
 	if now.homeDown || s.outlook.homeDown {
 		s.downAt = s.Env.Now()
+	}
+	if s.outlook.served {
+		s.servedAt = s.Env.Now()
 	}
 	if now != s.outlook {
 		s.outlook = now
