@@ -87,13 +87,17 @@ func (j *judge) inboxOf(d *device) {
 
 // survivors counts the entries that a restore leaves in the inbox: those read
 // before the snapshot began, and those that the next life's reads show to have
-// got into the snapshot as well.
+// got into the snapshot as well. A restored device's positions jump past all
+// that it may have used, and a read beyond that jump shows nothing.
 func survivors(inbox []entry, r restore, next []read) int {
 	kept := 0
 	for kept < len(inbox) && inbox[kept].at < r.snapshot {
 		kept++
 	}
 	for _, read := range next {
+		if len(inbox) == 0 || read.pos > inbox[len(inbox)-1].pos+1 {
+			break
+		}
 		for kept < len(inbox) && inbox[kept].pos < read.pos {
 			kept++
 		}

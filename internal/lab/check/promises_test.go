@@ -176,6 +176,24 @@ func TestRestoredDevices(t *testing.T) {
 			s.read(12, m, 2)
 			s.read(13, m, 3)
 		}},
+		{"it reads that again after its positions have jumped", "", ReadAgain, func(s *script) {
+			m := s.save(6, 0, 1)
+			s.read(7, m, 1)
+			s.restore(5, 10, 1, 1)
+			s.read(12, m, 1e15)
+		}},
+		{"after a jump it reads again what a late snapshot held", Duplicate, "", func(s *script) {
+			m := s.save(6, 0, 1)
+			s.read(7, m, 1)
+			s.restore(5, 10, 1, 1)
+			s.read(11, m, 1)
+			s.read(12, m, 1e15)
+		}},
+		{"a gap that is not reported after a jump", SilentGap, "", func(s *script) {
+			s.read(7, s.save(6, 0, 1), 1)
+			s.restore(5, 10, 1, 1)
+			s.read(12, s.save(11, 0, 1), 1e15)
+		}},
 		{"a gap that is reported", "", LostToRestore, func(s *script) {
 			s.read(7, s.save(6, 0, 1), 1)
 			s.restore(5, 10, 1, 1)
