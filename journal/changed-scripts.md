@@ -390,7 +390,7 @@ Such a part goes after three days (`TestPartOfABodyWhoseSenderIsGoneIsErased`), 
 | --- | --- | --- |
 | 960114 | A folder was copied with a queued message. One copy cancelled it, and the other sent it. | It knew this cause only in runs with a camp. It now knows it in all. |
 | 960121 | A phone took an order's text, and was restored to before it while the file was still going up. | That is allowed only if the restored folder reports a gap from that sender, and the sender shows the file as `lost`. |
-| 960122 | A phone took a text eight seconds after its last backup, and was revoked before it had the file. The sender had been restored. | That is allowed only if no backup can have had the key, the sender's folder is gone, and the new phone reports a gap. |
+| 960122 | A phone took a text eight seconds after its last backup, and was revoked before it had the file. The sender had been restored. | That is allowed only if no backup can have had the key, the sender's folder is gone, and the new phone reports a gap. [A review](review-of-changed-checks-5.0.0.md) took this out again. |
 | 960124 | `recover` brought a text that its sender had erased and given up, marked `order_unknown`. | It allowed `late` for such a text, and now allows this mark too. |
 
 ## An ack that stayed on a stick

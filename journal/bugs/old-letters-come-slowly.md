@@ -13,4 +13,4 @@ about six get their turn. When only a listing is outdated, `nextQuestion` asks a
 
 **Not tried.** Asking for a fresh listing without the ids that have their replies. The ids of a question also tell the owner what to leave out of its listing, so that needs care.
 
-**The tests.** `TestKnownALongPushOfOldLettersIsSlow` has the same letters and the same 240 s, on six seeds, and is expected to fail. The first test still checks that each letter comes once, in order and marked, and allows a second for each.
+**The tests.** `TestKnownALongPushOfOldLettersIsSlow` has the same letters and the same 240 s, on six seeds, and is expected to fail. The first test still checks that each letter comes once, in order and marked, and allows three quarters of a second for each.

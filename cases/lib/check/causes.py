@@ -156,17 +156,7 @@ class Traced(Findings):
             q = self.requests[key[0]]
             for n in range(len(q["files"])) if arrivals and "saved" in self.shown[key] and "delivered" not in self.shown[key] and key not in dropped and "expires_in" not in q["query"] else []:
                 if (*key, n) not in self.declined and not self.had_file(key, n):
-                    cases = self.causes["a saved file was lost with the phone that took its text", "no backup had its key, and the new phone reports a gap"] \
-                        if self.key_was_lost(q, arrivals) else self.broken["ATT-2 a saved file reached no phone"]
-                    cases.append((key, n, q["life"], self.shown[key], [a[:3] for a in arrivals]))
-
-    def key_was_lost(self, request, arrivals):
-        """A phone took the text after its last backup, which is made as its end begins, and the sender's folder is gone too."""
-        def after_backup(life, t):
-            return life in self.buried and any(e["who"] == life and e["what"] in ("replace", "revoke") and e["t"] + 2 < t for e in self.of["fault"])
-        life, _, taken, _ = arrivals[-1]
-        return request["life"] in self.buried and all(after_backup(at, t) for at, _, t, _ in arrivals) and \
-            any(e["kind"] == "gap" and e["t"] > taken and (self.name(e["life"]), e["it"]["from"]) == (self.name(life), self.name(request["life"])) for e in self.of["event"])
+                    self.broken["ATT-2 a saved file reached no phone"].append((key, n, q["life"], self.shown[key], [a[:3] for a in arrivals]))
 
     def marks(self):
         for key, arrivals in self.got.items():

@@ -16,7 +16,7 @@ class Erasing(Strict):
                 ("ERA-2 a sender erased early", "another copy of its post had been delivered for long enough", self.post_had_expired),
                 ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: self.was_given_up(case[0])),
                 ("BAK-6 late, though its sender was never restored or replaced", "it was abandoned, and `recover` brought it", lambda case: "abandoned" in case[-1] and self.recovered_by(*case[1:3])),
-                ("order_unknown, though that end never changed", "it was abandoned, and `recover` brought it", lambda case: "abandoned" in self.shown[case[0]] and self.recovered_by(*case[1:3])),
+                ("order_unknown, though that end never changed", "it was abandoned, and `recover` brought it", lambda case: self.shown[case[0]].get("abandoned", (NEVER,))[0] < case[3] and self.recovered_by(*case[1:3])),
                 ("MAIL-11/SEC-1 not what was sent", "it is the notice of an erased message, at a phone that cannot read that yet", self.is_unread_notice),
                 ("ERA-1 files stay when every message is deleted", "each is the start of a long text whose sender was lost, which is awaited for days", self.are_unfinished_texts),
                 ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text)):

@@ -38,9 +38,11 @@ class Strict(Traced):
         """Its text was taken by a folder that then went back to before it. That folder reports the gap, and the sender shows the file as lost."""
         taken = min(t for _, _, t, _ in arrivals)
         return all(life in self.buried for life, *_ in arrivals) and \
-            any(e["backup"][0] < taken and any(g["kind"] == "gap" and (g["life"], g["it"]["from"]) == (e["life"], order["from"]) for g in self.of["event"])
+            any(e["backup"][0] < taken and not any(m["tag"] == order["tag"] for _, m in self.held[e["life"]].values()) and
+                any(g["kind"] == "gap" and (g["life"], g["it"]["from"]) == (e["life"], order["from"]) for g in self.of["event"])
                 for e in self.changed(order["to"], "restore", after=taken)) and \
-            any(it["attachments"][0]["state"] == "lost" for e in made for *_, it, _ in self.seen.get((e["life"], e["it"]["pos"]), []) if it.get("attachments"))
+            any(it["attachments"][0]["state"] == "lost" for e in made if e["life"] in self.final
+                for *_, it, _ in self.seen.get((e["life"], e["it"]["pos"]), []) if it.get("attachments"))
 
     def late(self, case):
         return "its sender had given it up" if self.was_given_up(case[0]) else super().late(case)
@@ -167,7 +169,7 @@ class Strict(Traced):
 
         def left_its_store(e):
             """A send that was lost with its store, unsaved and unseen, gives its repeat no place: that is a new message to everyone."""
-            return e["it"].get("id") in arrived or any(it["state"] in ("saved", "delivered") for *_, it, _ in self.seen.get((e["life"], e["it"]["pos"]), []))
+            return e["life"] not in self.buried or e["it"].get("id") in arrived or any(it["state"] in ("saved", "delivered") for *_, it, _ in self.seen.get((e["life"], e["it"]["pos"]), []))
 
         for life, box in self.held.items():
             latest, here = {}, {}

@@ -11,7 +11,7 @@ import (
 func TestOldLettersArriveThroughALongPush(t *testing.T) {
 	n, _, _ := Script(t, Config{Cells: 1})
 	p := longPush(n)
-	p.checkWithin(time.Duration(len(waitingIn(p.segments()...))) * second)
+	p.checkWithin(time.Duration(len(waitingIn(p.segments()...))) * second * 3 / 4)
 }
 
 // Some seeds draw few enough letters, so it takes several.
