@@ -141,7 +141,7 @@ func (n *newcomer) Received(link host.Link, frame wire.Frame) {
 	case *wire.Desk:
 		n.answerChallenge(link, f.Payload)
 	case *wire.StatusRequest:
-		link.Send(&wire.Status{Clock: n.host.Clock().Wall})
+		link.Send(&wire.Status{Release: wire.NewestProtocol, Clock: n.host.Clock().Wall})
 	case *wire.Roster:
 		n.takeRoster(link, f.Data)
 	}
