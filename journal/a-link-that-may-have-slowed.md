@@ -33,7 +33,8 @@ These are simulated runs with 60 relays, or 21 where mail fills the link. The li
 | 2 kbit/s before a photo is received | 15 of 24; 180, with only the datagrams' rule | 0 of 48; 54 |
 | 2 kbit/s after the first minute of a block | 9 of 16; 180 | 15 of 24; 180 |
 
-None was run on real packets, where the kernel's repeats on the three silent connections take some seconds more. So the second row's margin of 2 s will not hold there.
+`fleet-mixed-window` kept every promise with 2,000 real devices and 60 relays, in one run on an overloaded machine. It was not run with 24,000.
+None of the rows was run on real packets, where the kernel's repeats on the three silent connections take some seconds more. So the second row's margin of 2 s will not hold there.
 
 **What it costs.** A quick link that falls silent, and whose one honest relay loses three datagrams or takes only TCP, finds it after 57 s, and not 53 or about 40. If that link also falls to a round trip of 2 s at that moment, it is late,
 by arithmetic. A photo after a rest takes about one more round trip. On a cramped link a standby steps in after 20 s, and not 10.

@@ -51,6 +51,34 @@ The prototype dialled one relay, and spread the others by the cell's size whethe
 A relay needed 52 s to derive a million keys, and was absent from the roll meanwhile. It now keeps them in a ring of rows for each cell, 64 bytes a device, sealed under its own key. A job reads a cell's rows when it first needs them.
 A replacement still starts cold.
 
+## On the model
+
+These are three runs each of 99cac494 and 57efc2ba, in turn, with several models side by side on 32 cores. The later commit's runs had a fourth model beside them, and waited more for their cores.
+
+| | Before | The one question and the budget | With the third dial too |
+| --- | --- | --- | --- |
+| A start at 22,000 packets a second with no filter: % with a link after 20 s | 68, 68, 69 | 78, 78, 75 | 81, 81, 82 |
+| Thousands of packets a second that the busiest machine is offered then | 69, 73, 69 | 51, 49, 56 | 41, 43, 44 |
+| Its end | collapsed | collapsed | collapsed |
+| With the filter: seconds from the end of a squeeze until calm | 39, 36, 37 | | 28, 30, 31 |
+| With the filter: seconds from the end of a blackout until 99% have a link | 30, 21, 20 | | 26, 27, 30 |
+
+So without a filter that start still collapses, which the prototype's did not. The visits sustain it, and promise 3 needs them.
+**The blackout may have become slower.** The one earlier run that took 30 s also waited for its cores, so the two causes are not told apart. Run that model alone before believing either.
+
+## What is left of the eight loops
+
+| Loop | State |
+| --- | --- |
+| A late roll brings visits; a visit cannot be put off | They remain, behind [the outer door](two-doors.md). |
+| A late proof is asked again; a late roll is called through three paths | Within the budget. |
+| Lateness brings checks, and replaces links | Checks remain. Nothing else is asked while all of them are unanswered. |
+| A silent device knocks, and dials guests | [Less](a-link-that-may-have-slowed.md) in its first minute, with up to 160 relays. Otherwise as before. |
+| A gap in the proofs restarts the search | It still does, but calls no roll if the one that ended the gap was whole. |
+| Loss makes a quick link seem thin | The entry relay's own wait no longer counts. Lost packets still do. |
+
+`endpoint/fresh` has grown, where it was meant to shrink. Requests to single cells must stay for 4.0.0's relays, for a network of one cell, and for doubts about the time.
+
 ## What went wrong
 
 - Letting the roll fail through two paths before any cell was asked made the device look for guests whenever its home relays withheld the roll.
