@@ -36,10 +36,11 @@ func (w Web) checkPush() error {
 	return nil
 }
 
-// pushHostOf is empty for all but a plain https address.
+// pushHostOf is empty for all but a plain https address. Its host must be written out, since an escape can hide a letter
+// that is ASCII in lower case, and that leads to another domain when it is dialled.
 func pushHostOf(address string) string {
 	u, err := url.Parse(address)
-	if err != nil || u.Scheme != "https" || u.User != nil || u.Hostname() == "" || CheckURL(address) != nil {
+	if err != nil || CheckURL(address) != nil || !strings.HasPrefix(address, "https://"+u.Host) {
 		return ""
 	}
 	return strings.TrimSuffix(strings.ToLower(u.Host), ":443")

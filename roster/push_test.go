@@ -21,6 +21,13 @@ func TestRelaysMayPostOnlyToTheListedPushServices(t *testing.T) {
 		"https://notify.example.net/a":                 false,
 		"https://xnotify.example.net/a":                false,
 		"https://w2.notify.example.net:22/a":           false,
+		"https://PUSH.Example.org/a":                   true,
+		"https://w2.not%C4%B0fy.example.net/a":         false, // in lower case this letter is an i, but it is dialled as another
+		"https://w2%EF%BC%8F.notify.example.net/a":     false,
+		"https://[::1%25.notify.example.net]/a":        false,
+		"https://name@push.example.org/a":              false,
+		"https://example.com#.notify.example.net/a":    false,
+		"https://push.example.org:443:443/a":           false,
 		"":                                             false,
 	} {
 		if w.MayPushTo(address) != want {
