@@ -73,6 +73,10 @@ func (s *Set) step(p *person, name string) (hadRoom bool) {
 	}
 	for _, pos := range positions {
 		if row, ok := s.Outbox.Copyable(pos); ok && (row.SentMs >= at.floorMs || (row.Person() == p.address && !s.Outbox.HasReached(pos, &row))) {
+			if row.SentMs < at.floorMs && s.awaitsAcks() {
+				s.errands.paused = true
+				return true
+			}
 			if s.Outbox.MayKeep(row.TextSize(), 1) != nil {
 				return false
 			}
@@ -90,13 +94,20 @@ func (s *Set) step(p *person, name string) (hadRoom bool) {
 	return true
 }
 
+// awaitsAcks reports whether the link is so new that acks may still be on their way, of mail that was taken while there was none.
+func (s *Set) awaitsAcks() bool {
+	const least = 2 * time.Second
+	return s.Links.Connected() && s.env.Now()-s.connectedAt < least+4*s.Links.Budget().RoundTrip()
+}
+
 // errands are the addresses that have a slot to catch up or to tell, or that a hint has spoken of. They are stored,
 // since a command may end first.
 type errands struct {
-	owed  map[string]bool
-	line  []string
-	alarm host.Alarm
-	stuck bool // for want of room
+	owed   map[string]bool
+	line   []string
+	alarm  host.Alarm
+	stuck  bool // for want of room
+	paused bool // for acks
 }
 
 // An errand is such an address's row.
@@ -134,9 +145,9 @@ func (s *Set) Busy() bool {
 }
 
 func (s *Set) runErrands() {
-	const atOnce, retry = 16, 5 * time.Second
+	const atOnce, retry, pause = 16, 5 * time.Second, 100 * time.Millisecond
 	e := &s.errands
-	e.stuck = false
+	e.stuck, e.paused = false, false
 	for i := 0; i < atOnce && len(e.line) > 0 && !e.stuck; i++ {
 		of := e.line[0]
 		e.line = e.line[1:]
@@ -155,6 +166,8 @@ func (s *Set) runErrands() {
 	}
 	if s.env.Store.Sync(func() {}); e.stuck {
 		s.env.After(&e.alarm, retry, s.runErrands)
+	} else if e.paused {
+		s.env.After(&e.alarm, pause, s.runErrands)
 	} else if len(e.line) > 0 {
 		s.env.After(&e.alarm, 0, s.runErrands)
 	}

@@ -9,6 +9,7 @@ package people
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -50,6 +51,8 @@ type Set struct {
 	errands errands
 	looks   looks
 	rounds  rounds
+
+	connectedAt time.Duration
 }
 
 // Open comes before any other call. The outbox may have been given the Set already.
@@ -78,6 +81,7 @@ func (s *Set) Start() {
 
 // Connected follows the first link to a relay, after a time without one.
 func (s *Set) Connected() {
+	s.connectedAt = s.env.Now()
 	s.watchBacklogs(0)
 	s.goRound()
 	s.lookSoon()
