@@ -32,8 +32,9 @@ These ran on the real programs of 7de30e7b, with fresh seeds, on a busy machine.
 
 | Run | Result |
 | --- | --- |
-| `bad-disks` twice, `random` twice, `restore` twice, `cell-outage`, `burn-in-turn`, `away-and-back` | No promise was broken. One `restore` passes only with the mended checker. |
-| `cases/load` with `UPGRADE_FROM` 4.0.0, seed 970311 | Every relay came to format 3, among power cuts and full disks, and no message was lost. **It failed** on one file that was still `pending`. |
+| `bad-disks` twice, `random` and `restore` three times each, `cell-outage`, `burn-in-turn`, `away-and-back` | No promise was broken. One `restore` passes only with the mended checker. |
+| `cases/load` with `UPGRADE_FROM` 4.0.0, seed 970311 | Every relay was upgraded, among power cuts and full disks, and no message was lost. **It failed** on one file that was still `pending`. |
+| The same with `FAULTS=ordinary,disks,bad-disks`, seed 970312 | Nothing was broken, in 3,016 messages. |
 
 That file's text was given up when both phones ran 4.0.0, which has [that bug](bugs/a-given-up-texts-file-was-awaited-for-days.md). The recipient was upgraded 26 s later, and went on waiting.
 We take it that 4.0.0 had used up the sender's notice, though the record does not show notices. The checker was given no excuse for it, so such a load can fail again.
