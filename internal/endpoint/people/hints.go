@@ -50,6 +50,11 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	if hinted && !m.IsOwnCopy() { // that one speaks of its recipient's slots
 		s.heed(s.Own(), hint.Yours)
 	}
+	if hint.Yours != 0 && m.Fields.Has(label.Unread) && from != s.Own() { // it has found a new key, maybe in a slot that seems unchanged here
+		for _, name := range s.Siblings() {
+			s.Cards.RefreshRoutinely(name, func(bool) {})
+		}
+	}
 	if p := s.find(from); p != nil && hinted {
 		before := *p
 		if p.slotOf(m.Peer).outdated = false; m.Peer == from {

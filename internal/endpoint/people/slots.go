@@ -163,6 +163,7 @@ func (s *Set) review(of string) *person {
 func (s *Set) followHolder(p *person, n int, c *card.Card) {
 	at, own := &p.slots[n-1], p.address == s.Own()
 	isFirst, isNew := at.stage == unused, at.key != c.KeyID() && (n > 1 || at.key != wire.KeyID{} || at.stage != open)
+	isRefilled := isNew && at.key != wire.KeyID{} // no hint says which key it speaks of, so none has vouched for this one
 	at.key = c.KeyID()
 	if c.Name == s.self() {
 		at.stage = open
@@ -183,7 +184,7 @@ func (s *Set) followHolder(p *person, n int, c *card.Card) {
 	}
 	// A thief's device would tell nobody of itself. So those who write to it tell its siblings.
 	for i := range p.slots {
-		if other := &p.slots[i]; !own && !p.vouched.Has(n) && n > 1 && other != at && other.stage == open {
+		if other := &p.slots[i]; !own && (isRefilled || (n > 1 && !p.vouched.Has(n))) && other != at && other.stage == open {
 			other.owesHint = true
 		}
 	}
