@@ -14,5 +14,4 @@ Independent tests left these. Those that were only read may be no bugs.
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
 | A restored sender repeats a keyed long text just as its recipient's folder is copied, and that folder is later destroyed. The repeat still showed `saved` after 200 s. The text itself had arrived. | `UPGRADE_FROM` with `FAULTS=all cases/load`, seed 950205, once. It may be the day's wait for a copy's files: the copy would have acknowledged the letter and not its body. The record is gone, and 460 timings of that script in the simulation all ended `delivered`. |
 | After `recover` has brought a text that its sender had erased and given up, that sender's next message is marked `order_unknown`, though it is in its turn. | `FAULTS=all cases/load`, seed 960143. The recovered text seems to become the tip, which the next letter does not name. The mark is needless, and nothing is lost. |
-| **A saved file is lost,** if a phone takes its text after its last backup, is lost before it has the file, and the sender has lost the message too. The text's ack deletes the only copy of the file's key outside that phone. `recover` then reports nothing amiss, and the new phone has only an `unsure` gap. | `FAULTS=all cases/load`, seed 960122, once: the record shows the steps, and the cause is inferred. It breaks promise 2, and the checker fails on it. Relays could keep a letter until its files are acknowledged too, which nobody has tried. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
