@@ -397,3 +397,8 @@ Such a part goes after three days (`TestPartOfABodyWhoseSenderIsGoneIsErased`), 
 
 In `Erasing` 9620130 the sleeper took a timed post from a stick, and wrote its ack there. Nobody carried the stick again, so the sender rightly kept the text. The scenario counted the post's life from that ack.
 For the sleeper it now counts only an ack that has reached a relay's disk, or was given nearby.
+
+## An answer that says it is not on disk
+
+`Moving` 91900020 reported a relay that vouched for a letter before it was on its disk. The relay had started on a failing disk, and had answered under the version `NotOnDisk`, as the protocol says.
+The check read only the items. One reader proposed that it is at fault, and a second confirmed in `stillOwed` that the giver ends its round on that version and confirms nothing. The check now skips those answers alone.

@@ -50,6 +50,9 @@ func (w handOnWatch) checkHoldings(on host.Link, f *wire.Holdings) {
 		n.Failf("custody: %s answers a list that is not the oldest on its link", r)
 	}
 	w.open[on] = open[1:]
+	if f.Version == wire.NotOnDisk { // such an answer says itself that it vouches for nothing
+		return
+	}
 	for i, item := range f.Items {
 		if l := n.Letters[open[0][i]]; item.Held && l != nil && !l.acknowledged() && !slices.Contains(l.synced, r) {
 			n.Failf("custody: %s vouched for %s before it was on its disk", r, l)
