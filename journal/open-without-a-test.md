@@ -22,3 +22,4 @@ Independent tests left these. Those that were only read may be no bugs.
 | A relay that passes a phone's acks, and drops its word that it is in arrears, may leave a repeat unmarked if the phone is lost within 30 s. | Read |
 | A roll call from someone who is neither a dispatcher nor a manager raises no alarm where there is a duty desk, and she is not told. | Read |
 | `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute` misses the minute at one seed in 60. | Seen before 4dd23fac, and not tried since. |
+| A caller and a desk can disagree for over an hour on which is her latest call for help. The desk rang for a later one that had no text, and her device showed the earlier one as `delivered`. | `Watches` 59 at 23e60a29. The seed draws another run now. Not traced. |

@@ -70,3 +70,8 @@ on LTE and 3G whose recipient moved, the p99 of the first 5 s was **1.5 s** afte
 That is one run, on a machine that had other work. A move needs no change.
 
 The run missed P3 once. A phone at 2 kbit/s had begun to fetch a photo of 130 kB, 15 s after its link had fallen from 30 kbit/s, and got no roster in the next 70 s.
+
+## The second question for many machines
+
+Did the doors, the keep-alive of one question, the budget on a slowed link and the young letters move these figures, and does the mixed-version window now keep P3 at full size?
+The same machines and workloads can answer both.

@@ -17,6 +17,7 @@ So the longer round trip is enough, and loss adds little. The roster came in eve
 **Cause.** This is from the code, and no run was traced. Datagrams passed until the block, so the device leaves the silent link to them and holds its dials back. `rushDue`, in
 `internal/endpoint/fresh/caution.go`, times the dials to end at 57.5 s by the round trip that was last measured. Nothing has answered since, so that is still LTE's.
 
-**Not tried.** The dials could leave some seconds sooner. But they would fill a link that has fallen to 2 kbit/s, where the search by datagram needs up to 58 s.
+**Tried.** With the dials 4.6 s sooner, all 24 runs were in time. But they then filled a link that had fallen to 2 kbit/s, where the search by datagram needs up to 58 s, and
+`TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked` failed. That was taken out. The two cases need the same last seconds, so one of the searches must get shorter.
 
 **Test.** `TestKnownTheOneHonestRelayIsFoundByDialIfTheRoundTripGrowsAsDatagramsAreBlocked`.
