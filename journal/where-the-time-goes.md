@@ -75,3 +75,33 @@ The run missed P3 once. A phone at 2 kbit/s had begun to fetch a photo of 130 kB
 
 Did the doors, the keep-alive of one question, the budget on a slowed link and the young letters move these figures, and does the mixed-version window now keep P3 at full size?
 The same machines and workloads can answer both.
+
+## The second table
+
+The same workload and seed at bcd48434, on other virtual machines of the same sizes. It passed the checker. The limits are those of the first table.
+
+| Phase | Half | 90% | 99% | Last | Half and last before | Relays' machines until 90% | Devices' machines | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | --- | --- |
+| A start: one link | 0.63 s | 6.5 s | 6.5 s | 6.8 s | 0.63; 8.8 s | 10, 18, 0, 20, 52 | 16, 15, 0, 9, 59 | Their round trip of 2 s |
+| The same: three links | 1.05 s | 10.4 s | 10.6 s | 14.8 s | 0.98; 17.8 s | the same | the same | The same, waited for twice |
+| A burn reaches every device | 0.65 s | 1.6 s | 2.2 s | 29 s | 0.55; 22 s | 16, 31, 6, 18, 28 | 28, 20, 0, 13, 39 | 2 kbit/s (49%), and one cell (33%) |
+| The burned cell is safe again | | | | 2.9 s | 2.6 s | | | |
+| A cell is replaced: the roster | 1.3 s | 2.6 s | 3.9 s | 20 s | 0.85; 28 s | 33, 40, 2, 15, 10 | 54, 27, 0, 12, 7 | One machine of devices (53%), and 2 kbit/s (22%) |
+| 10,000 return: their mail has moved | 6.7 s | 14.2 s | 30 s | 42 s | 5.3; 57 s | 28, 37, 3, 15, 17 | 39, 24, 0, 12, 25 | 2 kbit/s (49%), and the replaced cell (18%) |
+| The replaced cell is safe again | | | | 22 s | 16 s | | | Its relays' machines were the fullest, at 4% idle. |
+| A text | 0.47 s | 3.2 s | 10.3 s | 67 s | 0.44; 63 s | 16, 29, 5, 17, 33 | 23, 16, 0, 13, 48 | The 10 s after the return (59%), and 2 kbit/s (46%) |
+
+**The burn storm is no faster.** Several medians are slower by a fifth to a half, and a relay's CPU for a message rose from 9.0 to 9.8 ms. These are single runs, and other tenants took 17% of the relays' time
+where they had taken 14%, so they cannot separate a small loss from noise. The changes were aimed at overloads, outages, refills and lists, and this workload has little of those.
+
+**The mixed-version window now passes at full size.** All 447,634 messages arrived, and the slowest phone at 2 kbit/s had a roster after 42 s, where it had been 70 s. But a relay's CPU for a message
+rose from 11.3 to 13.9 ms, and the p99 wait at 2 kbit/s from 108 to 144 s. Neither is traced.
+
+## What stands in the way
+
+| Gap | The measurement | What would close it |
+| --- | --- | --- |
+| A return takes 4.9 s on LTE, where the link needs 0.18 s. | Half of the devices need 2.8 s to connect. Relays' machines are then 10 to 17% idle, and over half of their work is in the kernel, at 39,000 packets a second. | Fewer packets for a returning device, and a host that tells it when its link is back |
+| A burn takes 0.47 s on LTE, where the link needs 0.03 s. | All 30,000 devices are served within that second, on machines that are a third idle. Relays' disks are busy half of the time. | Not traced further, since promise 3 allows 60 s |
+| A text at 2 kbit/s takes 2.8 times its limit, and the slowest hundredth 49 s. | The tail is on that link whatever the machines do. | Fewer bytes: a text costs 2,400 on its two links, for a body of 60. |
+| A replaced cell takes 16 to 22 s to be safe. | Its new relays wait for each other while their 2,000 devices connect. | Not traced |
