@@ -229,10 +229,15 @@ type Blocked struct {
 
 func (s *server) blocked(c *call) error {
 	names, err := s.device.Conversations().Blocked()
-	for _, name := range names {
-		err = cmp.Or(err, c.line(Blocked{name}))
+	if err != nil {
+		return err
 	}
-	return err
+	for _, name := range names {
+		if err := c.line(Blocked{name}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // seconds writes a duration as expires_in takes it. It is empty for zero.
