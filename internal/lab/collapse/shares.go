@@ -88,6 +88,7 @@ func cgroupRoot() string {
 	return filepath.Dir(firstCgroups)
 }
 
+// limitCores also gives the relays the greatest weight, so that other work on this machine takes none of their quota.
 func (n *network) limitCores() (err error) {
 	quota := int(cpuPeriod * n.options.Cores / n.options.shrink())
 	for _, m := range n.machines {
@@ -99,8 +100,10 @@ func (n *network) limitCores() (err error) {
 		case cgroupRoot() == firstCgroups:
 			set("cpu.cfs_period_us", cpuPeriod)
 			set("cpu.cfs_quota_us", quota)
+			set("cpu.shares", 1<<18)
 		default:
 			set("cpu.max", quota, cpuPeriod)
+			set("cpu.weight", 10_000)
 		}
 	}
 	return err
