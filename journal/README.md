@@ -222,6 +222,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [fleet-3.0.0](fleet-3.0.0.md): Runs of 3.0.0's message layer with 40,000, 200,000 and a million devices. The million failed.
 - [where-the-time-goes](where-the-time-goes.md): 40,000 devices on many machines, phase by phase, beside the limit.
 - [blackout-on-the-model](blackout-on-the-model.md): A blackout and a burn, on a one-machine model of a million devices.
+- [a-million-on-many-machines](a-million-on-many-machines.md): The half-size model and the million, with two doors and a filter upstream.
 
 ### Runs under faults
 
