@@ -160,8 +160,32 @@ func (d *Device) Gaps() (all []Gap, err error) {
 // Receiving reports whether mail, or an attachment, may be on its way to the device. It asks a home relay, so it takes
 // a round trip and the time of whatever is ahead on the link. With none to ask, it reports true.
 func (d *Device) Receiving(ctx context.Context) (bool, error) {
-	watch, err := read(d, d.core.WatchArrivals)
-	look := time.NewTicker(20 * time.Millisecond)
+	return d.arriving(ctx, d.core.WatchArrivals)
+}
+
+// CatchUp returns true once a home relay has shown that it has no more texts for the device, and all that came are taken.
+// It does not wait for files. With no link, or while the device's own cell is down, nobody can show that, so it returns false.
+func (d *Device) CatchUp(ctx context.Context) (bool, error) {
+	for {
+		if status, err := d.Status(); err != nil || status.HomeDown || len(status.Connected) == 0 {
+			return false, err
+		}
+		if arriving, err := d.arriving(ctx, d.core.WatchTexts); err != nil || !arriving {
+			return err == nil, err
+		}
+		select {
+		case <-time.After(lookAtArrivals):
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}
+
+const lookAtArrivals = 20 * time.Millisecond
+
+func (d *Device) arriving(ctx context.Context, ask func() func() (known, arriving bool)) (bool, error) {
+	watch, err := read(d, ask)
+	look := time.NewTicker(lookAtArrivals)
 	defer look.Stop()
 	for err == nil {
 		var known, arriving bool

@@ -53,7 +53,8 @@ type rollCallChange struct {
 	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once every message is queued, saved or delivered."`
 	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The messages stay in the outbox."`
 
-	stored localapi.RollCall
+	catchUp bool // the wait also takes in the answers that are at the relays
+	stored  localapi.RollCall
 }
 
 // change makes a call, prints the roll call, and waits for its messages. A call that has answered is not repeated.
@@ -74,6 +75,9 @@ func (c *rollCallChange) change(ctx context.Context, what, path string, body []b
 			}
 		}
 		wait := url.Values{"wait": {c.Wait}, "timeout": {time.Until(deadline).String()}}
+		if c.catchUp {
+			wait.Set("catch_up", "true")
+		}
 		waited, err = localapi.One[localapi.RollCall](ctx, client, http.MethodGet, namedRollCall{c.stored.ID}.path()+"?"+wait.Encode(), nil)
 		if err == nil {
 			c.stored = waited // the phones may have told of more people meanwhile
@@ -290,9 +294,13 @@ func (c *rollCallClose) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	c.catchUp = c.Wait != "queued"
 	err = c.change(ctx, "the end of the roll call", c.namedRollCall.path()+"/close", body, shownRollCall)
 	if n := c.stored.Counts; n != nil && n.Help > 0 { // a call may have waited at the relays until this command connected
 		cli.Remarkf("Still in need of HELP: %d. 'driftwood rollcall show %s' lists them.", n.Help, c.stored.ID)
+	}
+	if c.stored.ID != "" && (c.stored.Behind || !c.catchUp) {
+		cli.Remarkf("A call for help may still wait at the relays. Keep 'driftwood run' going, and look at 'driftwood rollcall show %s'.", c.stored.ID)
 	}
 	return c.reportUntold(c.reportStuck(ctx, "stand-down", nil, err))
 }
@@ -300,15 +308,21 @@ func (c *rollCallClose) Run(ctx context.Context) error {
 // confirm asks before a close that leaves anyone behind or goes by an old table, and again if someone has called for help meanwhile.
 func (c *rollCallClose) confirm(ctx context.Context) error {
 	for accepted := -1; ; {
-		r, err := callOnce[localapi.RollCall](ctx, &c.folder, http.MethodGet, c.namedRollCall.path(), nil)
-		if err != nil || !r.Mine || r.State == "closed" {
-			return err
-		}
 		status, err := callOnce[localapi.Status](ctx, &c.folder, http.MethodGet, "/v1/status", nil)
 		if err != nil {
 			return err
 		}
-		behind := whyBehind(status)
+		path, behind := c.namedRollCall.path(), whyBehind(status)
+		if behind == "" {
+			path += "?catch_up=true&timeout=10s"
+		}
+		r, err := callOnce[localapi.RollCall](ctx, &c.folder, http.MethodGet, path, nil)
+		if err != nil || !r.Mine || r.State == "closed" {
+			return err
+		}
+		if r.Behind {
+			behind = "this device's relays may have more mail for it"
+		}
 		unreached := r.Counts.NotReached + r.Counts.Revoked + r.Counts.Unknown + len(r.NotAsked)
 		if r.Alerts == accepted || (r.Counts.Help+unreached == 0 && !r.Uncounted && behind == "") {
 			return nil

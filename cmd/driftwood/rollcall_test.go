@@ -191,3 +191,20 @@ func TestAStandDownTellsOfACallForHelpThatWaitedAtTheRelays(t *testing.T) {
 	amina.run(0, "rollcall", "answer", id, "help")
 	contains(t, desk.run(0, "rollcall", "close", id, "Stand down", "--wait", "delivered").remarks, "need of HELP: 1")
 }
+
+func TestAStandDownTellsOfACallForHelpThatWaitedBehindLongTexts(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk, amina := user{t, n.Folder("desk")}, user{t, n.Folder("amina")}
+	amina.start("run").await("running")
+	id := strings.TrimSpace(desk.run(0, "rollcall", "start", "--to-file", file(t, []byte("amina")), "Are you safe?", "--wait", "delivered").out)
+	for range 8 {
+		amina.run(0, "send", "desk", strings.Repeat("report ", 10_000))
+	}
+	amina.run(0, "rollcall", "answer", id, "help")
+	contains(t, desk.run(0, "rollcall", "close", id, "Stand down", "--wait", "queued").remarks, "may still wait at the relays")
+	closed := desk.run(0, "rollcall", "close", id, "Stand down").remarks
+	if !strings.Contains(closed, "need of HELP: 1") || strings.Contains(closed, "may still wait") {
+		t.Errorf("the stand-down says %q", closed)
+	}
+}

@@ -47,10 +47,17 @@ func (e *Endpoint) Searched() bool { return !e.offline && e.fresh.Searched() }
 // WatchArrivals asks whether mail is on its way. The result says whether that is known yet, and whether some
 // has come since or is still being fetched. Without a home relay's word, some may be.
 func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
+	return e.watchLead(func() bool { return e.inbox.Files().Downloads().Busy() || e.teams.Busy() })
+}
+
+// WatchTexts is WatchArrivals for short texts alone. It counts those that wait for their turn, and no file.
+func (e *Endpoint) WatchTexts() func() (known, arriving bool) { return e.watchLead(e.inbox.HoldsNews) }
+
+func (e *Endpoint) watchLead(busy func() bool) func() (known, arriving bool) {
 	ask, last := e.links.AskLead(), e.inbox.Taken()
 	return func() (bool, bool) {
 		over, answered := ask()
-		arriving := (over && !answered) || e.inbox.Taken() != last || e.inbox.Files().Downloads().Busy() || e.teams.Busy()
+		arriving := (over && !answered) || e.inbox.Taken() != last || busy()
 		return arriving || over, arriving
 	}
 }

@@ -51,7 +51,8 @@ type RollCall struct {
 	AnsweredOn    string   `json:"answered_on,omitempty"`    // another of the user's devices
 	HelpElsewhere bool     `json:"help_elsewhere,omitempty"` // and only that one can end her call for help
 
-	Code string `json:"code,omitempty"` // CodeTimeout, if a wait ran out
+	Behind bool   `json:"behind,omitempty"` // it was to catch up, and answers may still wait at the relays
+	Code   string `json:"code,omitempty"`   // CodeTimeout, if a wait ran out
 }
 
 // Counts says how many people are in each state.
@@ -177,11 +178,18 @@ func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollC
 			return err
 		}
 		t.Key = cmp.Or(t.Key, c.Header.Get(sendIDHeader))
+		catchUp, err := c.flag("catch_up")
+		if err != nil {
+			return err
+		}
 		r, err := act(c, c.PathValue("call"), t)
 		if err != nil {
 			return err
 		}
 		if !c.query.Has("wait") {
+			t.wait = device.Queued
+		}
+		if t.wait == device.Queued && !catchUp {
 			return c.line(rollCallOf(r))
 		}
 		ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
@@ -190,14 +198,21 @@ func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollC
 		if waited != nil && !errors.Is(waited, context.DeadlineExceeded) {
 			return waited
 		}
+		var caughtUp bool
+		if catchUp {
+			caughtUp, err = s.device.CatchUp(ctx)
+			if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				return err
+			}
+		}
 		r, err = s.device.RollCalls().Find(r.ID)
 		if err != nil {
 			return err
 		}
 		shown := rollCallOf(r)
-		shown.Code = CodeFor(waited)
+		shown.Code, shown.Behind = CodeFor(waited), catchUp && !caughtUp
 		return c.line(shown)
-	}, append(parameters, "wait", "timeout")...)
+	}, append(parameters, "wait", "timeout", "catch_up")...)
 }
 
 func (s *server) rollCalls(c *call) error {
