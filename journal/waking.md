@@ -16,10 +16,22 @@ The app says "on" only once a relay has answered that the subscription is on its
 A relay sends one device at most one wake in two minutes, and one more after that if mail came meanwhile. Three relays make three posts. They share a topic,
 so a service keeps one for a phone that is off, and the service worker lets only the first sound.
 
+## After a burn or a move
+
+At first a subscription stayed with the three relays that the device had told. So a new cell silently ended the alerts of everyone who moved to it
+while her app was closed, and three burns in turn did the same. Now a relay hands it to each owner that has not been told, until that one has it on disk.
+
+| Option | Why not, or why |
+| --- | --- |
+| The old owners go on posting | They no longer see her mail, and a retired cell is destroyed. |
+| Owners take any relay's word | One seized relay could plant its own address for every name, and learn when mail waits for each. |
+| The device signs its wish, with the date (chosen) | It costs 70 bytes on each link. A liar can only repeat a true wish, and a later one beats that. |
+
+A restore had the opposite fault: the relays went on waking the old phone for 30 days, wherever it was. An app whose alerts are off now says so at each start.
+
 ## What is left
 
 - A relay that restarts within the 10 s forgets that wake. The other two do not.
-- A burn while the app is closed leaves two relays that can wake it, and the seized one can too. If the whole cell is replaced, or the
-  mailbox moves, nothing wakes it until it has been opened. Handing subscriptions between relays would mend that, and would let a liar plant them.
+- After a burn while the app is closed, the seized relay can still wake it. If all three relays are lost at once, nothing wakes it until it has been opened.
 - No real push service was used. The test's checks a post as RFC 8030 and RFC 8292 allow, the page's `PushManager` is a stand-in, and
   the push reaches the real service worker through DevTools.

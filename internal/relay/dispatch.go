@@ -139,6 +139,8 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.TakeSignedHandOvers(c, f)
 	case *wire.Finished:
 		r.replicator.TakeFinished(c, f)
+	case *wire.HandedWake:
+		r.wakes.TakeHanded(c, f)
 	}
 }
 
@@ -166,6 +168,8 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 		r.replicator.Answers().Serve(p, f)
 	case *wire.AnswersCopied:
 		r.replicator.TakeCopied(p, f)
+	case *wire.HandedWake:
+		r.wakes.TakeAnswer(p, f)
 	case *wire.Compared, *wire.Holdings, *wire.CardsLacking:
 		r.replicator.Answered(p, frame)
 	}

@@ -152,7 +152,7 @@ func New(config Config) (*Relay, error) {
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key, r.replicator.Ready)
 	r.gate = admit.New(r.node, r.mesh)
-	r.wakes = wakes.Load(r.node, r.cards, r.mail, config.Wake)
+	r.wakes = wakes.Load(r.node, r.mesh, r.cards, r.mail, config.Wake)
 	r.ingress = ingress.New(ingress.Config{
 		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: deliver.New(r.node, r.mail), Ready: r.replicator.Ready,
 		Mail: r.mail, Roll: r.roll, Wakes: r.wakes,

@@ -183,3 +183,92 @@ func TestABurnedRelaysKeyIsNotGivenOutAgain(t *testing.T) {
 		s.Failf("the posts are %v", s.posts)
 	}
 }
+
+// addCellUntilSheMoves leaves the phone closed.
+func (s *sleep) addCellUntilSheMoves() (added string) {
+	home := func() string { return s.Bundle.Roster.Cells[s.Bundle.Roster.Home(s.phone.Identity.Name)].Name }
+	for before := home(); home() == before; {
+		for _, r := range s.Cell(s.AddCell("")) {
+			s.connect(r)
+		}
+		s.Publish()
+	}
+	return home()
+}
+
+func TestAClosedAppIsStillWokenAfterItsOwnersHaveChanged(t *testing.T) {
+	for name, change := range map[string]func(*sleep){
+		"a cell is added": func(s *sleep) { s.addCellUntilSheMoves() },
+		"and retired again": func(s *sleep) {
+			added := s.addCellUntilSheMoves()
+			s.Run(5 * time.Minute)
+			s.RetireCell(added)
+		},
+		"her cell is retired": func(s *sleep) {
+			s.RetireCell(s.Bundle.Roster.Cells[s.Bundle.Roster.Home(s.phone.Identity.Name)].Name)
+		},
+		"each relay is burned in turn": func(s *sleep) {
+			for _, old := range s.phone.Home() {
+				s.connect(s.Burn(old))
+				old.Kill()
+				s.Publish()
+				s.Run(5 * time.Minute)
+			}
+		},
+		"the old owners restart before the new ones are up": func(s *sleep) {
+			old := s.phone.Home()
+			next := s.Cell(s.addCellUntilSheMoves())
+			for _, r := range next {
+				r.Kill()
+			}
+			s.Run(5 * time.Minute)
+			for _, r := range slices.Concat(old, next) {
+				r.Kill()
+				r.Start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSleep(t)
+			s.phone.Kill()
+			change(s)
+			s.Publish()
+			s.wantPosts(0, 5*time.Minute, "with no mail")
+			s.AwaitSaved(5*time.Minute, s.from.Send(s.phone, 20))
+			s.wantPosts(3, time.Minute, "after a text")
+			if kept := s.keeping(); kept != 3 && name != "each relay is burned in turn" {
+				s.Failf("%d relays keep it", kept)
+			}
+		})
+	}
+}
+
+func TestMailThatMovesAheadOfItsSubscriptionWakesHer(t *testing.T) {
+	s := newSleep(t)
+	s.phone.Kill()
+	s.outcome = wakes.Failed
+	s.AwaitSaved(time.Minute, s.from.Send(s.phone, 20))
+	s.addCellUntilSheMoves()
+	s.Run(5 * time.Minute)
+	s.outcome, s.posts = wakes.Taken, nil
+	s.wantPosts(3, time.Hour, "once the service is back")
+}
+
+func TestARelayCannotPlantASubscription(t *testing.T) {
+	s := newSleep(t)
+	s.phone.Kill()
+	liar, lied := s.phone.Home()[0], false
+	liar.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+		if handed, is := f.(*wire.HandedWake); is && handed.Wish.Address != "" {
+			handed.Wish.Address, handed.Wish.Made, lied = pushAddress+"-watcher", handed.Wish.Made.Add(time.Second), true
+		}
+		l.Send(f)
+	}}).Layer
+	s.connect(liar)
+	s.addCellUntilSheMoves()
+	s.Run(10 * time.Minute)
+	s.AwaitSaved(5*time.Minute, s.from.Send(s.phone, 20))
+	if s.Run(time.Minute); !lied || len(s.posts) != 3 || slices.ContainsFunc(s.posts, func(post wire.Wake) bool { return post.Address != pushAddress }) {
+		s.Failf("the relay has lied: %t; the posts are %v", lied, s.posts)
+	}
+}

@@ -46,7 +46,8 @@ let hasFailed = false;
 
 const keepUp = paced(async () => await navigator.locks.request(wakingKey, async () => {
   [state] = await call("life/waking");
-  if (!isChosen()) return;
+  // After a restore the relays still have the subscription of the last phone, which may be in other hands.
+  if (!isChosen()) return void (state.offered && (await tellDevice()));
   try {
     await subscribe();
     hasFailed = false;

@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/curve"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -82,9 +83,18 @@ func (w *Wish) Tell() {
 		key := p.Relay().Key
 		if told := w.toldOn[key]; w.toldOn != nil && p.Welcomed() && (told.path != p || w.env.Now()-told.at > tellAgain) {
 			w.toldOn[key] = telling{p, w.env.Now()}
-			p.Send(new(w.frame))
+			p.Send(w.signed())
 		}
 	}
+}
+
+func (w *Wish) signed() *wire.Wake {
+	f := new(w.frame)
+	if f.Address != "" {
+		f.Made = w.env.Keeper.Time().Truncate(time.Second)
+		f.Sig = curve.Sign(w.env.Identity.Key, f.SignedText(w.env.Identity.Name))
+	}
+	return f
 }
 
 // TakeAnswer notes that a relay has stored the wish.

@@ -73,6 +73,7 @@ var frameTypes = [...]func() Frame{
 	67: blank[MailboxesRequest],
 	68: blank[Mailboxes],
 	69: blank[Adoptions],
+	77: blank[HandedWake],
 	78: blank[Stage],
 	79: blank[Staged],
 	80: blank[Unstage],

@@ -9,6 +9,8 @@ const (
 	// WakeGap is the least time between two wakes that one relay sends to one device.
 	WakeGap       = 2 * time.Minute
 	WakeLastRetry = time.Hour
+	// WakeHandAgain is the longest wait before a subscription is offered again to an owner that has not answered.
+	WakeHandAgain = 5 * time.Minute
 
 	// A subscription lapses after WakeLife, unless its device connects. That is written down at most once in WakeRenewal.
 	WakeLife    = 30 * 24 * time.Hour

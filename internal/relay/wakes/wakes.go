@@ -13,8 +13,10 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
 )
 
 // An Outcome is what a push service has made of a post.
@@ -36,11 +38,13 @@ const mostAtOnce = 64
 type Set struct {
 	mailbox.NoObserver
 	node  *node.Node
+	mesh  *mesh.Mesh
 	cards *cards.Directory
 	mail  *mailbox.Store
 	post  Poster
 
 	byName   map[string]*sleeper
+	owed     map[string]*sleeper // those that an owner may lack
 	due      []*sleeper
 	posting  int
 	reviewAt time.Duration
@@ -51,12 +55,14 @@ type subscription struct {
 	device  wire.KeyID
 	wish    wire.Wake // without its tag
 	renewed time.Time
+	heldBy  []roster.Key // the owners that have been told, by the device or by a relay
 }
 
 func (s *subscription) Code(c *wire.Coder) {
 	c.Fixed(s.device[:])
 	s.wish.Code(c)
 	c.Time(&s.renewed)
+	wire.List(c, &s.heldBy, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 }
 
 type sleeper struct {
@@ -68,11 +74,14 @@ type sleeper struct {
 	alarm           host.Alarm
 	notBefore       time.Duration
 	failures        int
+
+	handed int // tries under this roster
+	handAt time.Duration
 }
 
 // Load returns a set that takes no subscription if post is nil.
-func Load(n *node.Node, cards *cards.Directory, mail *mailbox.Store, post Poster) *Set {
-	s := &Set{node: n, cards: cards, mail: mail, post: post, byName: make(map[string]*sleeper)}
+func Load(n *node.Node, mesh *mesh.Mesh, cards *cards.Directory, mail *mailbox.Store, post Poster) *Set {
+	s := &Set{node: n, mesh: mesh, cards: cards, mail: mail, post: post, byName: make(map[string]*sleeper), owed: make(map[string]*sleeper)}
 	if post == nil {
 		return s
 	}
@@ -87,32 +96,49 @@ func Load(n *node.Node, cards *cards.Directory, mail *mailbox.Store, post Poster
 
 // Take heeds a device's wish, and reports whether it has. That is on disk after the store's next sync.
 func (s *Set) Take(from mailbox.Address, f *wire.Wake) bool {
-	now := s.node.Keeper.Time()
-	next, p := subscription{from.Key, wire.Wake{Address: f.Address, Key: f.Key}, now}, s.byName[from.Name]
+	next, p := s.subscriptionOf(from.Name, from.Key, *f), s.byName[from.Name]
 	switch {
 	case f.Address == "":
 		s.drop(p)
-	case s.post == nil || !s.stands(from.Name, &next):
+	case s.post == nil || !s.node.Owns(from.Name) || !s.stands(&next):
 		return false
-	case p == nil || p.device != next.device || p.wish != next.wish || now.Sub(p.renewed).Abs() > timers.WakeRenewal:
-		if p == nil {
-			p = &sleeper{name: from.Name}
-			s.byName[from.Name] = p
-		}
-		p.subscription = next
-		record.Put(s.node.Store, record.Key(node.WakeTable, p.name), &next)
+	case p == nil || p.device != next.device || p.wish.Address != f.Address || p.wish.Key != f.Key || next.renewed.Sub(p.renewed).Abs() > timers.WakeRenewal:
+		s.keep(from.Name, next)
 	}
 	return true
 }
 
-func (s *Set) stands(name string, sub *subscription) bool {
-	return s.node.Owns(name) && s.node.Roster().Web.MayPushTo(sub.wish.Address) && s.node.Keeper.Time().Sub(sub.renewed) < timers.WakeLife
+// subscriptionOf takes it that whoever tells this relay tells the other owners too.
+func (s *Set) subscriptionOf(name string, device wire.KeyID, wish wire.Wake) subscription {
+	wish.Tag = 0
+	return subscription{device, wish, s.node.Keeper.Time(), s.owners(name)}
+}
+
+func (s *Set) keep(name string, next subscription) *sleeper {
+	p := s.byName[name]
+	if p == nil {
+		p = &sleeper{name: name}
+		s.byName[name] = p
+	}
+	p.subscription = next
+	delete(s.owed, name)
+	s.store(p)
+	return p
+}
+
+func (s *Set) store(p *sleeper) {
+	record.Put(s.node.Store, record.Key(node.WakeTable, p.name), &p.subscription)
+}
+
+func (s *Set) stands(sub *subscription) bool {
+	return s.node.Roster().Web.MayPushTo(sub.wish.Address) && s.node.Keeper.Time().Sub(sub.renewed) < timers.WakeLife
 }
 
 func (s *Set) drop(p *sleeper) {
 	if p != nil && s.byName[p.name] == p {
 		p.alarm.Stop()
 		delete(s.byName, p.name)
+		delete(s.owed, p.name)
 		s.node.Store.Delete(record.Key(node.WakeTable, p.name))
 	}
 }
@@ -124,21 +150,26 @@ func (s *Set) FollowCard(name string) {
 	}
 }
 
-// FollowRoster forgets the subscriptions that the relay may no longer use, so that nobody can seize them.
+// FollowRoster forgets the subscriptions that the relay may no longer use, so that nobody can seize them. It first hands
+// them to any new owners.
 func (s *Set) FollowRoster() {
 	s.reviewAt = s.node.Host.Now() + timers.WakeReview
 	for _, name := range slices.Sorted(maps.Keys(s.byName)) {
-		if p := s.byName[name]; !s.stands(name, &p.subscription) {
+		if p := s.byName[name]; s.stands(&p.subscription) {
+			p.handed, p.handAt = 0, 0
+			s.review(p)
+		} else {
 			s.drop(p)
 		}
 	}
 }
 
-// Housekeep forgets those that have lapsed.
+// Housekeep forgets those that have lapsed, and hands on those that are owed.
 func (s *Set) Housekeep() {
 	if s.node.Host.Now() >= s.reviewAt {
 		s.FollowRoster()
 	}
+	s.handOn()
 }
 
 // LetterAdded implements mailbox.Observer. A link proves nothing, since a phone freezes an app and leaves its sockets open.
@@ -166,9 +197,9 @@ func (s *Set) postDue() {
 		s.due = s.due[1:]
 		switch {
 		case s.byName[p.name] != p:
-		case !s.stands(p.name, &p.subscription):
+		case !s.stands(&p.subscription):
 			s.drop(p)
-		case !s.mail.Holds(*p.watched):
+		case !s.node.Owns(p.name), !s.mail.Holds(*p.watched):
 			s.watchLatest(p)
 		default:
 			s.wake(p)
@@ -186,7 +217,7 @@ func (s *Set) wake(p *sleeper) {
 		switch {
 		case s.byName[p.name] != p:
 			return
-		case outcome == Gone && p.wish == wish:
+		case outcome == Gone && p.wish.Address == wish.Address:
 			s.drop(p)
 			return
 		case outcome != Taken:
