@@ -86,6 +86,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [bursts-on-long-links](bursts-on-long-links.md): On a long round trip, a window leaves in spaced bursts.
 - [patience](patience.md): What made a failing relay cost more than one timeout, and each cure.
 - [knocking](knocking.md): After a break, a device dials twice a second to learn quickly that its link is back.
+- [a-start](a-start.md): A start expects the last run's round trip, and shakes hands with two relays together.
 - [half-broken-networks](half-broken-networks.md): One package makes every connection, and copes with proxies, small packets and bad name servers.
 - [radio-wake-ups](radio-wake-ups.md): A longer keep-alive was tried and removed. The target for wake-ups is missed.
 - [resting-standbys](resting-standbys.md): A metered device asks its standbys for fewer heartbeats, but not on a slow link.

@@ -17,8 +17,6 @@ Independent tests left these. Those that were only read may be no bugs.
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
 | A restored phone that gets a pouch reports a gap, and marks that sender's next message `late`, with nothing later in its inbox. | `Harsh` 7210413, once in 1,000, on a build just before 4dd23fac. The seed draws another run now. The mark is needless, and nothing is lost. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept, and no run without it. |
-| At 2 kbit/s, a queued text arrives 57 s after a start, and waiting mail after 40 s. Release 4.0.0 took 44 and 33 s. | `bench/field/wake.py`, three runs each. Not traced. |
-| An idle device whose cell is down uses 18 to 46 MB a day. Release 4.0.0 used 14. | `bench/field` |
 | A relay that passes a phone's acks, and drops its word that it is in arrears, may leave a repeat unmarked if the phone is lost within 30 s. | Read |
 | A roll call from someone who is neither a dispatcher nor a manager raises no alarm where there is a duty desk, and she is not told. | Read |
 | `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute` misses the minute at one seed in 60. | Seen before 4dd23fac, and not tried since. |

@@ -24,7 +24,7 @@ func TestAPhoneOnTheThinnestLinkGetsItsMailAndKeepsItsLinks(t *testing.T) {
 				t.Error("it called itself cut off while it connected")
 			}
 		})
-		if took := s.wait(m); took > 22*second || *hellos > 1 {
+		if took := s.wait(m); took > 20*second || *hellos > 2 {
 			t.Errorf("the text took %v and %d handshakes", took, *hellos)
 		}
 		s.awaitHome(s.to)

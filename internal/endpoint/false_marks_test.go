@@ -31,21 +31,34 @@ func TestASlowClockMakesNoBackupsCorrectionLate(t *testing.T) {
 
 // Until a second owner has answered, the phone cannot tell that it is no old copy. It shows the text all the same, and then marks no more.
 func TestOnAThinLinkOnlyMailThatBeatsTheSecondOwnerIsMarked(t *testing.T) {
-	play(t, sim.Config{Cells: 2}, func(s *stage) {
-		s.to.Kill()
-		m := s.from.Send(s.to, 100)
-		s.AwaitSaved(minute, m)
-		s.start(thinnest, s.to)
-		s.wait(m)
-		if connected := len(s.to.Status().Connected); s.to.Endpoint.Inbox(0, 1)[0].MayRepeat != (connected < 2) {
-			t.Errorf("with %d relays connected, the text is marked %+v", connected, s.to.Endpoint.Inbox(0, 1)[0])
-		}
-		s.Run(minute)
-		s.wait(s.from.Send(s.to, 100))
-		if s.to.Endpoint.Inbox(1, 1)[0].MayRepeat {
-			t.Error("a later text is marked as a possible repeat")
-		}
-	})
+	for _, beaten := range []bool{false, true} {
+		play(t, sim.Config{Cells: 2}, func(s *stage) {
+			s.to.Kill()
+			m := s.from.Send(s.to, 100)
+			s.AwaitSaved(minute, m)
+			slow := s.to.Home()[1:]
+			if !beaten {
+				slow = nil
+			}
+			for _, r := range slow {
+				r.Pause()
+			}
+			s.start(thinnest, s.to)
+			s.wait(m)
+			if marked := s.to.Endpoint.Inbox(0, 1)[0].MayRepeat; marked != beaten {
+				t.Errorf("with %d owners paused, the text is marked: %v", len(slow), marked)
+			}
+			for _, r := range slow {
+				r.Resume()
+			}
+			s.awaitHome(s.to)
+			s.Run(minute)
+			s.wait(s.from.Send(s.to, 100))
+			if s.to.Endpoint.Inbox(1, 1)[0].MayRepeat {
+				t.Error("a later text is marked as a possible repeat")
+			}
+		})
+	}
 }
 
 func TestATextThatWasGivenUpStaysSoAtARestoredPhone(t *testing.T) {

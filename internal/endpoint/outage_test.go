@@ -452,3 +452,18 @@ func TestAFileComesOnceWhileOneRelayIsLeftAndThatCannotDoleItOut(t *testing.T) {
 		})
 	}
 }
+
+func TestADeviceWhoseCellIsDownCallsItSeldomAndIsSoonBack(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.put(edge, s.to)
+		cut := s.takeDown()
+		s.Run(minute)
+		calls := s.calls(s.to, sim.Parties(s.to.Home())...)
+		// Each relay gets a dial and two datagrams a minute from the search.
+		if s.Run(3 * minute); *calls > 3*3*4 {
+			t.Errorf("it has called its cell %d times in three minutes", *calls)
+		}
+		s.bringBack(cut)
+		s.Await("the device to be at home", 30*second, func() bool { return s.to.Status().Cause == "" })
+	})
+}

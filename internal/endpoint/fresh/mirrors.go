@@ -109,7 +109,7 @@ func (w *mirrors) dueAt(m *mirror) time.Duration {
 	case adrift && !w.links.HomeUntried(), hurried && !adrift:
 		return w.startedAt
 	case hurried && !w.links.Budget().Measured():
-		return w.startedAt + timers.HomeFirst
+		return w.startedAt + timers.HomeFirst + w.links.ExpectedTrip()
 	}
 	return w.startedAt + timers.FirstMirrorPoll
 }

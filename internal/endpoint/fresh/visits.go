@@ -195,7 +195,7 @@ func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
 	case budget.Measured():
 		return t.clearAt + timers.HomeFirst + 2*s.links.DialGrace(), true
 	}
-	return t.clearAt + timers.HomeFirst, true
+	return t.clearAt + timers.HomeFirst + s.links.ExpectedTrip(), true
 }
 
 // tries is how many datagrams a silent relay is sent in a row, in case some are lost.

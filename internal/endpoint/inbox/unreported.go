@@ -233,10 +233,10 @@ func leastSerial(a *wire.Answer) wire.Serial {
 
 func shownAs(a *wire.Answer) shownAnswer { return shownAnswer{a.ToKey, a.From, a.Ref.ID} }
 
-// refundIfQuick follows a batch that two owners have confirmed. If the link's measured rate would have needed twice as long, that
+// refundIfQuick follows a batch that two owners have confirmed. If its bytes would have taken twice as long at the measured rate, that
 // rate is out of date. Answers are too small to measure it again, so they would keep its pace for good.
 func (u *unreported) refundIfQuick() {
-	if link := u.in.links.Budget(); u.in.env.Now()-u.batch.sentAt < pace.Transfer(u.batch.cost, link.Rate())/2 {
+	if link := u.in.links.Budget(); u.in.env.Now()-u.batch.sentAt-link.RoundTrip() < pace.Transfer(u.batch.cost, link.Rate())/2 {
 		link.Charge(budget.Retries, -u.batch.cost)
 	}
 }

@@ -17,12 +17,12 @@ func (l *Set) dialLimit() time.Duration {
 	return max(timers.LaterDial, 2*l.budget.RetryTimeout())
 }
 
-// limitIfBlocked limits the dial to a home relay once nothing has been in reach for a while. One of the
-// three is always left its full time, for a way out that has a long queue.
+// limitIfBlocked limits the dial to a home relay while its cell is down, or once nothing has been in reach for a while.
+// In a block one of the three is always left its full time, for a way out that has a long queue.
 func (l *Set) limitIfBlocked(s *seat) time.Duration {
 	unlimited := func(other *seat) bool { return other != s && other.direct.path != nil && !other.direct.path.brief }
 	blocked := !l.Connected() && s.direct.failures > 0 && l.env.Now() > s.direct.failingSince+timers.LongBlock
-	if blocked && slices.ContainsFunc(l.seats, unlimited) {
+	if s.direct.failures > 0 && l.homeIsDown() || blocked && slices.ContainsFunc(l.seats, unlimited) {
 		return l.dialLimit()
 	}
 	return 0

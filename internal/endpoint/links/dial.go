@@ -97,7 +97,10 @@ func (l *Set) routeFor(p *Path, route host.Route) host.Route {
 	route.Connected = func(proceed func()) { l.connected(p, proceed) }
 	route.Queued = func(span time.Duration) { p.queued = span }
 	if p.AtHome() {
-		route.InnerDoor = l.env.Roster().InnerDoor
+		if !l.sparesInnerDoor(p.seat) {
+			route.InnerDoor = l.env.Roster().InnerDoor
+		}
+		p.seat.dialled = true
 	}
 	if p.patient {
 		route.PutOff = func(wait time.Duration) { l.putOff(p, wait) }
@@ -135,7 +138,7 @@ func (l *Set) Tend() {
 		if l.short {
 			s.spareUntil = 0
 		}
-		if due(way, &s.direct, max(s.spareUntil, s.heldUntil, l.banEnd(s), turn, l.connectingUntil(), l.spareTunnel(s))) {
+		if due(way, &s.direct, max(s.spareUntil, s.heldUntil, l.banEnd(s), turn, l.connectingUntil(), l.spareTunnel(s), l.dialPause(s))) {
 			l.dialHome(s)
 		}
 		if p := s.tunnel.path; p != nil && !p.Opened() && !slices.ContainsFunc(carriers, func(c *Path) bool { return c.relay.Key == p.via }) {
@@ -154,14 +157,6 @@ func (l *Set) Tend() {
 	}
 	l.turns.give()
 	l.hooks.Tended()
-}
-
-// tunnelPause is when a tunnel may next be tried, if all its carriers say that the cell is down. One relay of it may still run.
-func (s *seat) tunnelPause(carriers []*Path) time.Duration {
-	if s.tunnel.failures == 0 || slices.ContainsFunc(carriers, func(p *Path) bool { return !p.saysHomeDown }) {
-		return 0
-	}
-	return s.tunnel.retryAt + timers.TunnelToDownCell
 }
 
 // connectingUntil holds back a thin link's next dial while another to a home relay is about to connect.
@@ -196,7 +191,7 @@ func (l *Set) Reset() {
 	l.stopListening(func(*Path) bool { return true })
 	l.redial(func(*Path) bool { return true })
 	l.stopKnocking()
-	l.turns.forgetLatest()
+	l.turns.startAfresh()
 	l.turnedAway = turnedAway{}
 	l.budget.Forget()
 }

@@ -114,9 +114,10 @@ func TestAConnectionDoesNotIdleUntilItsRelayDropsIt(t *testing.T) {
 	r := start(t)
 	r.Run(900 * milli)
 	r.connect(r.Dials[0])
-	began := r.connect(r.Dials[1])
+	r.connect(r.Dials[1])
+	began := r.connect(r.Dials[2])
 	r.Run(6 * second)
-	r.Expect(r.Dials[1].Closed && !*began, "it kept the connection")
+	r.Expect(r.Dials[2].Closed && !*began, "it kept the connection")
 }
 
 func TestARelayThatIsCatchingUpDoesNotLead(t *testing.T) {

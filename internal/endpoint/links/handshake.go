@@ -19,7 +19,9 @@ func (l *Set) connected(p *Path, proceed func()) {
 	}
 	connecting, trip := l.hooks.Ways.Timing(p.link, l.env.Now()-p.since)
 	l.Cleared(p.since, connectBytes)
-	wasThin := l.budget.Thin()
+	// The first answer of a run may well take as long as any link's round trip.
+	mayBeTrue := l.budget.Thin() || !l.answered && trip <= timers.LongestTrip
+	l.answered = true
 	if p.AtHome() && p.direct() {
 		p.seat.connectTime = connecting
 	}
@@ -31,7 +33,7 @@ func (l *Set) connected(p *Path, proceed func()) {
 	l.gauge.observeTrip(p, trip)
 	p.state, p.proceed = waiting, proceed
 	l.thirdAfterConnect(trip)
-	if !wasThin && l.budget.Thin() && trip > time.Second && !l.Connected() {
+	if !mayBeTrue && l.budget.Thin() && trip > time.Second && !l.Connected() {
 		defer l.timeAfresh()
 	}
 	if p.polite {
@@ -85,6 +87,9 @@ func (l *Set) timeAfresh() {
 func (p *Path) observeHandshake() {
 	l := p.set
 	took := max(l.env.Now()-p.since-p.queued, 0)
+	if p.beside != nil && !p.beside.Opened() {
+		p.beside = nil
+	}
 	if p.state == shakingHands && p.direct() && !p.inRush() {
 		l.budget.ObserveHandshake(l.uncrowded(took))
 	}
@@ -106,10 +111,13 @@ func (p *Path) observeWelcome() {
 	p.set.turns.end(p)
 }
 
-// inRush reports whether a guest's handshake shares the link with other handshakes, so that its time says
+// inRush reports whether a handshake shares the link with other handshakes, so that its time says
 // little of the link's rate. Once they have made a long queue the time counts again, since the link is then
 // likely thin. It is not, if the others have been getting through all the while.
 func (p *Path) inRush() bool {
+	if p.beside != nil {
+		return true
+	}
 	overlaps := func(other *Path) bool { return other != p && (other.state == shakingHands || other.state == greeting) }
 	if p.AtHome() || !slices.ContainsFunc(p.set.guests, overlaps) {
 		return false

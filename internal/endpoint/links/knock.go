@@ -101,7 +101,7 @@ func (l *Set) knock() {
 		bridging = (ways.AddedTrips + 2) * k.trip
 	}
 	l.env.After(&k.alarm, bridging+max(timers.KnockGap, k.trip/2, (now-k.since)/timers.KnockSlowing), l.knock)
-	if !k.hasRoom || l.budget.Jammed() || slices.ContainsFunc(l.seats, l.inReach) {
+	if !k.hasRoom || l.budget.Jammed() || l.homeIsDown() || slices.ContainsFunc(l.seats, l.inReach) {
 		return
 	}
 	if now < k.sparedUntil && now < k.knockedAt+timers.SparedKnockGap {

@@ -55,6 +55,9 @@ type Set struct {
 	preferences *preferences
 	overload    *Overload
 
+	last     lastLink // see start.go
+	answered bool     // some dial of this run has connected
+
 	turnedAway turnedAway
 	knocker    knocker
 	newest     struct{ dialledAt, trip time.Duration } // of the dials that have connected
@@ -80,7 +83,7 @@ func New(env *env.Env, hooks Hooks) *Set {
 	l := &Set{env: env, hooks: hooks, byLink: make(map[host.Link]*Path)}
 	l.budget = budget.New(env.Now, func() { l.gauge.retime() })
 	l.gauge = &gauge{env: env, budget: l.budget, ranked: &l.ranked}
-	l.turns = &turns{env: env, budget: l.budget, ranked: &l.ranked, homeHolds: l.HomeHolds}
+	l.turns = &turns{env: env, budget: l.budget, ranked: &l.ranked, last: &l.last, homeHolds: l.HomeHolds}
 	l.crowd = &crowd{env: env}
 	l.detours = &detours{env: env, crowd: l.crowd, dial: l.dialDetour, dialGrace: l.DialGrace, close: l.Close, byCell: make(map[string]*detour)}
 	l.preferences = &preferences{env: env, budget: l.budget, ranked: &l.ranked, crowd: l.crowd, metered: hooks.Metered}
@@ -176,6 +179,7 @@ func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 	if first {
 		l.notePassed(p, p.since)
 		p.observeWelcome()
+		l.rememberLink()
 	} else if p.checkedAt != 0 {
 		l.notePassed(p, p.checkedAt)
 		p.observeCheck()

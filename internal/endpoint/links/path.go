@@ -25,6 +25,7 @@ type Path struct {
 	openedIn     time.Duration // the time of its handshake's first round trip
 	polite       bool          // see LetHomeGoFirst
 	brief        bool          // see dialLimit
+	beside       *Path         // whose handshake shares the link with its own, unless its own has ended first; see pairedAt
 	saysHomeDown bool
 	pinned       bool
 	closed       bool          // its state then stays as it was
@@ -84,9 +85,6 @@ func (p *Path) Pin() { p.pinned = true }
 // Pinned reports whether it is kept so.
 func (p *Path) Pinned() bool { return p.pinned }
 
-// NoteHomeDown takes the relay's word on whether the device's cell is down. Tunnels through it are then seldom tried, since each costs a handshake.
-func (p *Path) NoteHomeDown(down bool) { p.saysHomeDown = down }
-
 // Relay is the relay at the other end.
 func (p *Path) Relay() roster.Relay { return p.relay }
 
@@ -133,6 +131,7 @@ type seat struct {
 	direct, tunnel attempt
 	connectTime    time.Duration // of its latest direct dial that connected
 	heldUntil      time.Duration // see third.go
+	dialled        bool          // in this run
 	leadWhenReady  bool          // so that a replacement takes its share of devices
 	spareUntil     time.Duration // it is not dialled before then, unless the device is short of relays
 	stallEnds      time.Duration // see stalled.go

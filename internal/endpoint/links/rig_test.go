@@ -35,6 +35,12 @@ func start(t *testing.T) *rig {
 
 // startWithTwo returns one as it really starts.
 func startWithTwo(t *testing.T) *rig {
+	r := unstarted(t)
+	r.Start()
+	return r
+}
+
+func unstarted(t *testing.T) *rig {
 	r := &rig{Rig: envtest.New(t, 6)}
 	r.Set = New(r.Env, Hooks{
 		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Greeting: func(roster.Key) *wire.Greeting { return nil },
@@ -42,7 +48,6 @@ func startWithTwo(t *testing.T) *rig {
 		Demoted: func(*Path) {}, Detoured: func(string) {}, Tended: func() {}, Changed: func() { r.changes++ },
 	})
 	r.Changed = func(*roster.Bundle) { r.FollowRoster(); r.Tend() }
-	r.Start()
 	return r
 }
 

@@ -12,14 +12,6 @@ import (
 // If it is, the third is put off without a call, since even a refusal costs a quarter of a handshake. Otherwise the third
 // is dialled as soon as one of the two has let the device in, has failed, or lags behind the other.
 
-// Start makes the first dials of a run.
-func (l *Set) Start() {
-	l.FollowRoster()
-	defer l.Tend()
-	l.third = l.seats[len(l.seats)-1]
-	l.third.heldUntil = l.env.Now() + timers.DialGrace
-}
-
 // heldThird returns the third seat until it is first dialled, and then nil.
 func (l *Set) heldThird() *seat {
 	if l.third != nil && (l.third.direct.path != nil || l.third.direct.failures > 0) {

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
 )
 
 // turns is the queue of connections that wait for the budget to let their handshakes begin.
@@ -15,10 +17,12 @@ type turns struct {
 	env       *env.Env
 	budget    *budget.Budget
 	ranked    *ranking
+	last      *lastLink
 	homeHolds func(version uint64) bool // see Set.HomeHolds
 
 	waiting   []*Path // that are connected, the oldest first
 	latest    *Path   // to have had its turn
+	mayPair   bool    // see pairedAt
 	nextTurn  host.Alarm
 	heldUntil time.Duration // for a roster that is on its way
 
@@ -47,9 +51,13 @@ func (t *turns) give() {
 		atHome := t.latest == nil || !t.latest.AtHome()
 		at := max(slices.IndexFunc(t.waiting, func(p *Path) bool { return p.AtHome() == atHome }), 0)
 		p, now := t.waiting[at], t.env.Now()
-		if turn := t.at(p.AtHome()); turn > now {
+		usual := t.at(p.AtHome())
+		if turn := min(usual, t.pairedAt(p)); turn > now {
 			t.nextTurn.Set(t.env.Host, turn, t.give)
 			return
+		}
+		if usual > now {
+			p.beside, t.latest.beside, t.mayPair = t.latest, p, false
 		}
 		t.waiting = slices.Delete(t.waiting, at, at+1)
 		t.latest = p
@@ -60,7 +68,24 @@ func (t *turns) give() {
 	}
 }
 
+// pairedAt is when the second home relay of a start may shake hands beside the first, since waiting mail is shown only once two
+// have answered the greeting. A handshake uses one direction at a time, so two fit even a thin link if the second follows by the
+// time of the relay's hello. The gap between the two connections shows that time, or more.
+func (t *turns) pairedAt(p *Path) time.Duration {
+	const helloBytes = 660
+	first := t.latest
+	if !t.mayPair || first == nil || !first.AtHome() || !p.AtHome() || first.state != shakingHands || first.closed || t.budget.Jammed() {
+		return math.MaxInt64
+	}
+	if !t.last.mayBeNarrow(first.trip) {
+		return t.heldUntil
+	}
+	gap := min(p.timedAt-first.timedAt, pace.Transfer(connectBytes, pace.LeastRate))
+	return max(first.since+gap*(helloBytes/connectBytes), t.heldUntil)
+}
+
 func (t *turns) noteOpened() {
+	t.mayPair = false
 	copy(t.openedAt[:], t.openedAt[1:])
 	t.openedAt[len(t.openedAt)-1] = t.env.Now()
 }
@@ -86,7 +111,7 @@ func (t *turns) refused(p *Path) {
 	}
 }
 
-// forgetLatest gives the next turn to a home relay.
-func (t *turns) forgetLatest() { t.latest = nil }
+// startAfresh gives the next two turns to home relays.
+func (t *turns) startAfresh() { t.latest, t.mayPair = nil, true }
 
 func (t *turns) dropClosed() { t.waiting = slices.DeleteFunc(t.waiting, (*Path).Closed) }
