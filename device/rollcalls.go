@@ -21,7 +21,8 @@ const MaxRollCallText = rollcall.MaxText
 const RollCallChanged = report.RollCallChanged
 
 type (
-	// Question starts a roll call. Its Text goes To some names, or to the other members of a Team. It may be
+	// Question starts a roll call. Its Text goes To some names, or to the other members of a Team, or to everyone who is
+	// NotSafeIn an earlier roll call. It may be
 	// ValidFor only so long, and have a Key that makes Start safe to repeat.
 	Question = rollcall.Question
 	// RollCall has an ID, a Caller, the question's Text, perhaps a Team, when it Started and is ValidUntil, and the Clock
@@ -32,6 +33,9 @@ type (
 	// perhaps with its TextCut, or Unconfirmed because none of them has its caller's signature. It says if LateHelp was asked
 	// for after its close, and if it is Uncounted: a lost store may have asked more people. Members who have joined
 	// its Team since are NotAsked, until a reminder.
+	// It has NoAlarm if some phones may keep it from their users, since this device lacks authority.
+	//
+	// One that is SharedBy another device of this one's duty address has a table too. That is a copy AsOf some time, and may be Stale.
 	//
 	// Any other has its caller's
 	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
@@ -44,7 +48,10 @@ type (
 	RollCallPhase = rollcall.Phase
 	// Person is a row of a caller's table: a Name and DisplayName, her State, the Answer that counts, all her Answers, any
 	// Doubt about those, whether she is Revoked or was Unasked, any Reason why she is NotReached, and when her phone was last Checked.
+	// It says whether she is Calling this duty desk, and has any dispatcher's Report.
 	Person = rollcall.Person
+	// SafeReport has the device that a report is By and its ByName, How the word came, and the Time.
+	SafeReport = rollcall.Report
 	// PersonState is how one person stands in a roll call.
 	PersonState = rollcall.State
 	// Answer has a State, which is Safe or Help, a Time and the Clock that it is a TimeBy, and perhaps a Text and a Location.
@@ -74,12 +81,13 @@ const (
 
 // The states of a person, in the order of a table.
 const (
-	Help       = rollcall.Help
-	NotReached = rollcall.NotReached // her phone does not have the question
-	Reached    = rollcall.Reached    // it does
-	Seen       = rollcall.Seen       // she has been shown it
-	Safe       = rollcall.Safe       // she has said so, and nothing casts doubt on that
-	Revoked    = rollcall.Revoked    // unless she has called for help
+	Help         = rollcall.Help
+	NotReached   = rollcall.NotReached   // her phone does not have the question
+	Reached      = rollcall.Reached      // it does
+	Seen         = rollcall.Seen         // she has been shown it
+	Safe         = rollcall.Safe         // she has said so, and nothing casts doubt on that
+	Revoked      = rollcall.Revoked      // unless she has called for help
+	ReportedSafe = rollcall.ReportedSafe // by a dispatcher, who has heard it by other means
 )
 
 // ParsePersonState reads what a state's String gives, such as "not_reached".
@@ -101,6 +109,7 @@ var (
 	ErrRollCallOpen  = rollcall.ErrOpen
 	ErrNeedsHelp     = rollcall.ErrNeedsHelp
 	ErrBadRollCall   = rollcall.ErrInvalid
+	ErrHelpCallOpen  = rollcall.ErrCallOpen // it refuses the answer Safe, and is an ErrBadRollCall too
 )
 
 // RollCalls asks people whether they are safe, and answers. Its methods take a roll call's id, or the start of it.
@@ -112,6 +121,22 @@ func (d *Device) RollCalls() RollCalls { return RollCalls{d} }
 
 // Start asks a question. A team's list must be one that could be posted to.
 func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
+	if q.NotSafeIn != "" {
+		if q.Team != "" || len(q.To) > 0 {
+			return RollCall{}, fmt.Errorf("%w: give only one of a team, names and an earlier roll call", ErrBadRollCall)
+		}
+		names, err := tryRead(r.d, func() ([]string, error) {
+			earlier, _ := r.find(q.NotSafeIn)
+			names, err := r.d.rollCalls.NotSafe(q.NotSafeIn)
+			return append(names, earlier.NotAsked...), err
+		})
+		if err != nil {
+			return RollCall{}, err
+		}
+		if q.To = names; len(names) == 0 {
+			return RollCall{}, fmt.Errorf("%w: everyone in that roll call is safe", ErrBadRollCall)
+		}
+	}
 	if (q.Team == "") == (len(q.To) == 0) {
 		return RollCall{}, fmt.Errorf("%w: give either a team or names", ErrBadRollCall)
 	}
@@ -163,7 +188,7 @@ func (r RollCalls) find(id string) (RollCall, error) {
 
 func (r RollCalls) named(call RollCall) RollCall {
 	if !call.Mine {
-		caller, _ := r.d.core.Contact(call.Caller)
+		caller, _ := r.d.core.Contact(cmp.Or(call.SharedBy, call.Caller))
 		call.DisplayName, call.DeskName = caller.DisplayName, caller.DeskName
 	} else if call.Team != "" && call.Phase == RollCallOpen {
 		if team, err := r.d.core.Teams().Find(call.Team); err == nil && team.State == Accepted {
@@ -189,14 +214,14 @@ type Selection struct {
 	Offset, Limit int
 }
 
-// People returns rows of the table of a roll call that this device started, by state and then by name.
+// People returns rows of the table of a roll call that is Mine or shared, by state and then by name.
 func (r RollCalls) People(id string, chosen Selection) (people []Person, err error) {
 	names, err := tryRead(r.d, func() ([]string, error) { return r.d.rollCalls.Names(id, chosen.States) })
 	if err != nil {
 		return nil, err
 	}
 	if query := text.NewQuery(chosen.Match); len(query) > 0 {
-		names, err = r.matching(query, names)
+		names, err = r.matching(id, query, names)
 		if err != nil {
 			return nil, err
 		}
@@ -206,14 +231,7 @@ func (r RollCalls) People(id string, chosen Selection) (people []Person, err err
 		names = names[:min(chosen.Limit, len(names))]
 	}
 	for some := range slices.Chunk(names, peopleAtOnce) {
-		rows, err := tryRead(r.d, func() ([]Person, error) {
-			rows, err := r.d.rollCalls.People(id, some)
-			for i, row := range rows {
-				contact, _ := r.d.core.Contact(row.Name)
-				rows[i].DisplayName, rows[i].DeskName = contact.DisplayName, contact.DeskName
-			}
-			return rows, err
-		})
+		rows, err := tryRead(r.d, func() ([]Person, error) { return r.d.rollCalls.People(id, some) })
 		if err != nil {
 			return nil, err
 		}
@@ -227,14 +245,9 @@ func (r RollCalls) People(id string, chosen Selection) (people []Person, err err
 // peopleAtOnce are read in one turn of the loop. Answers go on coming in between.
 const peopleAtOnce = 256
 
-func (r RollCalls) matching(query text.Query, names []string) (found []string, err error) {
+func (r RollCalls) matching(id string, query text.Query, names []string) (found []string, err error) {
 	for some := range slices.Chunk(names, peopleAtOnce) {
-		some, err = read(r.d, func() []string {
-			return slices.DeleteFunc(some, func(name string) bool {
-				contact, _ := r.d.core.Contact(name)
-				return !query.Matches(name + " " + contact.DisplayName)
-			})
-		})
+		some, err = tryRead(r.d, func() ([]string, error) { return r.d.rollCalls.Matching(id, some, query.Matches) })
 		if err != nil {
 			return nil, err
 		}
@@ -258,7 +271,7 @@ func (r RollCalls) See(ctx context.Context, id string) (RollCall, error) {
 	return change(ctx, r.d, r.then(id, func() error { return r.d.rollCalls.See(id) }))
 }
 
-// Answer sends the caller alone an answer, whose Time is ignored. It is stored at once, even if ctx has ended, and even if
+// Answer sends the caller an answer, whose Time is ignored. Help also calls the user's duty desk. It is stored at once, even if ctx has ended, and even if
 // the roll call has. Under an expired roster it waits for the renewal, and the result has that Hindrance.
 func (r RollCalls) Answer(ctx context.Context, id string, a Answer) (RollCall, error) {
 	if a.State != Safe && a.State != Help {
@@ -347,6 +360,17 @@ func (r RollCalls) Close(ctx context.Context, id, text string) (RollCall, error)
 // whether she called or was asked, has dealt with that. The next call for help undoes it.
 func (r RollCalls) PutAway(ctx context.Context, id string) (RollCall, error) {
 	return change(ctx, r.d, r.then(id, func() error { return r.d.rollCalls.PutAway(id) }))
+}
+
+// ReportSafe records that a person of a table is safe by someone else's word, and how that came. The other devices of a duty
+// address are told. She is then counted as ReportedSafe, unless she is Safe by her own word or needs Help.
+func (r RollCalls) ReportSafe(ctx context.Context, id, name, how string) (RollCall, error) {
+	return change(ctx, r.d, r.then(id, func() error { return r.d.rollCalls.ReportSafe(id, name, how) }))
+}
+
+// WithdrawReport takes back any dispatcher's report of a person.
+func (r RollCalls) WithdrawReport(ctx context.Context, id, name string) (RollCall, error) {
+	return change(ctx, r.d, r.then(id, func() error { return r.d.rollCalls.WithdrawReport(id, name) }))
 }
 
 // Delete erases a roll call and its table from this device, but not its messages. Its caller must have ended it.

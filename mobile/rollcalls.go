@@ -25,8 +25,14 @@ type RollCall struct {
 	PutAway             bool  // it has ended, and the user has dealt with its calls for help so far
 	Alerts              int64 // grows with each question, reminder and closing text that comes, or at the caller with each call for help
 
-	// If it is Mine, how many people are in each state, and how many have no row.
+	SharedBy string // another device of this one's duty address, of whose table this one has a copy
+	AsOf     int64  // the copy has every change before this; 0 until it has had every row
+	Stale    bool   // that is over three minutes ago, or the copy is in doubt
+
+	// If it is Mine or shared, how many people are in each state, and how many have no row.
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
+	ReportedSafe                                            int64
+	NoAlarm                                                 bool   // some phones may keep it from their users, since this device lacks authority
 	LateHelp                                                bool   // someone has called for help since it was closed
 	TextCut                                                 bool   // Text is only the start of the question
 	Uncounted                                               bool   // a lost store may have asked more people than the counts have
@@ -61,6 +67,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked, Quiet: r.Quiet,
 		Owed: r.Owed, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Answers: answerList(r.Answers...), Delivery: delivery,
 		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
+		SharedBy: r.SharedBy, AsOf: millis(r.AsOf), Stale: r.Stale, ReportedSafe: in(device.ReportedSafe), NoAlarm: r.NoAlarm,
 		PutAway: r.PutAway, Alerts: int64(r.Alerts), NotAsked: strings.Join(r.NotAsked, " "),
 	}, nil
 }
@@ -113,13 +120,21 @@ func (l *AnswerList) At(index int64) *Answer { return at(l.items, index) }
 type Person struct {
 	Name, DisplayName string
 	DeskName          string  // the display name, if the desk signed it
-	State             string  // help, not_reached, reached, seen, safe or revoked
+	State             string  // help, not_reached, reached, seen, safe, revoked or reported_safe
 	Answer            *Answer // that counts, or would but for a doubt or a revocation; or nil
 	Answers           *AnswerList
 	Doubt             string // mail_lost, mail_waiting, new_phone, order_unknown, not_receiving, cell_down or empty
 	Revoked, Unasked  bool
-	Reason            string // why she is not reached, if anything is known
-	Checked           int64  // when relays last confirmed that her phone has her name, or 0
+	Reason            string      // why she is not reached, if anything is known
+	Checked           int64       // when relays last confirmed that her phone has her name, or 0
+	Calling           bool        // her call to this duty desk is open
+	Report            *SafeReport // or nil
+}
+
+// A SafeReport is a dispatcher's word that someone is safe.
+type SafeReport struct {
+	By, ByName, How string
+	Time            int64
 }
 
 // A PersonList is some rows.
@@ -152,10 +167,28 @@ func (d *Device) RollCalls() *RollCalls { return &RollCalls{d.device, d.device.R
 // Start asks a team, or else some names that have spaces between them. It ends after validFor milliseconds,
 // unless that is 0. A key that is not empty makes the call safe to repeat.
 func (r *RollCalls) Start(question, team, names string, validFor int64, key string) (*RollCall, error) {
+	return r.start(device.Question{Text: question, Team: team, To: strings.Fields(text.Name(names)), Key: key}, validFor)
+}
+
+// StartForNotSafe is Start for everyone who is not safe in an earlier roll call.
+func (r *RollCalls) StartForNotSafe(question, rollCallID string, validFor int64, key string) (*RollCall, error) {
+	return r.start(device.Question{Text: question, NotSafeIn: rollCallID, Key: key}, validFor)
+}
+
+func (r *RollCalls) start(q device.Question, validFor int64) (*RollCall, error) {
 	life := min(max(validFor, -1), device.LongestLife.Milliseconds()+1) // beyond the limits, but no overflow
-	return rollCall(r.calls.Start(context.Background(), device.Question{
-		Text: question, Team: team, To: strings.Fields(text.Name(names)), ValidFor: time.Duration(life) * time.Millisecond, Key: key,
-	}))
+	q.ValidFor = time.Duration(life) * time.Millisecond
+	return rollCall(r.calls.Start(context.Background(), q))
+}
+
+// ReportSafe records that a person is safe by someone else's word, and how that came. It ends no call for help.
+func (r *RollCalls) ReportSafe(rollCallID, name, how string) (*RollCall, error) {
+	return rollCall(r.calls.ReportSafe(context.Background(), rollCallID, text.Name(name), how))
+}
+
+// WithdrawReport takes back any dispatcher's report of a person.
+func (r *RollCalls) WithdrawReport(rollCallID, name string) (*RollCall, error) {
+	return rollCall(r.calls.WithdrawReport(context.Background(), rollCallID, text.Name(name)))
 }
 
 // List returns them all.
@@ -185,7 +218,10 @@ func (r *RollCalls) People(rollCallID, state, match string, offset, limit int32)
 	people, err := r.calls.People(rollCallID, chosen)
 	list := new(PersonList)
 	for _, p := range people {
-		row := &Person{p.Name, p.DisplayName, p.DeskName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason, millis(p.Checked)}
+		row := &Person{p.Name, p.DisplayName, p.DeskName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason, millis(p.Checked), p.Calling, nil}
+		if r := p.Report; r != nil {
+			row.Report = &SafeReport{r.By, r.ByName, r.How, millis(r.Time)}
+		}
 		if p.Answer != nil {
 			row.Answer = answerList(*p.Answer).At(0)
 		}

@@ -24,9 +24,10 @@ import (
 type rollCallCommand struct {
 	Start  rollCallStart  `cmd:"" help:"Ask a team or a list whether they are safe, and print the roll call's id."`
 	List   rollCallList   `cmd:"" help:"Print the roll calls that you started, and those that you were asked in."`
-	Answer rollCallAnswer `cmd:"" help:"Tell the caller alone that you are safe, or need help."`
+	Answer rollCallAnswer `cmd:"" help:"Tell the caller that you are safe, or the caller and your duty desk that you need help."`
 	Show   rollCallShow   `cmd:"" help:"Print a row for each person, with those who need help first."`
 	Remind rollCallRemind `cmd:"" help:"Ask again those who have not answered, and anyone who has joined its team."`
+	Report rollCallReport `cmd:"" help:"Record that someone is safe by another's word, such as over the radio."`
 	Close  rollCallClose  `cmd:"" help:"Tell everyone that the roll call is over."`
 	Delete rollCallDelete `cmd:"" help:"Erase a roll call and its table from this device."`
 }
@@ -135,9 +136,10 @@ func optionalText(words []string) ([]byte, error) {
 type rollCallStart struct {
 	rollCallChange
 	audience
-	Question []string       `arg:"" help:"The question, in quotes."`
-	ValidFor *time.Duration `placeholder:"DURATION" help:"End the roll call after this long, such as 6h. A phone that gets it later says that it has expired."`
-	ID       string         `placeholder:"KEY" help:"Makes a repeated call start nothing new."`
+	NotSafeIn string         `xor:"to" placeholder:"ID" help:"Ask everyone who is not safe in this earlier roll call, which may be another dispatcher's."`
+	Question  []string       `arg:"" help:"The question, in quotes."`
+	ValidFor  *time.Duration `placeholder:"DURATION" help:"End the roll call after this long, such as 6h. A phone that gets it later says that it has expired."`
+	ID        string         `placeholder:"KEY" help:"Makes a repeated call start nothing new."`
 }
 
 func (rollCallStart) Help() string {
@@ -145,8 +147,8 @@ func (rollCallStart) Help() string {
 }
 
 func (c *rollCallStart) Run(ctx context.Context) error {
-	if c.audience == (audience{}) {
-		return cli.Usagef("say whom to ask, with --team or --to-file")
+	if c.audience == (audience{}) && c.NotSafeIn == "" {
+		return cli.Usagef("say whom to ask, with --team, --to-file or --not-safe-in")
 	}
 	query := url.Values{"id": {cmp.Or(c.ID, rand.Text())}}
 	if c.ValidFor != nil && *c.ValidFor < time.Second {
@@ -162,11 +164,15 @@ func (c *rollCallStart) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	asked.NotSafeIn = c.NotSafeIn
 	body, err := json.Marshal(localapi.Question{Text: string(question), Audience: asked})
 	if err != nil {
 		return err
 	}
 	err = c.change(ctx, "the roll call", "/v1/rollcalls?"+query.Encode(), body, func(r localapi.RollCall) string { return r.ID })
+	if c.stored.NoAlarm {
+		cli.Remarkf("Warning: %s.", noAlarm)
+	}
 	return c.reportStuck(ctx, "question", asked.To, err)
 }
 
@@ -178,7 +184,7 @@ func (c *rollCallChange) reportStuck(ctx context.Context, what string, listed []
 	}
 	var people []localapi.Person
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
-		people, err = getAll[localapi.Person](ctx, client, namedRollCall{c.stored.ID}.path()+"/people?state=help,not_reached,revoked")
+		people, err = getAll[localapi.Person](ctx, client, namedRollCall{c.stored.ID}.path()+"/people?state=help,not_reached,revoked,reported_safe")
 		return err
 	})
 	if err != nil {

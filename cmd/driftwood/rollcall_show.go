@@ -58,6 +58,7 @@ func shownTeam(id string) string {
 const callerRevoked = "the caller's phone has been revoked, so nobody reads an answer until they have a new one"
 
 const (
+	noAlarm     = "this roll call raises NO ALARM for people who have a duty desk, unless you manage one of their teams. Have a dispatcher start it"
 	giveTheList = "give 'driftwood rollcall remind' the same --team or --to-file"
 	uncounted   = "this device was restored or replaced, and no phone has yet said whether more people were asked"
 )
@@ -90,7 +91,16 @@ func shownRollCall(r localapi.RollCall) string {
 	}
 	if n := r.Counts; n != nil {
 		shown += fmt.Sprintf("\n    %d help, %d not reached, %d reached, %d seen, %d safe, %d revoked", n.Help, n.NotReached, n.Reached, n.Seen, n.Safe, n.Revoked)
-		if r.Hindrance != "" {
+		if n.ReportedSafe > 0 {
+			shown += fmt.Sprintf(", %d reported safe", n.ReportedSafe)
+		}
+		shown += shownCopy(r)
+		if r.NoAlarm {
+			shown += "\n    " + noAlarm
+		}
+		if r.Hindrance != "" && r.SharedBy != "" {
+			shown += "\n    nobody counts as safe, since newer answers cannot reach this device or that one: " + keptAway[r.Hindrance]
+		} else if r.Hindrance != "" {
 			shown += "\n    nobody counts as safe, since newer answers cannot reach this device: " + keptAway[r.Hindrance]
 		}
 		if len(r.NotAsked) > 0 {
@@ -110,7 +120,9 @@ func shownRollCall(r localapi.RollCall) string {
 		if r.Uncounted {
 			shown += "\n    the table may LACK PEOPLE: " + uncounted
 		}
-		if n.Unknown > 0 {
+		if n.Unknown > 0 && r.SharedBy != "" {
+			shown += fmt.Sprintf("\n    %d of the %d who were asked are UNKNOWN here", n.Unknown, r.Asked)
+		} else if n.Unknown > 0 {
 			shown += fmt.Sprintf("\n    %d of the %d who were asked are UNKNOWN, because this device was restored or replaced. To reach them, %s.", n.Unknown, r.Asked, giveTheList)
 		}
 	}
@@ -120,7 +132,7 @@ func shownRollCall(r localapi.RollCall) string {
 	if r.Delivery != "" {
 		shown += " (" + r.Delivery + ")"
 	}
-	if !r.Mine && r.Hindrance != "" {
+	if r.Counts == nil && r.Hindrance != "" {
 		shown += "\n    " + heldBack[r.Hindrance]
 	}
 	if r.Revoked {
@@ -133,6 +145,21 @@ func shownRollCall(r localapi.RollCall) string {
 	}
 	if r.Owed {
 		shown += "\n    you owe an answer: driftwood rollcall answer " + r.ID + " safe (or help)"
+	}
+	return shown
+}
+
+// shownCopy says how old another dispatcher's table is.
+func shownCopy(r localapi.RollCall) string {
+	if r.SharedBy == "" {
+		return ""
+	}
+	shown := "\n    a copy of the table of " + r.SharedBy
+	if !r.AsOf.IsZero() {
+		shown += ", as of " + localTime(r.AsOf)
+	}
+	if r.Stale {
+		shown += "\n    it may be OUT OF DATE. If that device is lost, use 'driftwood rollcall start --not-safe-in " + r.ID + "'"
 	}
 	return shown
 }
@@ -175,7 +202,7 @@ func (f format) display(ctx context.Context, at *folder, calls []localapi.RollCa
 			return err
 		}
 	}
-	unseen := slices.DeleteFunc(calls, func(r localapi.RollCall) bool { return f.JSON || r.Mine || r.Seen })
+	unseen := slices.DeleteFunc(calls, func(r localapi.RollCall) bool { return f.JSON || r.Counts != nil || r.Seen })
 	if len(unseen) == 0 {
 		return nil
 	}
@@ -256,7 +283,7 @@ func (c *rollCallShow) Run(ctx context.Context) error {
 	var status localapi.Status
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
 		call, err = localapi.One[localapi.RollCall](ctx, client, http.MethodGet, c.namedRollCall.path(), nil)
-		if err != nil || !call.Mine {
+		if err != nil || call.Counts == nil {
 			return err
 		}
 		status, _ = localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
@@ -266,9 +293,9 @@ func (c *rollCallShow) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case !call.Mine && c.CSV:
-		return errors.New("only the caller of a roll call has its table")
-	case !call.Mine:
+	case call.Counts == nil && c.CSV:
+		return errors.New("only the caller of a roll call, and the dispatchers of its desk, have its table")
+	case call.Counts == nil:
 		return c.display(ctx, &c.folder, []localapi.RollCall{call})
 	}
 	people = slices.Insert(people, slices.IndexFunc(append(people, localapi.Person{}), func(p localapi.Person) bool { return p.State != "help" }), rowless(call)...)
@@ -287,7 +314,11 @@ func (c *rollCallShow) Run(ctx context.Context) error {
 // rowless stands in for the people whom a table lacks. Its own rows could otherwise read as if everyone were safe.
 func rowless(call localapi.RollCall) (people []localapi.Person) {
 	if unknown := call.Counts.Unknown; unknown > 0 {
-		people = append(people, localapi.Person{Name: fmt.Sprintf("(%d unknown)", unknown), State: "not_reached", Reason: "this device has lost the list of who was asked"})
+		why := "this device has lost the list of who was asked"
+		if call.SharedBy != "" {
+			why = "this device's copy of the table lacks them"
+		}
+		people = append(people, localapi.Person{Name: fmt.Sprintf("(%d unknown)", unknown), State: "not_reached", Reason: why})
 	}
 	for _, name := range call.NotAsked {
 		people = append(people, localapi.Person{Name: name, State: "not_reached", Reason: "they are in the team now, and were not asked"})
@@ -307,7 +338,7 @@ func (c *rollCallShow) printTable(out *bufio.Writer, people []localapi.Person) {
 			continue
 		}
 		name := withDisplayName(p.Name, p.DisplayName, p.DeskName)
-		fmt.Fprintf(out, "%-11s  %s%s%s\n", p.State, text.Safe(name), shownDetails(p.Details, localTime), shownCheck(p))
+		fmt.Fprintf(out, "%-12s %s%s%s\n", p.State, text.Safe(name), shownDetails(p.Details, localTime), shownCheck(p))
 		for _, remark := range remarksOn(p, localTime) {
 			fmt.Fprintf(out, "%13s%s\n", "", remark)
 		}
@@ -339,6 +370,16 @@ func remarksOn(p localapi.Person, shownTime func(time.Time) string) []string {
 	remarks := []string{doubtRemarks[p.Doubt], text.Safe(p.Reason)}
 	if p.Revoked && p.State != "revoked" {
 		remarks = append(remarks, "their phone has been revoked")
+	}
+	if p.Calling {
+		remarks = append(remarks, "their call to the duty desk is open: see 'driftwood calls'")
+	}
+	if r := p.Report; r != nil {
+		remark := fmt.Sprintf(`reported safe by %s  %s  "%s"`, text.Safe(withDisplayName(r.By, r.ByName, r.ByName)), shownTime(r.Time), safeLines(r.How, " / "))
+		if p.State != "reported_safe" && p.State != "safe" {
+			remark += " (this does not count against a call for help, or a later doubt)"
+		}
+		remarks = append(remarks, remark)
 	}
 	if p.Unasked {
 		remarks = append(remarks, "they were not on the list")

@@ -91,3 +91,57 @@ func TestACallThatIsOpenAtARestoredCallerRingsAtSeatsThatHaveClosedALaterOne(t *
 	w.Must(w.answer(w.first[0], callAt(w.first[0]).ID, true))
 	w.awaitCall(report.HelpClosed, sim.Soon, append(w.seats(), w.a)...)
 }
+
+// The seat is told of her latest call at once, and is then sent the older ones that nobody had acknowledged.
+func TestANewSeatThatIsSentOlderCallsEndsAtHerLatest(t *testing.T) {
+	w := startWatch(t)
+	for _, seat := range w.first {
+		seat.Kill()
+	}
+	for _, text := range []string{"", "", "shots fired"} {
+		w.press(w.a, text)
+		w.Run(2 * second)
+	}
+	w.a.Kill()
+	added := w.AddDevice("security")
+	w.Run(10 * minute)
+	added.Start()
+	w.a.Start()
+	agree := func() bool { return callAt(added).ID == callAt(w.a).ID && callAt(added).Text == "shots fired" }
+	w.Await("the new seat to have all her calls", 2*minute, func() bool { return len(added.Endpoint.Inbox(0, 10)) == 3 })
+	w.Await("both to show the same call", sim.Soon, agree)
+	w.Never("another call", 11*minute, func() bool { return !agree() })
+}
+
+func TestARestoredCallerShowsNoOldWord(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		w := startWatch(t)
+		w.press(w.a, "flat tyre")
+		w.Await("a ring", sim.Soon, ring(w.first...))
+		w.Must(w.answer(w.first[0], callAt(w.first[0]).ID, closes))
+		w.Await("the word", sim.Soon, func() bool { return callAt(w.a).State >= report.HelpTaken })
+		backup := sim.BackUpAndRestart(w.a)
+		w.press(w.a, "")
+		w.press(w.a, "shots fired")
+		w.Await("a ring", sim.Soon, ring(w.first...))
+		w.Run(sim.Soon)
+		w.ByCommand = true
+		w.a.Restore(backup)
+		w.Never("a word that no longer holds", 10*minute, func() bool { return callAt(w.a).State >= report.HelpTaken })
+		if c := callAt(w.first[0]); !c.Ringing || c.Text != "shots fired" {
+			t.Errorf("the desk has %+v", c)
+		}
+		if w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, false)); !closes {
+			w.awaitCall(report.HelpTaken, sim.Soon, w.a)
+		}
+	}
+}
+
+func TestARestoredCallerIsToldAgainOfAWordThatStillHolds(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("flat tyre")
+	w.ByCommand = true
+	w.a.Restore(sim.BackUpAndRestart(w.a))
+	w.awaitCall(report.HelpTaken, minute, w.a)
+	w.Never("a ring", 10*minute, anyRings(w.seats()...))
+}

@@ -294,6 +294,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.pouches.WentBack()
 			e.people.WentBack()
 			e.teams.WentBack()
+			e.duty.WentBack()
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
 		},

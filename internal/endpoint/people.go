@@ -16,6 +16,7 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 		Links: e.links, Cards: e.cards, Index: e.index, Grants: e.grants, Outbox: e.outbox, Totals: counts,
 		Joined: func(address, name string) {
 			e.teams.NewDevice(address, name)
+			e.duty.Restate(name)
 			e.rollCalls.Joined(address, name)
 		},
 		Changed: func(address string) {

@@ -1,9 +1,11 @@
 package endpoint
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
+	"tideline.example/driftwood/internal/endpoint/duty"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/outbox"
@@ -35,12 +37,16 @@ type Mail struct {
 	Cards   *directory.Directory
 	Links   *links.Set
 	Persons *people.Set
+	Duty    *duty.Set
 	Offline bool
 
 	Hindrance    func() Hindrance
 	WatchWaits   func(func(from string, waits bool)) // tells whether the inbox knows of a name's mail that it has yet to take
 	IsBlocked    func(address string) bool
 	MayAlarm     func(caller string) bool
+	HasAuthority func(name string) bool // as MayAlarm would judge a device that is not blocked
+	Manages      func(team string) bool
+	DisplayName  func(name string) (shown, byDesk string)
 	InCamp       func() bool
 	HomeDown     func() (earliest, latest time.Time, down bool) // when relays found the device's own cell down, if it is
 	BrokeOff     func() bool                                    // the device has found that it does not continue the last store under its name
@@ -49,11 +55,23 @@ type Mail struct {
 
 func (e *Endpoint) mail() Mail {
 	return Mail{
-		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Persons: &e.people, Offline: e.offline,
+		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Persons: &e.people, Duty: e.duty, Offline: e.offline,
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
-		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm,
+		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages,
+		DisplayName: func(name string) (string, string) {
+			return e.teams.Person(name).DisplayName, e.cards.Nameplate(name).Text
+		},
 		InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock, HomeDown: e.standIn.HomelessSince,
 	}
+}
+
+// manages reports whether this device's user manages a team, or any if none is given.
+func (e *Endpoint) manages(id string) bool {
+	if id == "" {
+		return e.teams.IsManager(e.people.Own())
+	}
+	team, err := e.teams.Find(id)
+	return err == nil && slices.Contains(team.Managers, e.people.Own())
 }
 
 // A Hindrance is something known that keeps mail from a device, however good its link.

@@ -92,7 +92,7 @@ func (l *lock) waiting(w http.ResponseWriter, _ *http.Request) {
 			continue
 		}
 		alerts += c.Alerts
-		if !c.Mine && c.ClosingText != "" {
+		if !c.Mine && c.SharedBy == "" && c.ClosingText != "" {
 			ended++
 		}
 		if c.Owed {

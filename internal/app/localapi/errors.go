@@ -92,6 +92,7 @@ var knownErrors = []struct {
 	{device.ErrNotBlockable, "bad_request", http.StatusBadRequest},
 	{device.ErrBadHelpText, "bad_request", http.StatusBadRequest},
 	{device.ErrHelpElsewhere, "help_elsewhere", http.StatusConflict},
+	{device.ErrHelpCallOpen, "help_call_open", http.StatusConflict},
 	{device.ErrBadRollCall, "bad_request", http.StatusBadRequest},
 	{device.ErrNoBridgeLink, "bad_link", http.StatusUnprocessableEntity},
 	{device.ErrDamagedBridgeLink, "bad_link", http.StatusUnprocessableEntity},

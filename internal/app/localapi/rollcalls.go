@@ -34,6 +34,11 @@ type RollCall struct {
 	PutAway     bool      `json:"put_away,omitempty"`
 	Alerts      int       `json:"alerts"` // grows whenever it has something urgent for the user
 
+	SharedBy string    `json:"shared_by,omitempty"` // another device of this one's duty address, of whose table this is a copy
+	AsOf     time.Time `json:"as_of,omitzero"`
+	Stale    bool      `json:"stale,omitempty"`
+
+	NoAlarm     bool     `json:"no_alarm,omitempty"` // some phones may keep it from their users
 	Counts      *Counts  `json:"counts,omitempty"`
 	Recovered   bool     `json:"recovered,omitempty"`
 	TextCut     bool     `json:"text_cut,omitempty"`
@@ -57,13 +62,14 @@ type RollCall struct {
 
 // Counts says how many people are in each state.
 type Counts struct {
-	Help       int `json:"help"`
-	NotReached int `json:"not_reached"`
-	Reached    int `json:"reached"`
-	Seen       int `json:"seen"`
-	Safe       int `json:"safe"`
-	Revoked    int `json:"revoked"`
-	Unknown    int `json:"unknown"` // they were asked, and may have no row
+	Help         int `json:"help"`
+	NotReached   int `json:"not_reached"`
+	Reached      int `json:"reached"`
+	Seen         int `json:"seen"`
+	Safe         int `json:"safe"`
+	Revoked      int `json:"revoked"`
+	ReportedSafe int `json:"reported_safe"`
+	Unknown      int `json:"unknown"` // they were asked, and may have no row
 }
 
 // Answer is safe or help.
@@ -88,12 +94,22 @@ type Person struct {
 	DeskName    string `json:"desk_name,omitempty"`
 	State       string `json:"state"`
 	Details
-	Answers []Answer  `json:"answers,omitempty"`
-	Doubt   string    `json:"doubt,omitempty"`
-	Revoked bool      `json:"revoked,omitempty"`
-	Unasked bool      `json:"unasked,omitempty"`
-	Reason  string    `json:"reason,omitempty"`
-	Checked time.Time `json:"checked,omitzero"` // when relays last confirmed that her phone has her name
+	Answers []Answer    `json:"answers,omitempty"`
+	Doubt   string      `json:"doubt,omitempty"`
+	Revoked bool        `json:"revoked,omitempty"`
+	Unasked bool        `json:"unasked,omitempty"`
+	Reason  string      `json:"reason,omitempty"`
+	Checked time.Time   `json:"checked,omitzero"`  // when relays last confirmed that her phone has her name
+	Calling bool        `json:"calling,omitempty"` // her call to this duty desk is open
+	Report  *SafeReport `json:"report,omitempty"`
+}
+
+// SafeReport is a dispatcher's word that someone is safe.
+type SafeReport struct {
+	By     string    `json:"by"`
+	ByName string    `json:"by_name,omitempty"`
+	How    string    `json:"how"`
+	Time   time.Time `json:"time"`
 }
 
 // RollCallMark says which part of a roll call a message is, and tells that roll call from any other.
@@ -110,10 +126,11 @@ type RollCallMark struct {
 	Quiet bool `json:"quiet,omitempty"`
 }
 
-// Audience is a team, or else some names.
+// Audience is a team, some names, or everyone who is not safe in an earlier roll call.
 type Audience struct {
-	Team string   `json:"team,omitempty"`
-	To   []string `json:"to,omitempty"`
+	Team      string   `json:"team,omitempty"`
+	To        []string `json:"to,omitempty"`
+	NotSafeIn string   `json:"not_safe_in,omitempty"`
 }
 
 // Question starts a roll call, or adds people to one.
@@ -130,10 +147,11 @@ func rollCallOf(r device.RollCall) RollCall {
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
 		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, Alerts: r.Alerts, NotAsked: r.NotAsked,
+		SharedBy: r.SharedBy, AsOf: r.AsOf.UTC(), Stale: r.Stale, NoAlarm: r.NoAlarm,
 		Owed: r.Owed, Quiet: r.Quiet, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
-	if n := r.Counts; r.Mine {
-		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}
+	if n := r.Counts; r.Mine || r.SharedBy != "" {
+		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], n[device.ReportedSafe], r.Unknown}
 	}
 	if len(r.Answers) > 0 {
 		shown.Delivery = r.Delivery.String()
@@ -148,7 +166,10 @@ func rollCallAnswer(a device.Answer) Answer {
 func rollCallPerson(p device.Person) Person {
 	shown := Person{
 		Name: p.Name, DisplayName: p.DisplayName, DeskName: p.DeskName, State: p.State.String(), Answers: mapped(p.Answers, rollCallAnswer),
-		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason, Checked: p.Checked,
+		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason, Checked: p.Checked, Calling: p.Calling,
+	}
+	if r := p.Report; r != nil {
+		shown.Report = &SafeReport{r.By, r.ByName, r.How, r.Time.UTC()}
 	}
 	if p.Answer != nil {
 		shown.Details = rollCallAnswer(*p.Answer).Details
@@ -167,6 +188,10 @@ func (s *server) routeRollCalls(mux *http.ServeMux) {
 	mux.Handle("POST /v1/rollcalls/{call}/remind", s.oneRollCall(s.remind, "id"))
 	mux.Handle("POST /v1/rollcalls/{call}/close", s.oneRollCall(s.closeRollCall))
 	mux.Handle("POST /v1/rollcalls/{call}/put-away", s.oneRollCall(func(c *call, id string, _ terms) (device.RollCall, error) { return calls.PutAway(c.Context(), id) }))
+	mux.Handle("POST /v1/rollcalls/{call}/people/{name}/report", s.oneRollCall(s.reportSafe))
+	mux.Handle("POST /v1/rollcalls/{call}/people/{name}/withdraw", s.oneRollCall(func(c *call, id string, _ terms) (device.RollCall, error) {
+		return calls.WithdrawReport(c.lasting(), id, text.Name(c.PathValue("name")))
+	}))
 	mux.Handle("DELETE /v1/rollcalls/{call}", route(s.deleteRollCall, "despite_help"))
 }
 
@@ -234,7 +259,7 @@ func (s *server) people(c *call) error {
 		if state, known := device.ParsePersonState(name); known {
 			chosen.States = append(chosen.States, state)
 		} else if c.query.Has("state") {
-			return badRequest("a state is help, not_reached, reached, seen, safe or revoked, not %q", name)
+			return badRequest("a state is help, not_reached, reached, seen, safe, revoked or reported_safe, not %q", name)
 		}
 	}
 	people, err := s.device.RollCalls().People(c.PathValue("call"), chosen)
@@ -256,7 +281,7 @@ func (s *server) startRollCall(c *call, _ string, t terms) (none device.RollCall
 	if err := c.readJSON(maxQuestionJSON, &q, `{"text":"Are you safe?","to":["amina","bilal"]}`); err != nil {
 		return none, err
 	}
-	return s.device.RollCalls().Start(c.lasting(), device.Question{Text: q.Text, Team: q.Team, To: mapped(q.To, text.Name), ValidFor: validFor, Key: t.Key})
+	return s.device.RollCalls().Start(c.lasting(), device.Question{Text: q.Text, Team: q.Team, To: mapped(q.To, text.Name), NotSafeIn: q.NotSafeIn, ValidFor: validFor, Key: t.Key})
 }
 
 func (s *server) answerRollCall(c *call, id string, t terms) (device.RollCall, error) {
@@ -279,7 +304,7 @@ func (s *server) remind(c *call, id string, t terms) (none device.RollCall, err 
 	switch {
 	case err != nil:
 		return none, err
-	case more.Team != "" && len(more.To) > 0:
+	case (more.Team != "" && len(more.To) > 0) || more.NotSafeIn != "":
 		return none, badRequest("give either to or team")
 	}
 	return s.device.RollCalls().RemindWith(c.lasting(), id, device.Reminder{To: mapped(more.To, text.Name), Team: more.Team, Text: more.Text, Key: t.Key})
@@ -305,6 +330,14 @@ func (s *server) closeRollCall(c *call, id string, _ terms) (device.RollCall, er
 		return device.RollCall{}, err
 	}
 	return s.device.RollCalls().Close(c.lasting(), id, string(body))
+}
+
+func (s *server) reportSafe(c *call, id string, _ terms) (device.RollCall, error) {
+	how, err := c.body(device.MaxBody)
+	if err != nil {
+		return device.RollCall{}, err
+	}
+	return s.device.RollCalls().ReportSafe(c.lasting(), id, text.Name(c.PathValue("name")), string(how))
 }
 
 func (s *server) rollCallEvent(id string) (Event, error) {

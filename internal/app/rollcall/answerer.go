@@ -32,6 +32,20 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	if other, isHelp := s.elsewhere(c); isHelp && !help && !needsHelp(c, p) {
 		return fmt.Errorf("%w (%s)", ErrHelpElsewhere, other)
 	}
+	if _, isCalling := s.Duty.Calling(); isCalling && !help {
+		return ErrCallOpen
+	}
+	p.byCall = help && len(s.Duty.Addresses()) > 0
+	if err := s.give(c, p, help, text, place); err != nil || !p.byCall {
+		return err
+	}
+	if _, err := s.Duty.Call(text, place); err != nil {
+		s.Env.Log.Warn("the answer is stored, but the duty desk was not called", "err", err)
+	}
+	return nil
+}
+
+func (s *Set) give(c *call, p *peer, help bool, text string, place *label.Location) error {
 	a := answer{tag: s.tagging, help: help, text: text, follows: slices.Concat(p.helps[:min(len(p.helps), mostNamed)], p.answers.ids(func(answer) bool { return true }))}
 	if place != nil {
 		if err := place.Check(); err != nil {

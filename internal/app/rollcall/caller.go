@@ -14,11 +14,12 @@ import (
 
 // A Question is what starts a roll call.
 type Question struct {
-	Text     string
-	To       []string      // the names to ask
-	Team     string        // the team that they are, if any
-	ValidFor time.Duration // zero for as long as it is not closed
-	Key      string        // if it is not empty, a repeated start returns the first call
+	Text      string
+	To        []string      // the names to ask
+	Team      string        // the team that they are, if any
+	NotSafeIn string        // or the id of a call: see NotSafe, which the device asks
+	ValidFor  time.Duration // zero for as long as it is not closed
+	Key       string        // if it is not empty, a repeated start returns the first call
 }
 
 // Start stores a call with all its rows, and returns its id. The questions then enter the outbox, in this run or the next.
@@ -238,6 +239,13 @@ func (s *Set) Close(typed, text string) error {
 
 // PutAway notes that the user, at either end, has dealt with the calls for help of a call that has ended. The next one undoes that.
 func (s *Set) PutAway(typed string) error {
+	if _, m, _ := s.findAny(typed); m != nil && s.phaseOf(m) == Open {
+		return ErrOpen
+	} else if m != nil {
+		m.putAway = true
+		s.saveMirror(m)
+		return nil
+	}
 	c, err := s.find(typed)
 	if err != nil {
 		return err
@@ -257,7 +265,7 @@ func (s *Set) Newcomers(typed string, names []string) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool {
-		_, hasRow := slices.BinarySearchFunc(s.listing(c), name, listed.compare)
+		_, hasRow := s.listingOf(c).find(name)
 		return hasRow || name == s.Persons.Own()
 	})
 }
@@ -265,9 +273,11 @@ func (s *Set) Newcomers(typed string, names []string) []string {
 // Delete erases a call's rows, but not its messages. A caller must have ended it, and told everyone so. It
 // keeps a call in which someone needs help.
 func (s *Set) Delete(typed string) error {
-	switch c, err := s.find(typed); {
+	switch c, m, err := s.findAny(typed); {
 	case err != nil:
 		return err
+	case m != nil:
+		return s.deleteMirror(m, false)
 	case c.mine && s.phase(c) != Open && c.counts[Help] > 0:
 		return fmt.Errorf("%w: %d of the %d", ErrNeedsHelp, c.counts[Help]+s.foldsOf(c).shift[Help], c.rows())
 	case s.mends(c) && needsHelp(c, s.peer(c, c.caller)):
@@ -278,9 +288,12 @@ func (s *Set) Delete(typed string) error {
 
 // DeleteDespiteHelp is Delete for a caller who knows of the calls for help.
 func (s *Set) DeleteDespiteHelp(typed string) error {
-	c, err := s.find(typed)
+	c, m, err := s.findAny(typed)
 	if err != nil {
 		return err
+	}
+	if m != nil {
+		return s.deleteMirror(m, true)
 	}
 	if c.mine && s.phase(c) == Open {
 		return ErrOpen
@@ -317,6 +330,8 @@ func (s *Set) erase(c *call) {
 
 // forget leaves no trace.
 func (s *Set) forget(c *call) {
+	s.endFeeds(c)
+	s.eraseReports(c.id)
 	for _, p := range s.listing(c) {
 		s.Env.Store.Delete(peerKey(c.id, p.name))
 		s.settle(duty{c.id, p.name})
@@ -327,7 +342,7 @@ func (s *Set) forget(c *call) {
 	s.Env.Store.Delete(callKey(c.id))
 	s.calls = slices.DeleteFunc(s.calls, func(other *call) bool { return other == c })
 	delete(s.byID, c.id)
-	s.announce(c)
+	s.touch(c)
 	*c = call{id: c.id, closedMs: erasedMs, deleted: true}
 }
 

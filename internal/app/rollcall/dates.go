@@ -179,7 +179,7 @@ func (s *Set) awaitExpiry(c *call) {
 		switch {
 		case s.phase(c) != Expired:
 		case c.undated || s.earliestMs() >= c.untilMs:
-			s.announce(c)
+			s.touch(c)
 		default: // a reboot must not open it again
 			c.carried = s.read(c.untilMs)
 			s.save(c)

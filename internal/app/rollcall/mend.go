@@ -56,6 +56,19 @@ func (s *Set) followWaits(from string, waits bool) {
 
 // restateTo follows a name's word that it has lost mail.
 func (s *Set) restateTo(name string) {
+	const gap = 10 * time.Second // between two live copies of a device, the losses never end
+	d := duty{id{1}, name}       // which stands for no call
+	if next, _ := s.mended.Get(d); !s.restating[name] {
+		s.restating[name] = true
+		s.mended.Put(d, max(next, s.Env.Now())+gap)
+		s.Env.Host.After(max(next-s.Env.Now(), 0), func() {
+			delete(s.restating, name)
+			s.Duty.Restate(name)
+			if slices.Contains(s.Persons.Siblings(), name) {
+				s.Joined(s.Persons.Own(), name)
+			}
+		})
+	}
 	for c, p := range s.shared(name) {
 		if p.invited {
 			p.invited = false
@@ -109,6 +122,10 @@ func (c *call) isOfEra(n *note) bool { return c.era == 0 || n.era == c.era }
 // WentBack implements endpoint.RollCalls. The lost store may have had later answers, so no answer is sure until it is
 // confirmed: a caller's by each device, and an answerer's own by her.
 func (s *Set) WentBack() {
+	for _, name := range s.Persons.Siblings() { // what they had told this device may be out of date
+		s.oweSparingly(duty{name: name})
+	}
+	s.doubtSharing()
 	for _, c := range s.calls {
 		if !s.mends(c) {
 			continue
@@ -137,6 +154,7 @@ func (s *Set) CardChanged(name string) {
 	if holder := s.Cards.Usable(name); holder != nil && holder.Serial == 1 && len(s.Cards.View(name).Keys()) == 1 {
 		return // a name's first card, of which a large call fetches thousands
 	}
+	s.followSeat(name)
 	for c, p := range s.shared(name) {
 		s.followCard(c, p)
 		s.savePeer(c, p)

@@ -91,6 +91,7 @@ type note struct {
 	current   bool   // its device is sure that its user has given no later one
 	replies   bool   // it was written after a note that asked for it again
 	overtaken bool   // its device has a later one
+	unalarmed bool   // its device raises no alarm for this caller
 }
 
 func (n *note) fromCaller() bool { return n.kind == questionNote || n.kind == closeNote }
@@ -101,7 +102,7 @@ func (n *note) Code(c *wire.Coder) {
 		return
 	}
 	n.header.Code(c)
-	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken, &n.replies, &n.opens, &n.brief)
+	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken, &n.replies, &n.opens, &n.brief, &n.unalarmed)
 	codeIDs(c, &n.helps)
 	if n.kind == answerNote {
 		n.answer.codeGiven(c)

@@ -3,6 +3,8 @@ package rollcall
 import (
 	"cmp"
 	"slices"
+
+	"tideline.example/driftwood/internal/protocol/address"
 )
 
 // A caller keeps a row for each device, and shows one for each person. Everyone has a row under her own name, and only those
@@ -158,6 +160,9 @@ func (s *Set) completePerson(c *call, p *peer) {
 
 // Joined implements endpoint.RollCalls.
 func (s *Set) Joined(of, name string) {
+	if of == s.Persons.Own() {
+		s.shareAnew(name)
+	}
 	for _, c := range s.calls {
 		switch {
 		case !s.mends(c):
@@ -177,4 +182,13 @@ func (s *Set) hasReachedSibling(c *call, p *peer) bool {
 	return c.further > 0 && slices.ContainsFunc(s.rowsOf(c, p.person()), func(other *peer) bool {
 		return other.name != p.name && other.delivered && !other.revoked && !s.owes(duty{c.id, other.name})
 	})
+}
+
+// personOf names the person whom a row belongs to.
+func (s *Set) personOf(row listed) string {
+	if row.further {
+		of, _ := address.Split(row.name)
+		return of
+	}
+	return row.name
 }

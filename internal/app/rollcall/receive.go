@@ -31,11 +31,12 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	news, isRepeat := false, false
 	switch {
 	case field == nil:
+	case n != nil && n.kind == lostNote:
+		s.restateTo(m.Peer)
 	case n == nil || m.Person() == s.Persons.Own():
 		s.takeWord(m, field, by)
+		s.takeFromSeat(m, field, by)
 		news = len(m.Body) > 0
-	case n.kind == lostNote:
-		s.restateTo(m.Peer)
 	case !n.fromCaller() && !n.isSound(),
 		s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
 		news = len(m.Body) > 0 // it is shown as an ordinary message
@@ -125,6 +126,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 		c.closingText, news = text, true
 	}
 	p := s.peer(c, m.Peer)
+	isUnheard := !p.stored && n.kind == questionNote
 	s.followCard(c, p)
 	// A call for help that this store knows nothing of stands at the caller until she answers again.
 	if !mayBeStale(m) {
@@ -137,9 +139,10 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	}
 	p.askedAgain, p.invited = p.askedAgain || n.again, (p.invited || n.brief && !p.stored) && !n.again && n.era == 0
 	s.savePeer(c, p)
-	if n.again || isStartedAgain {
+	if n.again || isStartedAgain || (isUnheard && !s.HasAuthority(m.Peer)) { // or the caller would believe that she has been alarmed
 		s.oweSparingly(duty{c.id, p.name})
 	}
+	s.helpChanged()
 	return news && text != ""
 }
 
@@ -184,6 +187,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	}
 	if by == p.key {
 		p.reached, p.seen = true, p.seen || n.seen || n.kind == answerNote
+		p.unalarmed, c.unalarming = n.unalarmed, c.unalarming || n.unalarmed
 	} else if isNewRow {
 		s.owe(duty{c.id, p.name}, quietly) // she has a newer phone, which may never have been asked
 	}
@@ -239,6 +243,7 @@ func (s *Set) recoverFrom(c *call, n *note) {
 
 // Ended implements endpoint.RollCalls.
 func (s *Set) Ended(pos uint64, m *rows.Message) {
+	s.batchEnded(pos, m)
 	n, _ := noteOf(m)
 	c := s.callOf(n, s.Env.Identity.Name, m.Peer)
 	if c == nil {

@@ -7,6 +7,9 @@
 // come in through receive.go. Which answer counts is decided in answers.go. After a restore or a replacement, each
 // end asks the other to say again what stands between them (mend.go, watch.go), and the caller works out whom it lacks (census.go).
 // What it then believes is in warrant.go, and what it does not do twice in repeats.go.
+//
+// Calls to a duty desk count as answers (help.go). A dispatcher's device sends its table to the others of its address (feed.go),
+// which keep a copy (mirror.go). Any of them records who is reported safe (reports.go), and each shows all that together (overlay.go).
 package rollcall
 
 import (
@@ -40,6 +43,8 @@ var (
 	ErrOpen      = errors.New("the roll call is still open: close it first")
 	ErrNeedsHelp = errors.New("someone in the roll call still needs help")
 	ErrInvalid   = errors.New("the roll call cannot take that")
+
+	errLacksPeople = fmt.Errorf("%w: that table lacks people, who would not be asked, so ask the whole team or list again", ErrInvalid)
 )
 
 // A Set is a device's roll calls. The zero value is given to endpoint.New, which opens it.
@@ -62,7 +67,10 @@ type Set struct {
 	downAt         time.Duration // when it last knew its own cell to be down
 	servedAt       time.Duration // when two owners last served it
 
-	changed      []*call // since the last events
+	helping host.Alarm
+	sharing
+
+	changed      []id // since the last events
 	announcement host.Alarm
 	nextAnnounce time.Duration
 }
@@ -78,7 +86,10 @@ func (s *Set) Open(mail endpoint.Mail) {
 	}
 	slices.SortStableFunc(s.calls, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) })
 	s.loadDuties()
+	s.loadSharing()
 	s.judgeOldRows()
+	s.Duty.Changed = s.helpChanged
+	s.helpChanged()
 	s.WatchWaits(s.followWaits)
 }
 
@@ -98,23 +109,48 @@ func (s *Set) hold(i id, c *call) {
 	s.calls, s.byID[c.id] = append(s.calls, c), c
 }
 
-// find takes an id as a person types it: in any case, and perhaps only its start.
-func (s *Set) find(typed string) (found *call, err error) {
+// findAny takes an id as a person types it: in any case, and perhaps only its start. It returns a call or a mirror.
+func (s *Set) findAny(typed string) (found *call, mirrored *mirror, err error) {
 	const shortest = 4
-	typed = strings.ToLower(strings.TrimSpace(typed))
+	typed, count := strings.ToLower(strings.TrimSpace(typed)), 0
+	matches := func(i id) bool { return len(typed) >= shortest && strings.HasPrefix(i.String(), typed) }
 	for _, c := range s.calls {
-		if c.deleted || len(typed) < shortest || !strings.HasPrefix(c.id.String(), typed) {
-			continue
+		if !c.deleted && matches(c.id) {
+			found, count = c, count+1
 		}
-		if found != nil {
-			return nil, fmt.Errorf("%w: two start with %s, so give all of it", ErrNotFound, typed)
+	}
+	for _, m := range s.mirrors {
+		if !m.deleted && matches(m.id) {
+			mirrored, count = m, count+1
 		}
-		found = c
 	}
-	if found == nil {
-		return nil, ErrNotFound
+	switch count {
+	case 0:
+		return nil, nil, ErrNotFound
+	case 1:
+		return found, mirrored, nil
 	}
-	return found, nil
+	return nil, nil, fmt.Errorf("%w: two start with %s, so give all of it", ErrNotFound, typed)
+}
+
+func (s *Set) find(typed string) (*call, error) {
+	c, m, err := s.findAny(typed)
+	if m != nil {
+		return nil, fmt.Errorf("%w, which is %s. You can start a new one of everyone who is not safe", ErrNotCaller, m.caller)
+	}
+	return c, err
+}
+
+func (s *Set) findTable(typed string) (*table, error) {
+	switch c, m, err := s.findAny(typed); {
+	case err != nil:
+		return nil, err
+	case m != nil:
+		return s.mirrorTable(m), nil
+	case c.mine:
+		return s.ownTable(c), nil
+	}
+	return nil, ErrNotCaller
 }
 
 func checkText(text string) error {
@@ -193,25 +229,33 @@ func (s *Set) followOutlook() {
 		}
 		if s.outlook.hindrance != c.hindrance && s.mends(c) {
 			c.hindrance = s.outlook.hindrance
-			s.announce(c)
+			s.touch(c)
 		}
 	}
 	s.hadHome = s.hadHome && !s.outlook.homeDown
 }
 
+// touch follows any change to how a call is shown.
+func (s *Set) touch(c *call) {
+	if !c.deleted && !c.rumoured {
+		s.announce(c.id)
+		s.shareSoon(c)
+	}
+}
+
 // announce reports a change once it is on disk. Thousands of answers a second share a few events.
-func (s *Set) announce(c *call) {
+func (s *Set) announce(i id) {
 	const gap = 200 * time.Millisecond
-	if c.deleted || c.rumoured || slices.Contains(s.changed, c) {
+	if slices.Contains(s.changed, i) {
 		return
 	}
-	s.changed = append(s.changed, c)
+	s.changed = append(s.changed, i)
 	s.announcement.NoLater(s.Env.Host, max(s.Env.Now(), s.nextAnnounce), func() {
 		changed := s.changed
 		s.changed, s.nextAnnounce = nil, s.Env.Now()+gap
 		s.Env.Store.Sync(func() {
-			for _, c := range changed {
-				s.Env.Notify(report.Event{Kind: report.RollCallChanged, RollCall: c.id.String()})
+			for _, i := range changed {
+				s.Env.Notify(report.Event{Kind: report.RollCallChanged, RollCall: i.String()})
 			}
 		})
 	})

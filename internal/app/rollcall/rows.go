@@ -4,7 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -48,17 +48,21 @@ type call struct {
 	alerts      int        // how often it has had something urgent for the user
 	outageMs    int64      // when relays found the last outage of its caller's cell that it has allowed for
 	eraOfOutage bool       // its era began with one
+	unalarming  bool       // some device has said that it keeps this caller's questions from its user
+	changes     uint64     // the number of the last to any of its rows
 	owners      []ownerID  // the relays that kept its caller's mail, when it last looked
 
 	// These are not stored.
 	id        id
 	mine      bool
-	oldRules  bool               // release 3.0.0 gave its rows their states
-	listing   []listed           // in order of name; nil until it is needed
+	oldRules  bool // release 3.0.0 gave its rows their states
+	feeds     []*feed
+	listing   *listing           // nil until it is needed
 	folds     *folds             // likewise
 	hindrance endpoint.Hindrance // as last announced
 	outage    int                // the last of this run that it has allowed for
 	expiring  host.Alarm
+	graceEnds time.Duration // see answerByCall
 }
 
 // codeStart lists what release 3.0.0 stored.
@@ -119,6 +123,10 @@ func (c *call) Code(w *wire.Coder) {
 	if w.More() {
 		wire.List(w, &c.owners, 3, func(o *ownerID, w *wire.Coder) { w.Fixed(o[:]) })
 	}
+	if w.More() {
+		w.Flags(&c.unalarming)
+		w.Uint(&c.changes)
+	}
 }
 
 // alert notes something that the user must not miss.
@@ -163,16 +171,21 @@ type peer struct {
 	closing   uint64   // the position of the message that tells her of the end
 	unclosed  bool     // the user has cancelled that, so for her the call goes on
 	wordless  bool     // the user has then closed it for her with no text
+	unalarmed bool     // her device has said that it keeps this caller's questions from her
+	alarmedMs int64    // when the row last came to need help, or to be in doubt; see overlay.go
+	change    uint64   // the number of its last; see feed.go
 
 	// At an answerer:
 	deliveredAway bool       // her last answer was delivered while this device had no relay
 	invited       bool       // to answer briefly, by a caller that has shown no sign of a loss since
 	askedAgain    bool       // and this device has yet to reply
+	byCall        bool       // her last answer goes with a call to the duty desk
 	helps         []answerID // hers that stood at the caller, when it last said
 
 	// These are not stored.
-	name   string
-	stored bool
+	name      string
+	stored    bool
+	wasUnsure bool // as it is stored
 }
 
 func (p *peer) Code(c *wire.Coder) {
@@ -202,6 +215,11 @@ func (p *peer) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Name(&p.address)
+	}
+	if c.More() {
+		c.Flags(&p.byCall, &p.unalarmed)
+		wire.Int(c, &p.alarmedMs, lastMs)
+		c.Uint(&p.change)
 	}
 }
 
@@ -252,15 +270,6 @@ func (p *peer) judge() State {
 	return NotReached
 }
 
-// listed is what paging needs of a peer, so that a page of a large table reads only its own rows.
-type listed struct {
-	name    string
-	state   State
-	further bool
-}
-
-func (l listed) compare(name string) int { return strings.Compare(l.name, name) }
-
 func callKey(i id) []byte { return record.Key(rows.RollCallTable, i[:]) }
 
 func peerKey(i id, name string) []byte {
@@ -271,6 +280,7 @@ func peerKey(i id, name string) []byte {
 func (s *Set) peer(c *call, name string) *peer {
 	p := &peer{name: name}
 	p.stored = record.Get(s.Env.Store, peerKey(c.id, name), p)
+	p.wasUnsure = p.unsure
 	return p
 }
 
@@ -279,21 +289,12 @@ func (s *Set) peers(c *call, from string) iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
 		prefix := peerKey(c.id, "")
 		for key, p := range record.Values[peer](s.Env.Store, prefix, peerKey(c.id, from)) {
-			p.name, p.stored = string(key[len(prefix):]), true
+			p.name, p.stored, p.wasUnsure = string(key[len(prefix):]), true, p.unsure
 			if !yield(p) {
 				return
 			}
 		}
 	}
-}
-
-func (s *Set) listing(c *call) []listed {
-	if c.listing == nil {
-		for p := range s.peers(c, "") {
-			c.listing = append(c.listing, listed{p.name, p.state, p.address != ""})
-		}
-	}
-	return c.listing
 }
 
 // savePeer is the only place where a state or a count changes.
@@ -303,18 +304,19 @@ func (s *Set) savePeer(c *call, p *peer) {
 	} else if p.address != "" {
 		c.further++
 	}
-	p.state, p.stored = p.judge(), true
+	before, state := p.state, p.judge()
+	if c.mine && ((state == Help && (before != Help || !p.stored)) || (p.unsure && (!p.wasUnsure || !p.stored))) {
+		p.alarmedMs, _ = s.nowMs()
+	}
+	c.changes++
+	p.state, p.stored, p.wasUnsure, p.change = state, true, p.unsure, c.changes
 	c.counts[p.state]++
-	at, found := slices.BinarySearchFunc(c.listing, p.name, listed.compare)
-	if found {
-		c.listing[at].state = p.state
-	} else if c.listing != nil && p.address != "" { // these come one by one, and must not each have the table read again
-		c.listing = slices.Insert(c.listing, at, listed{p.name, p.state, true})
-	} else {
-		c.listing = nil
+	if c.listing != nil {
+		c.listing.put(p.listed())
 	}
 	record.Put(s.Env.Store, peerKey(c.id, p.name), p)
 	s.refold(c, p)
+	s.feedRow(c, p, before)
 	s.save(c)
 }
 
@@ -336,7 +338,7 @@ func (s *Set) judgeOldRows() {
 func (s *Set) save(c *call) {
 	if s.byID[c.id] == c {
 		record.Put(s.Env.Store, callKey(c.id), c)
-		s.announce(c)
+		s.touch(c)
 	}
 }
 

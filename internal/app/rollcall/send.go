@@ -56,13 +56,14 @@ func (d *debt) Code(c *wire.Coder) {
 }
 
 type sending struct {
-	duties  map[duty]debt
-	turn    uint64 // the highest of theirs
-	line    []duty // in which they are done; some may be done already
-	busy    bool   // a batch is being written
-	alarm   host.Alarm
-	untimed int                              // tries for which the device was connected, and lacked the relays' time
-	mended  *recent.Map[duty, time.Duration] // see oweSparingly
+	duties    map[duty]debt
+	turn      uint64 // the highest of theirs
+	line      []duty // in which they are done; some may be done already
+	busy      bool   // a batch is being written
+	alarm     host.Alarm
+	untimed   int                              // tries for which the device was connected, and lacked the relays' time
+	restating map[string]bool                  // the names that are about to be told again what they have lost
+	mended    *recent.Map[duty, time.Duration] // see oweSparingly
 }
 
 const (
@@ -74,6 +75,7 @@ const (
 )
 
 func (s *Set) loadDuties() {
+	s.restating = make(map[string]bool)
 	s.duties, s.mended = make(map[duty]debt), recent.New[duty, time.Duration](1024)
 	record.Each(s.Env.Store, rows.RollCallDutyTable, func(row, value []byte) {
 		d := duty{id(row), string(row[len(id{}):])}
@@ -344,7 +346,7 @@ func (s *Set) tellCaller(c *call, p *peer) {
 		s.tell(c, p, &note{kind: answerNote, answer: a, current: latest && sure, overtaken: !latest, replies: p.askedAgain}, a.body(), quietly)
 	}
 	if len(repeated) == 0 {
-		s.tell(c, p, &note{kind: silenceNote, seen: p.seen, current: sure, replies: p.askedAgain}, "", quietly)
+		s.tell(c, p, &note{kind: silenceNote, seen: p.seen, unalarmed: !s.HasAuthority(c.caller), current: sure, replies: p.askedAgain}, "", quietly)
 	}
 	p.askedAgain = false
 }

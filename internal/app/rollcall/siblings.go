@@ -57,7 +57,7 @@ func (s *Set) takeWord(m *rows.Message, field *label.Field, by wire.KeyID) {
 	w.by = by
 	record.Put(s.Env.Store, wordKey(w.call, m.Peer), &w)
 	if c := s.byID[w.call]; c != nil {
-		s.announce(c)
+		s.touch(c)
 	}
 }
 

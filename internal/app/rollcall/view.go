@@ -21,16 +21,19 @@ const (
 	Seen             // she has been shown it
 	Safe
 	Revoked
-	states
+	ReportedSafe // by a dispatcher, who has heard it by other means
+	shownStates
+
+	states = ReportedSafe // those that a row can be stored with
 )
 
 func (s State) String() string {
-	return [...]string{"help", "not_reached", "reached", "seen", "safe", "revoked"}[s]
+	return [...]string{"help", "not_reached", "reached", "seen", "safe", "revoked", "reported_safe"}[s]
 }
 
 // ParseState is the reverse of String.
 func ParseState(name string) (State, bool) {
-	for state := range states {
+	for state := range shownStates {
 		if state.String() == name {
 			return state, true
 		}
@@ -98,17 +101,23 @@ type Call struct {
 	PutAway     bool               // it has ended, and the user has dealt with its calls for help so far
 	Alerts      int                // grows with each question, reminder and closing text that comes, or at the caller with each call for help
 
-	// If it is Mine:
-	Counts      [states]int // by State
-	Unknown     int         // people who were asked, and may have no row
-	Uncounted   bool        // a lost store may have asked even more, and no phone that would know has said
-	Recovered   bool        // this device knows the call only from its answers
-	TextCut     bool        // so Text is only the start of the question
-	Unconfirmed bool        // or nothing but other phones' word shows that this device's name has asked it
-	LateHelp    bool        // someone needs help, and a call for it has come since the close
-	NotAsked    []string    // members of its Team who have no row, while it is open
+	// If another device of this one's duty address has started it, this one has a copy of the table.
+	SharedBy string    // that device
+	AsOf     time.Time // the copy has every change before this; zero until it has had every row
+	Stale    bool      // that is over three minutes ago, or the copy is in doubt
 
-	// Otherwise:
+	// If it is Mine, or shared:
+	Counts      [shownStates]int // by State
+	Unknown     int              // people who were asked, and may have no row
+	Uncounted   bool             // a lost store may have asked even more, and no phone that would know has said
+	Recovered   bool             // this device knows the call only from its answers
+	TextCut     bool             // so Text is only the start of the question
+	Unconfirmed bool             // or nothing but other phones' word shows that this device's name has asked it
+	LateHelp    bool             // someone needs help, and a call for it has come since the close
+	NoAlarm     bool             // it may be Quiet on some phones, or is known to be
+	NotAsked    []string         // members of its Team who have no row, while it is open
+
+	// If it is neither:
 	Quiet    bool // its caller has no authority here, so it is not Owed and should raise no alarm
 	Owed     bool // the user should answer
 	Seen     bool
@@ -140,9 +149,11 @@ type Person struct {
 	Answer      *Answer  // that counts, or would but for a Doubt or a revocation
 	Answers     []Answer // the oldest first
 	Doubt       Doubt
-	Revoked     bool   // also if her State is Help
-	Unasked     bool   // she has answered a call that did not go to her
-	Reason      string // why she is NotReached, if anything is known
+	Revoked     bool    // also if her State is Help
+	Unasked     bool    // she has answered a call that did not go to her
+	Reason      string  // why she is NotReached, or may not have noticed, if anything is known
+	Calling     bool    // her call to this duty desk is open
+	Report      *Report // it may be too old to count, and never counts against Help
 
 	// Checked is when two relays last confirmed that her phone has her name, or zero if they never have.
 	Checked time.Time
@@ -195,12 +206,17 @@ func (s *Set) describe(c *call) Call {
 			d.Counts[State(state).despite(d.Hindrance)] += count + s.foldsOf(c).shift[state]
 		}
 		d.LateHelp, d.Unconfirmed, d.Uncounted = c.lateHelp && c.counts[Help] > 0, c.unconfirmed, s.isUncounted(c)
+		d.NoAlarm = c.unalarming || (len(s.Duty.Addresses()) > 0 && !s.Manages(c.team))
+		if s.Duty.IsSeat() || len(s.reports[c.id]) > 0 {
+			t := s.ownTable(c)
+			s.overlay(t).recount(t, &d)
+		}
 		return d
 	}
 	p := s.peer(c, c.caller)
 	d.AnsweredOn, d.HelpElsewhere = s.elsewhere(c)
 	d.Quiet = s.isQuiet(c)
-	d.Owed = d.Phase == Open && !d.Quiet && ((len(p.answers) == 0 && d.AnsweredOn == "") || p.unsure)
+	d.Owed = d.Phase == Open && !d.Quiet && ((len(p.answers) == 0 && d.AnsweredOn == "") || p.unsure || s.hasOutlivedItsCall(c, p))
 	d.Revoked = p.revoked
 	d.Seen, d.Answers = p.seen, p.answers.describe(c)
 	if len(p.answers) > 0 && !s.owes(duty{c.id, p.name}) { // or the caller may have lost it
@@ -230,11 +246,14 @@ func (s State) despite(h endpoint.Hindrance) State {
 
 // Find describes one call, but for its caller's display name and who is NotAsked.
 func (s *Set) Find(typed string) (Call, error) {
-	c, err := s.find(typed)
-	if err != nil {
+	switch c, m, err := s.findAny(typed); {
+	case err != nil:
 		return Call{}, err
+	case m != nil:
+		return s.describeMirror(m), nil
+	default:
+		return s.describe(c), nil
 	}
-	return s.describe(c), nil
 }
 
 // List describes them all, the newest first.
@@ -244,58 +263,37 @@ func (s *Set) List() (calls []Call) {
 			calls = append(calls, s.describe(c))
 		}
 	}
+	for _, m := range s.mirrors {
+		if !m.deleted {
+			calls = append(calls, s.describeMirror(m))
+		}
+	}
 	slices.SortStableFunc(calls, func(a, b Call) int { return b.Started.Compare(a.Started) })
 	return calls
 }
 
-// Names lists the people who are in some states, or in any if none is given, by state and then by name.
-func (s *Set) Names(typed string, wanted []State) (names []string, err error) {
-	c, err := s.findMine(typed)
-	if err != nil {
-		return nil, err
-	}
-	hindrance := s.hindranceOf(c)
-	for state := range states {
-		if len(wanted) > 0 && !slices.Contains(wanted, state) {
-			continue
-		}
-		for _, p := range s.listing(c) {
-			if !p.further && s.stateOf(c, p.name, p.state).despite(hindrance) == state {
-				names = append(names, p.name)
-			}
-		}
-	}
-	return names, nil
-}
+// unalarmedReason is for someone whose device has the question, and keeps it from her.
+const unalarmedReason = "their device raises NO ALARM for you, since you are neither a dispatcher nor a manager of one of their teams"
 
-// People describes some of those, but for their display names.
-func (s *Set) People(typed string, names []string) (people []Person, err error) {
-	c, err := s.findMine(typed)
-	if err != nil {
-		return nil, err
+// person describes a row of one of this device's own calls, by its answers alone.
+func (s *Set) person(c *call, name string) Person {
+	rows := s.rowsOf(c, name)
+	p := rows[0]
+	row := Person{Name: name, State: s.stateOf(c, name, p.judge()), Answers: p.answers.describe(c), Doubt: c.doubtOf(p), Revoked: p.revoked, Unasked: p.unasked}
+	if counting := p.counting(); counting != nil {
+		row.Answer = new(counting.describe(c))
 	}
-	hindrance := s.hindranceOf(c)
-	for _, name := range names {
-		rows := s.rowsOf(c, name)
-		p := rows[0]
-		row := Person{Name: name, State: s.stateOf(c, name, p.judge()), Answers: p.answers.describe(c), Doubt: c.doubtOf(p), Revoked: p.revoked, Unasked: p.unasked}
-		if counting := p.counting(); counting != nil {
-			row.Answer = new(counting.describe(c))
-		}
-		row.addDevices(c, rows)
-		if shown := row.State.despite(hindrance); shown != row.State {
-			row.State, row.Doubt = shown, NotReceiving
-		}
-		row.Checked = s.checked(p.name)
-		if row.State == NotReached {
-			row.Reason = s.progress(p).Reason
-		}
-		if row.State == NotReached && p.withdrawn {
-			row.Reason = "the question was cancelled"
-		}
-		people = append(people, row)
+	row.addDevices(c, rows)
+	row.Checked = s.checked(p.name)
+	switch {
+	case row.State == NotReached && p.withdrawn:
+		row.Reason = "the question was cancelled"
+	case row.State == NotReached:
+		row.Reason = s.progress(p).Reason
+	case row.State == Reached && p.unalarmed:
+		row.Reason = unalarmedReason
 	}
-	return people, nil
+	return row
 }
 
 // addDevices gives a person's row what her other devices have said, after the deciding one.
@@ -326,14 +324,21 @@ type UnsentError struct {
 
 func (e *UnsentError) Error() string { return fmt.Sprintf("the message to %s was %v", e.To, e.State) }
 
+const beforeAnyName = " "
+
 // Lagging looks at some of a call's peers, from a name on, for one whose last message has yet to come as far as a state. It
 // returns the name to go on from, which is empty at the end. A name that no device holds is not waited for.
 //
 // The witnesses are waited for too: to be told of people who were added, and to say whom an end must reach.
 func (s *Set) Lagging(typed, from string, state report.State) (next string, lags bool, err error) {
-	c, err := s.find(typed)
-	if err != nil {
+	c, m, err := s.findAny(typed)
+	switch {
+	case err != nil:
 		return "", false, err
+	case (m != nil && s.reportsLag(m.id, state)) || (c != nil && from <= beforeAnyName && s.reportsLag(c.id, state)):
+		return beforeAnyName, true, nil
+	case m != nil:
+		return "", false, nil
 	}
 	var some []*peer
 	for p := range s.peers(c, from) {

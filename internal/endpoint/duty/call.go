@@ -24,10 +24,11 @@ type call struct {
 	alerts  int64
 	words   []word
 
+	calledMs int64 // when she gave the text, by the clock of the device that has called
+
 	// At the device that has called:
 	sent       []uint64 // positions in the outbox, of the last version
 	delivered  bool     // a seat has that
-	calledMs   int64
 	repeatedMs int64
 
 	device string

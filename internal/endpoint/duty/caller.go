@@ -43,7 +43,7 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 	} else {
 		n.press, n.overdue, c.repeatedMs = n.last, isOpen, s.nowMs()
 	}
-	c.sent, c.delivered, c.calledMs = nil, false, s.nowMs()
+	c.sent, c.delivered, c.calledMs, n.calledMs = nil, false, s.nowMs(), s.nowMs()
 	if s.advance(c, n, place); text == "" {
 		n.text = c.text // a seat may have missed it
 	}
@@ -111,15 +111,32 @@ func (s *Set) repeat(c *call) {
 	s.save(c)
 }
 
-// repeatTo passes over a seat that has yet to take the last.
-func (s *Set) repeatTo(c *call, seats ...string) {
+// repeatTo passes over a device for which this version is still waiting.
+func (s *Set) repeatTo(c *call, names ...string) {
 	if c.device != s.self() || !s.isOpen(c) {
 		return
 	}
-	n := note{version: c.version, text: c.text, desks: c.desks, overdue: s.standing(c) == nil && s.since(c.sinceMs) >= secondRings}
-	for _, seat := range seats {
-		if !s.outbox.Holds(seat, func(f label.Fields) bool { return f.Has(label.Duty) }) && s.outbox.MayKeep(len(c.text), 1) == nil {
-			s.outbox.SendNotice(seat, append(label.Fields{n.field()}, c.place...)...)
+	n := note{version: c.version, text: c.text, desks: c.desks, calledMs: c.calledMs, overdue: s.standing(c) == nil && s.since(c.sinceMs) >= secondRings}
+	isSame := func(f label.Fields) bool {
+		held, found := noteOf(f)
+		return found && held.version == c.version
+	}
+	for _, name := range names {
+		if !s.outbox.Holds(name, isSame) && s.outbox.MayKeep(len(c.text), 1) == nil {
+			s.outbox.SendNotice(name, append(label.Fields{n.field()}, c.place...)...)
 		}
 	}
+}
+
+// Calling returns the user's open call, from this device or else from another. That one may have been closed unheard, so it counts for a day.
+func (s *Set) Calling() (open report.HelpCall, isCalling bool) {
+	if len(s.calls) == 0 || s.IsSeat() {
+		return open, false
+	}
+	for _, c := range append([]*call{s.callOf(s.self())}, s.all()...) {
+		if s.isOpen(c) && (c.device == s.self() || s.since(c.sinceMs) < suspectFor) {
+			return s.describe(c), true
+		}
+	}
+	return open, false
 }

@@ -40,6 +40,8 @@ var (
 
 // A Set is the calls for help that a device knows of.
 type Set struct {
+	Changed func() // follows any change to a call; it must change none
+
 	env     *env.Env
 	cards   *directory.Directory
 	outbox  *outbox.Outbox
@@ -56,7 +58,7 @@ type Set struct {
 
 // Open loads the calls.
 func Open(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, persons *people.Set) *Set {
-	s := &Set{env: env, cards: cards, outbox: outbox, persons: persons, calls: make(map[string]*call), answerers: make(map[string]bool)}
+	s := &Set{Changed: func() {}, env: env, cards: cards, outbox: outbox, persons: persons, calls: make(map[string]*call), answerers: make(map[string]bool)}
 	for key, c := range record.Values[call](env.Store, []byte{rows.HelpTable}, nil) {
 		c.device = string(key[1:])
 		s.hold(c)
@@ -112,6 +114,14 @@ func (s *Set) save(c *call) {
 	s.tendWithin(tendEvery)
 	s.awaitRing(c)
 	s.announce()
+	s.Changed()
+}
+
+func (s *Set) erase(c *call) {
+	delete(s.calls, c.device)
+	s.env.Store.Delete(record.Key(rows.HelpTable, c.device))
+	s.announce()
+	s.Changed()
 }
 
 // announce has a flood of calls share a few events.

@@ -31,8 +31,9 @@ type note struct {
 	version
 	text string // of a word, or of a call whose body lacks it
 
-	desks   []string
-	overdue bool // it rings everywhere at once
+	desks    []string
+	overdue  bool  // it rings everywhere at once
+	calledMs int64 // when she gave this version, by her own clock
 
 	caller string // a device
 	closed bool
@@ -46,6 +47,9 @@ func (n *note) Code(c *wire.Coder) {
 		c.Name(&n.caller)
 	} else {
 		codeDesks(c, &n.desks)
+	}
+	if !n.isWord && c.More() {
+		c.Count(&n.calledMs)
 	}
 }
 

@@ -2,6 +2,7 @@ package duty
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -24,11 +25,17 @@ const (
 // takeCall is for a seat, or for another of the caller's devices.
 func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
 	c, now := s.callOf(m.Peer), s.nowMs()
-	// A repeat says how the call stands at her device. If that has gone back, a word on a later version would never reach her.
-	wentBack := n.last != c.last && m.Fields.Automatic() && !m.Late && !s.isOpen(c)
-	if c.has(n.last) && !wentBack { // she has not heard that it is closed, and some seat may not have either
-		if n.last == c.last && m.Fields.Automatic() {
-			if c.text, c.place = n.text, placeField(m.Fields.Location()); n.overdue {
+	// A repeat says which version stands at her device, and a word on any other would never reach her. That may be one that came
+	// before: she may have been restored, or a new seat may have been sent older ones since.
+	isRepeat := m.Fields.Automatic()
+	standsAgain := n.last != c.last && !m.Late && (isRepeat || (s.isOpen(c) && n.calledMs > c.calledMs))
+	keepsText := isRepeat && s.isOpen(c) && n.calledMs < c.calledMs // a restored device has forgotten what she said last
+	if c.has(n.last) && !standsAgain {                              // she has not heard that it is closed, and some seat may not have either
+		if n.last == c.last && isRepeat {
+			if !keepsText {
+				c.text, c.place = n.text, placeField(m.Fields.Location())
+			}
+			if n.overdue {
 				c.ringMs = min(c.ringMs, now)
 			}
 			s.save(c)
@@ -49,8 +56,14 @@ func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
 	if s.isOpen(c) && s.standing(c) == nil {
 		ringMs = min(ringMs, c.ringMs)
 	}
-	s.advance(c, n, m.Fields.Location())
-	c.key, c.text, c.ringMs = by, text, ringMs
+	if keepsText {
+		s.advance(c, n, nil)
+		c.text = cmp.Or(c.text, text)
+	} else {
+		s.advance(c, n, m.Fields.Location())
+		c.text, c.calledMs = text, n.calledMs
+	}
+	c.key, c.ringMs = by, ringMs
 	s.save(c)
 	for _, desk := range n.desks {
 		if s.IsSeat() {
@@ -143,4 +156,32 @@ func (s *Set) tell(c *call, names ...string) {
 			s.outbox.SendNotice(name, field)
 		}
 	}
+}
+
+// A Trouble is what a roll call's table needs of a call that a seat has.
+type Trouble struct {
+	From   string
+	Device string
+	Since  time.Time // by this device's clock
+	Spoke  time.Time // when she last added to it, by hers; every seat has the same, whenever it got the call
+	Open   bool
+	Text   string
+	Place  *label.Location
+}
+
+// Troubles lists them, in no order. Only a seat has any.
+func (s *Set) Troubles() (all []Trouble) {
+	if !s.IsSeat() {
+		return nil
+	}
+	for _, c := range s.calls {
+		spokeMs := cmp.Or(c.calledMs, c.sinceMs)
+		if w := s.standing(c); w != nil && w.closed {
+			spokeMs = min(spokeMs, w.atMs)
+		}
+		if c.press != (id{}) {
+			all = append(all, Trouble{s.cards.AddressOf(c.device), c.device, time.UnixMilli(c.sinceMs), time.UnixMilli(spokeMs), s.isOpen(c), c.text, c.place.Location()})
+		}
+	}
+	return all
 }

@@ -3,9 +3,6 @@ package duty
 import (
 	"slices"
 	"time"
-
-	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/protocol/record"
 )
 
 const (
@@ -56,9 +53,7 @@ func (s *Set) tend() {
 			}
 		}
 		if !isRecent && !s.isOpen(c) {
-			delete(s.calls, c.device)
-			s.env.Store.Delete(record.Key(rows.HelpTable, c.device))
-			s.announce()
+			s.erase(c)
 		}
 	}
 	s.check(trusted)

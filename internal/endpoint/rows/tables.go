@@ -100,6 +100,10 @@ const (
 	RollCallTable     = 0xc0 // id
 	RollCallPeerTable = 0xc1 // id, and name
 	RollCallDutyTable = 0xc2 // the same
+	FeedTable         = 0xcc // id, and name of another seat
+	MirrorTable       = 0xcd // id of another seat's call
+	MirrorRowTable    = 0xce // that id, and name
+	ReportedTable     = 0xcf // id, and name of one who is reported safe
 )
 
 // The directory's tables of display names.

@@ -81,8 +81,12 @@ func (s *Screen) enforces() bool { return s.Duty.IsSeat() || len(s.Duty.Addresse
 
 // MayAlarm reports whether a device's roll call is put before the user.
 func (s *Screen) MayAlarm(name string) bool {
-	of := s.Cards.AddressOf(name)
-	return s.Cards.IsSeat(name) || (!s.IsBlocked(of) && (!s.enforces() || s.Teams.IsManager(of)))
+	return s.Cards.IsSeat(name) || (!s.IsBlocked(s.Cards.AddressOf(name)) && s.HasAuthority(name))
+}
+
+// HasAuthority is MayAlarm but for blocks, which their subjects must not learn of.
+func (s *Screen) HasAuthority(name string) bool {
+	return s.Cards.IsSeat(name) || !s.enforces() || s.Teams.IsManager(s.Cards.AddressOf(name))
 }
 
 // Trusts reports whether a manager's new team needs no accepting. With authority, an answer to a stranger must not give him that.

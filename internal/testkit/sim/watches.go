@@ -15,9 +15,15 @@ import (
 // Watches is a storm of calls for help, among seats that are added, revoked, restored and switched off, with a liar and a burn.
 // No call may look attended to unless a dispatcher has touched it, and every open one must reach every seat.
 func Watches(t *testing.T, config Config) *Network {
+	w := newWatches(t, config)
+	w.storm(func() {})
+	return w.Network
+}
+
+func newWatches(t *testing.T, config Config) *watches {
 	config.Cells, config.Devices, config.Life = 3, 3, 30*24*time.Hour
 	w := &watches{households: &households{Network: New(t, config), backups: make(map[*Device]keptBackup)}, desks: []string{"security", "hq"}}
-	w.callers, w.latest = slices.Clone(w.Devices), make(map[*Device]string)
+	w.callers, w.latest, w.wrote = slices.Clone(w.Devices), make(map[*Device]string), make(map[string]time.Time)
 	for _, of := range w.desks {
 		w.AddDuty(of, 1+w.IntN(3))
 	}
@@ -26,18 +32,25 @@ func Watches(t *testing.T, config Config) *Network {
 		w.GiveDuty(d, w.desks...)
 	}
 	w.Run(10 * time.Second)
+	return w
+}
+
+// storm mixes further acts with its own, and makes a further check after each.
+func (w *watches) storm(check func(), further ...func()) {
 	acts := []func(){w.press, w.press, w.press, w.answer, w.answer, w.answer, w.addSeat, w.revokeSeat, w.crash, w.switchOff, w.backUp, w.restoreSeat, w.lie, w.burn}
-	for range 20 + w.IntN(40) {
+	acts = append(acts, further...)
+	for range 20 + w.IntN(40) + 3*len(further) {
 		acts[w.IntN(len(acts))]()
 		w.Run([]time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second, time.Minute}[w.IntN(4)])
 		w.checkOnlyPeopleAnswer()
+		check()
 	}
 	w.Heal()
 	if !w.Within(75*time.Minute, func() bool { w.Run(30 * time.Second); return w.unheard() == nil }) {
 		w.Failf("%v\n%s", w.unheard(), w.describe())
 	}
 	w.checkOnlyPeopleAnswer()
-	return w.Network
+	check()
 }
 
 type watches struct {
@@ -46,6 +59,7 @@ type watches struct {
 	callers []*Device
 	latest  map[*Device]string // the id of each caller's last call that is on disk
 	touches []touch
+	wrote   map[string]time.Time // when each text was
 }
 
 // A touch is a dispatcher's.
@@ -64,6 +78,7 @@ func (w *watches) press() {
 	}
 	if w.OneIn(2) {
 		text = fmt.Sprint("at ", w.Elapsed())
+		w.wrote[text] = w.Time()
 	}
 	w.On(d, func() {
 		call, err := d.Endpoint.Duty().Call(text, nil)
@@ -149,7 +164,8 @@ func (w *watches) unheard() error {
 		}
 		for _, seat := range slices.DeleteFunc(w.living(), func(d *Device) bool { return !w.isSeat(d) }) {
 			c := callFrom(seat, d)
-			if rings = rings || c.Ringing; c.ID != hers.ID || c.Text != hers.Text || isRevoked(c) || (c.By == "" && !c.Ringing) {
+			hasText := c.Text == hers.Text || (d.Restored && w.wrote[c.Text].After(w.wrote[hers.Text])) // a seat keeps what she has forgotten
+			if rings = rings || c.Ringing; c.ID != hers.ID || !hasText || isRevoked(c) || (c.By == "" && !c.Ringing) {
 				return fmt.Errorf("%s shows %+v, and %s shows %+v", d, hers, seat, c)
 			}
 		}

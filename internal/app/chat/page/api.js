@@ -40,14 +40,16 @@ import { host } from "./host.js";
  *   lending?: {cap: number, used: number, borrowers?: {name: string, used: number}[]},
  *   pouches?: {courier: boolean, carrying: number, unposted: number},
  *   room_wanted?: number, copied?: boolean, camp?: {members: number}, warning?: string}} Status
- * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState
+ * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked" | "reported_safe"} PersonState
  * @typedef {"phone" | "arrival"} Clock
  * @typedef {{state: "safe" | "help", time?: string, time_by?: Clock, device?: string, text?: string, location?: Place}} Answer
  * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
- *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting" | "cell_down", revoked?: boolean, unasked?: boolean, reason?: string, checked?: string}} Person
+ *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving" | "mail_waiting" | "cell_down", revoked?: boolean, unasked?: boolean, reason?: string, checked?: string,
+ *   calling?: boolean, report?: {by: string, by_name?: string, how: string, time: string}}} Person
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number, alerts: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
  *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean, put_away?: boolean, not_asked?: string[],
+ *   shared_by?: string, as_of?: string, stale?: boolean, no_alarm?: boolean,
  *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, quiet?: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {{id: string, from: string, device: string, desk_name?: string, mine: boolean, revoked?: boolean, to: string[], text?: string, location?: Place,
  *   since: string, state: "not_sent" | "saved" | "delivered" | "taken" | "closed", ringing?: boolean, by?: string, by_name?: string, reply?: string}} HelpCall

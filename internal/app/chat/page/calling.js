@@ -4,16 +4,16 @@ import { address, call, erase, post, rollCallPath } from "./api.js";
 import { arrange, box, button, element, setChildren } from "./dom.js";
 import { duration, fill, someOf } from "./format.js";
 import { keepLive, readRollCall } from "./live.js";
-import { nameOf } from "./names.js";
+import { nameOf, who } from "./names.js";
 import { heading } from "./origin.js";
-import { confirmSheet, field, formSheet } from "./sheet.js";
+import { confirmSheet, field, formAbove, formSheet } from "./sheet.js";
 import { status } from "./status.js";
 import { openTable } from "./table.js";
 import { useOwnList } from "./teams.js";
 import { topDialog } from "./touch.js";
 import { words } from "./words.js";
 
-/** @import {RollCall, Team} from "./api.js" */
+/** @import {Person, RollCall, Team} from "./api.js" */
 /** @import {Child} from "./dom.js" */
 
 const lives = ["3600s", "21600s", "86400s", "259200s"];
@@ -58,6 +58,35 @@ export async function startRollCall() {
   const dialog = callerForm({ title: words.newRollCall, label: words.askEveryone, team: () => team.value }, start,
     field(words.whom, team), field(words.question, asked), field(words.validFor, life));
   dialog.oninput = () => (key = crypto.randomUUID());
+}
+
+/**
+ * Lets a dispatcher go on with a roll call whose own device may be lost.
+ * @param {RollCall} roll
+ */
+export function askTheRest(roll) {
+  const asked = element("textarea", { id: "roll-text", rows: 3, dir: "auto", required: true, value: roll.text_cut || roll.unconfirmed ? "" : roll.text });
+  let key = crypto.randomUUID();
+  const start = () => post(address("v1/rollcalls", { id: key }), JSON.stringify({ text: asked.value, not_safe_in: roll.id }));
+  callerForm({ title: words.newRollCall, label: words.askTheRest }, start, heading(roll), field(words.question, asked)).oninput = () => (key = crypto.randomUUID());
+}
+
+/**
+ * @param {string} id of the roll call
+ * @param {Person} person
+ */
+export function reportSafe(id, { name, display_name, desk_name }) {
+  const how = element("input", { id: "report-how", dir: "auto", required: true });
+  formAbove(words.reportSafe, words.reportSafe, () => post(`${rollCallPath(id)}/people/${name}/report`, how.value),
+    who(name, display_name, desk_name), element("p", {}, words.reportNote), field(words.reportHow, how));
+}
+
+/**
+ * @param {string} id of the roll call
+ * @param {Person} person
+ */
+export function withdrawReport(id, { name, display_name, desk_name }) {
+  formAbove(words.withdrawReport, words.withdrawReport, () => post(`${rollCallPath(id)}/people/${name}/withdraw`), who(name, display_name, desk_name));
 }
 
 /**

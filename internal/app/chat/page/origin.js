@@ -25,7 +25,7 @@ export function ending({ state, closing_text }) {
  * @param {RollCall} roll
  */
 export function heading(roll) {
-  return box("lines subject", !roll.mine && who(roll.caller, roll.display_name, roll.desk_name), text("who", firstLine(roll.text)), origin(roll), ending(roll));
+  return box("lines subject", !roll.mine && who(roll.shared_by ?? roll.caller, roll.display_name, roll.desk_name), text("who", firstLine(roll.text)), origin(roll), ending(roll));
 }
 
 /**

@@ -56,7 +56,7 @@ export class RollCalls {
     const [urgent, plain] = [others.filter(hasHelp).slice(0, mostUrgentRows), others.filter((roll) => !hasHelp(roll))];
     const room = Math.max(mostRows - urgent.filter(({ state }) => state === "open").length, 0);
     const shown = others.filter((roll) => urgent.includes(roll) || plain.slice(0, room).includes(roll));
-    arrange(this.#asking, [asked && question(asked, others.some((roll) => !roll.mine && hasHelp(roll)))]);
+    arrange(this.#asking, [asked && question(asked, others.some((roll) => !roll.counts && hasHelp(roll)))]);
     this.#raise();
     arrange(this.#rows, [
       ...shown.map(rowOf),
@@ -115,7 +115,7 @@ const hasHelp = ({ counts, answers = [], help_elsewhere }) => !!counts?.help || 
  * @param {RollCall} roll
  */
 function urgency(roll) {
-  if (hasHelp(roll) && !roll.mine) return 3;
+  if (hasHelp(roll) && !roll.counts) return 3;
   if (roll.state !== "open") return -1;
   return hasHelp(roll) ? 2 : Number(roll.owed);
 }
@@ -139,8 +139,8 @@ const rowOf = (roll) => ({ key: [roll.id], make: () => element("button", { class
  * @param {RollCall} roll
  */
 function fillRow(row, roll) {
-  row.onclick = () => (roll.mine ? openTable(roll.id) : openQuestion(roll));
-  const lines = () => box("lines", !roll.mine && who(roll.caller, roll.display_name, roll.desk_name), text(roll.mine ? "who" : "last", firstLine(roll.text)),
-    origin(roll), ending(roll), box("facts", ...(roll.mine ? summary(roll) : standing(roll))));
+  row.onclick = () => (roll.counts ? openTable(roll.id) : openQuestion(roll));
+  const lines = () => box("lines", !roll.mine && who(roll.shared_by ?? roll.caller, roll.display_name, roll.desk_name), text(roll.counts ? "who" : "last", firstLine(roll.text)),
+    origin(roll), ending(roll), box("facts", ...(roll.counts ? summary(roll) : standing(roll))));
   arrange(row, [{ key: [], make: () => box("timer", icon("rollcall")) }, { key: [roll], make: lines }]);
 }

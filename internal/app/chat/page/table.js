@@ -2,7 +2,7 @@
 
 import { address, call, rollCallPath } from "./api.js";
 import { canPutAway, putAway } from "./answering.js";
-import { close, notAsked, remind, remove, teamToAdd } from "./calling.js";
+import { askTheRest, close, notAsked, remind, remove, reportSafe, teamToAdd, withdrawReport } from "./calling.js";
 import { locationCard, textBody } from "./content.js";
 import { arrange, box, button, element, text } from "./dom.js";
 import { byClock, dated, fill, moment, number } from "./format.js";
@@ -17,16 +17,19 @@ import { fromDevice, words } from "./words.js";
 /** @import {Answer, Person, PersonState, RollCall} from "./api.js" */
 
 /** The worst comes first, as in the table. */
-const states = /** @type {const} */ (["help", "unknown", "not_reached", "reached", "seen", "safe", "revoked"]);
+const states = /** @type {const} */ (["help", "unknown", "not_reached", "reached", "seen", "reported_safe", "safe", "revoked"]);
+/** These have a count only while someone is in them. */
+const rare = ["unknown", "reported_safe", "revoked"];
 const rowsAtOnce = 50;
 
 /**
  * Says in a line how a roll call stands.
  * @param {RollCall} roll
  */
-export function summary({ counts, asked, not_asked }) {
-  const { help = 0, safe = 0 } = counts ?? {};
+export function summary({ counts, asked, not_asked, stale, no_alarm }) {
+  const { help = 0, safe = 0, reported_safe = 0 } = counts ?? {};
   return [help > 0 && text("state help", fill(words.needHelp, { n: help })), text("last", fill(words.safeOf, { n: safe, all: asked })),
+    reported_safe > 0 && text("last", fill(words.reportedCount, { n: reported_safe })), stale && text("reason", words.copyStale), no_alarm && text("reason", words.noAlarm),
     not_asked && text("reason", fill(words.notAskedCount, { n: not_asked.length }))];
 }
 
@@ -57,15 +60,19 @@ export function openTable(id, done) {
     const isComplete = !roll.recovered && !roll.uncounted && !countOf("unknown");
     arrange(top, [
       { key: [roll.state, roll.text, roll.started, roll.time_by], make: () => box("", origin(roll), textBody(roll.text), ending(roll)) },
+      !!roll.shared_by && { key: [age(roll)], make: () => box("hint", age(roll)) },
+      !!roll.stale && { key: ["stale"], make: () => box("reason", words.copyStale) },
+      !!roll.shared_by && !!roll.revoked && { key: ["revoked"], make: () => box("reason", words.phoneRevoked) },
+      !!roll.no_alarm && { key: ["no alarm"], make: () => box("reason", words.noAlarm) },
       !!roll.not_asked && { key: [roll.not_asked], make: () => box("", notAsked(roll)) },
       !!roll.unconfirmed && { key: ["unconfirmed"], make: () => box("reason", words.tableUnconfirmed) },
-      !isComplete && { key: ["recovered"], make: () => box("reason", words.tableRecovered) },
-      roll.state === "closed" && countOf("unknown") > 0 && { key: [countOf("unknown")], make: () => box("reason", fill(words.unknownUntold, { n: countOf("unknown") })) },
+      !isComplete && roll.mine && { key: ["recovered"], make: () => box("reason", words.tableRecovered) },
+      roll.mine && roll.state === "closed" && countOf("unknown") > 0 && { key: [countOf("unknown")], make: () => box("reason", fill(words.unknownUntold, { n: countOf("unknown") })) },
       !!roll.hindrance && { key: ["hindered"], make: () => box("reason", words.tableHindered) },
       !status.connected.length && { key: ["offline"], make: () => box("reason offline", words.tableOffline) },
       !!(roll.hindrance || status.room_wanted || status.copied) && { key: [status.warning], make: () => box("reason", fromDevice(status.warning ?? "")) },
     ]);
-    arrange(filters, states.map((state) => (countOf(state) > 0 || (state !== "unknown" && state !== "revoked")) && {
+    arrange(filters, states.map((state) => (countOf(state) > 0 || !rare.includes(state)) && {
       key: [state],
       make: () => element("button", { type: "button", disabled: state === "unknown", onclick: () => state !== "unknown" && choose(state) }, element("b", {}), words.personStates[state]),
       update: (made) => {
@@ -78,13 +85,14 @@ export function openTable(id, done) {
       key: [label], make: () => button(label, () => {}), update: (/** @type {HTMLElement} */ made) => (made.onclick = () => act(roll)),
     });
     arrange(actions, [
-      (roll.state === "open" || !!teamToAdd(roll)) && action(words.remind, remind),
-      roll.state !== "closed" && action(words.closeRollCall, close),
+      roll.mine && (roll.state === "open" || !!teamToAdd(roll)) && action(words.remind, remind),
+      !roll.mine && countOf("safe") < roll.asked && action(words.askTheRest, askTheRest),
+      roll.mine && roll.state !== "closed" && action(words.closeRollCall, close),
       canPutAway(roll) && action(words.putAway, () => attempt(() => putAway(roll))),
-      roll.state !== "open" && action(words.delete, remove),
+      (roll.state !== "open" || !!roll.stale) && action(words.delete, remove),
     ]);
     arrange(rows, [
-      ...people.slice(0, limit).map((person) => ({ key: [{ ...person, checked: lastCheck(person) }, new Date().toDateString()], make: () => row(person) })),
+      ...people.slice(0, limit).map((person) => ({ key: [{ ...person, checked: lastCheck(person) }, new Date().toDateString()], make: () => row(id, person) })),
       !people.length && { key: ["nobody"], make: () => element("p", { className: "hint" }, words.nobodyMatches) },
       people.length > limit && { key: ["more"], make: () => button(words.showMore, showMore) },
     ]);
@@ -101,9 +109,15 @@ function lastCheck({ checked, state, revoked }) {
   return state === "safe" && !revoked ? words.neverChecked : "";
 }
 
-/** @param {Person} person */
-function row(person) {
-  const { name, state, answers = [], doubt, reason } = person;
+/** @param {RollCall} roll a copy of another dispatcher's */
+const age = ({ shared_by = "", as_of }) => (as_of ? fill(words.copyAsOf, { device: shared_by, when: dated(Date.parse(as_of)) }) : fill(words.copyComing, { device: shared_by }));
+
+/**
+ * @param {string} id of the roll call
+ * @param {Person} person
+ */
+function row(id, person) {
+  const { name, state, answers = [], doubt, reason, report } = person;
   const isCurrent = (/** @type {Answer} */ answer) => answer.state === state && answer.time === person.time && answer.text === person.text;
   return box("respondent",
     box("line", element("a", { href: linkTo(name) }, who(name, person.display_name, person.desk_name)), text(`state ${state}`, words.personStates[state])),
@@ -111,8 +125,14 @@ function row(person) {
     person.revoked && state !== "revoked" && box("reason", words.phoneRevoked),
     person.unasked && box("hint", words.unasked),
     reason && text("hint", fromDevice(reason)),
+    person.calling && box("reason", words.callingDesk),
+    report && box(state === "reported_safe" ? "said" : "said earlier",
+      text("when", fill(words.reportedBy, { name: report.by_name || report.by, when: dated(Date.parse(report.time)) })), textBody(report.how)),
     ...answers.toReversed().map((answer) => said(answer, isCurrent(answer))),
-    lastCheck(person) && box("when checked", lastCheck(person)));
+    lastCheck(person) && box("when checked", lastCheck(person)),
+    (report || (state !== "safe" && state !== "help")) && box("buttons",
+      state !== "safe" && state !== "help" && state !== "reported_safe" && button(words.reportSafe, () => reportSafe(id, person)),
+      report && button(words.withdrawReport, () => withdrawReport(id, person))));
 }
 
 /**

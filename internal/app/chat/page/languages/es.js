@@ -97,6 +97,7 @@ export default {
     reached: "Aún no lo ha visto",
     seen: "Aún sin respuesta",
     safe: "A salvo",
+    reported_safe: "A salvo según otros",
     revoked: "Teléfono revocado",
   },
   doubts: {
@@ -117,6 +118,18 @@ export default {
   tableRecovered: "Esta tabla se está reconstruyendo con los teléfonos de sus colegas, así que pueden faltar personas.",
   tableOffline: "Este dispositivo no está conectado, así que pueden faltar respuestas recientes.",
   tableHindered: "Las respuestas nuevas no pueden llegar a este dispositivo, así que nadie cuenta como a salvo.",
+  reportedCount: "A salvo según otros: {n}",
+  reportSafe: "Anotar como a salvo",
+  reportHow: "¿Quién se lo dijo, y cómo?",
+  reportNote: "Se cuenta aparte de las respuestas de cada persona, y nunca termina una petición de ayuda.",
+  reportedBy: "Anotado como a salvo por {name} ({when})",
+  withdrawReport: "Retirar la anotación",
+  callingDesk: "Su petición al puesto de guardia sigue abierta.",
+  copyAsOf: "Copia de la tabla de {device}, actualizada: {when}.",
+  copyComing: "La copia de la tabla de {device} aún está llegando.",
+  copyStale: "Esta tabla puede estar desactualizada.",
+  askTheRest: "Preguntar a quienes no están a salvo",
+  noAlarm: "Esto no da la alarma a quienes tienen un puesto de guardia, salvo que usted gestione uno de sus equipos. Pida que lo inicie la guardia.",
   findName: "Buscar un nombre",
   remind: "Recordar",
   reminderStored: "El recordatorio está guardado, y sale en cuanto haya conexión.",
@@ -434,6 +447,7 @@ export default {
     expired: "La lista de servidores ha caducado.",
     has_place: "Esta foto o vídeo puede revelar dónde se tomó. Para enviarlo de todos modos, adjúntelo como archivo con sus metadatos.",
     help_changed: "Quien pidió ayuda ha añadido algo después. Léalo primero.",
+    help_call_open: "Su petición de ayuda sigue abierta hasta que la guardia la cierre. Diga primero al puesto de guardia que está a salvo.",
     help_elsewhere: "Ha pedido ayuda en otro dispositivo. Solo ese puede terminar la petición.",
     left: "Es demasiado tarde: puede que el mensaje ya haya salido de este dispositivo.",
     needs_help: "Alguien acaba de pedir ayuda en este pase de lista.",
@@ -452,6 +466,8 @@ export default {
     wrong_passphrase: "Esa no es la frase de contraseña.",
   },
   device: {
+    "their device raises NO ALARM for you, since you are neither a dispatcher nor a manager of one of their teams":
+      "Su dispositivo no da la alarma por usted, porque usted no es de la guardia ni gestiona uno de sus equipos.",
     "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key:":
       "Un dispositivo nuevo tiene su nombre, y recibe sus mensajes. Si no es suyo, avise ya a su operador.",
     "it was erased here before it arrived, so it could not be sent again, and is given up":

@@ -93,6 +93,7 @@ export default {
     reached: "Pas encore vu",
     seen: "Pas encore de réponse",
     safe: "En sécurité",
+    reported_safe: "En sécurité selon un tiers",
     revoked: "Téléphone révoqué",
   },
   doubts: {
@@ -113,6 +114,18 @@ export default {
   tableRecovered: "Ce tableau est reconstitué à partir des téléphones des collègues : il peut y manquer des personnes.",
   tableOffline: "Cet appareil n'est pas connecté : des réponses récentes peuvent manquer.",
   tableHindered: "Les nouvelles réponses ne peuvent pas atteindre cet appareil : personne n'est donc compté en sécurité.",
+  reportedCount: "En sécurité selon un tiers : {n}",
+  reportSafe: "Signaler en sécurité",
+  reportHow: "Qui vous l'a dit, et comment ?",
+  reportNote: "Ceci est compté à part des réponses des personnes, et ne met jamais fin à un appel à l'aide.",
+  reportedBy: "Signalé en sécurité par {name} ({when})",
+  withdrawReport: "Retirer le signalement",
+  callingDesk: "Son appel à la permanence est ouvert.",
+  copyAsOf: "Copie du tableau de {device}, à jour : {when}.",
+  copyComing: "La copie du tableau de {device} est en cours d'arrivée.",
+  copyStale: "Ce tableau n'est peut-être plus à jour.",
+  askTheRest: "Interroger ceux qui ne sont pas en sécurité",
+  noAlarm: "Ceci n'alerte pas les personnes qui ont une permanence, sauf si vous gérez l'une de leurs équipes. Faites-le lancer par la permanence.",
   findName: "Chercher un nom",
   remind: "Relancer",
   reminderStored: "La relance est enregistrée, et part dès qu'il y a une connexion.",
@@ -430,6 +443,7 @@ export default {
     expired: "La liste des relais a expiré.",
     has_place: "Cette photo ou vidéo peut révéler où elle a été prise. Pour l'envoyer quand même, joignez-la comme fichier avec ses métadonnées.",
     help_changed: "La personne qui a appelé a ajouté quelque chose depuis. Lisez-le d'abord.",
+    help_call_open: "Votre appel à l'aide reste ouvert jusqu'à ce que la permanence le ferme. Dites-lui d'abord que vous êtes en sécurité.",
     help_elsewhere: "Vous avez demandé de l'aide sur un autre appareil. Lui seul peut mettre fin à l'appel.",
     left: "Il est trop tard : le message a peut-être quitté cet appareil.",
     needs_help: "Quelqu'un vient d'appeler à l'aide dans cet appel nominal.",
@@ -448,6 +462,8 @@ export default {
     wrong_passphrase: "Ce n'est pas la phrase secrète.",
   },
   device: {
+    "their device raises NO ALARM for you, since you are neither a dispatcher nor a manager of one of their teams":
+      "Son appareil ne l'alerte pas, car vous n'êtes ni de la permanence ni gestionnaire de l'une de ses équipes.",
     "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key:":
       "Un nouvel appareil porte votre nom, et reçoit vos messages. S'il n'est pas à vous, prévenez votre opérateur tout de suite.",
     "it was erased here before it arrived, so it could not be sent again, and is given up":

@@ -1,0 +1,258 @@
+package rollcall
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A dispatcher may hear over the radio that someone is safe. That is most likely when the seat that has the table is down too, so a
+// report goes straight to every other seat, and is kept beside the table. Of two about one person the later stands.
+
+// A Report says that a dispatcher has heard by other means that a person is safe.
+type Report struct {
+	By, ByName string // her device, and what the desk calls that
+	How        string
+	Time       time.Time
+}
+
+// MaxHow is the most bytes in which a Report says how.
+const MaxHow = 500
+
+// suspectFor is how far back a revocation undoes a seat's reports.
+const suspectFor = 24 * time.Hour
+
+// A signer is a seat, as it was when it sent something.
+type signer struct {
+	seat string
+	key  wire.KeyID
+}
+
+func (g *signer) Code(c *wire.Coder) {
+	c.Name(&g.seat)
+	c.Fixed(g.key[:])
+}
+
+type safeReport struct {
+	name      string
+	by        signer
+	how       string
+	atMs      int64
+	turn      int64 // its time, unless that would be behind the one that it replaces
+	withdrawn bool
+
+	// These are not sent.
+	via  signer   // a seat passes others' reports on to one that has lost them, and a stolen one could make those up
+	sent []uint64 // positions in the outbox
+}
+
+func (r *safeReport) codeSent(c *wire.Coder) {
+	c.Name(&r.name)
+	r.by.Code(c)
+	c.String(&r.how, MaxHow)
+	wire.Int(c, &r.atMs, lastMs)
+	wire.Int(c, &r.turn, lastMs)
+	c.Flags(&r.withdrawn)
+	c.Require(roster.CheckName(r.name) == nil && roster.CheckName(r.by.seat) == nil && utf8.ValidString(r.how))
+}
+
+func (r *safeReport) Code(c *wire.Coder) {
+	r.codeSent(c)
+	r.via.Code(c)
+	wire.List(c, &r.sent, 8, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
+}
+
+// replaces lets a withdrawal win a tie.
+func (r *safeReport) replaces(held *safeReport) bool {
+	if held == nil {
+		return true
+	}
+	if r.turn == held.turn && r.withdrawn != held.withdrawn {
+		return r.withdrawn
+	}
+	return cmp.Or(cmp.Compare(r.turn, held.turn), strings.Compare(r.by.seat, held.by.seat)) > 0
+}
+
+// reports are those of one call, by person.
+type reports map[string]*safeReport
+
+type reportList struct {
+	call id
+	all  []safeReport
+}
+
+func (l *reportList) Code(c *wire.Coder) {
+	codeKind(c, reportsNote)
+	c.Fixed(l.call[:])
+	wire.List(c, &l.all, noteRoom, (*safeReport).codeSent)
+}
+
+func reportKey(i id, name string) []byte {
+	return append(record.Key(rows.ReportedTable, i[:]), name...)
+}
+
+// loadReports erases those whose table has not come in a week.
+func (s *Set) loadReports() {
+	const patience = 7 * 24 * time.Hour
+	s.reports = make(map[id]reports)
+	var orphans [][]byte
+	for key, r := range record.Values[safeReport](s.Env.Store, []byte{rows.ReportedTable}, nil) {
+		i := id(key[1:])
+		if s.byID[i] == nil && s.earliestMs() > r.atMs+patience.Milliseconds() && !slices.ContainsFunc(s.mirrors, func(m *mirror) bool { return m.id == i }) {
+			orphans = append(orphans, reportKey(i, r.name))
+		} else {
+			s.holdReport(i, r)
+		}
+	}
+	for _, key := range orphans {
+		s.Env.Store.Delete(key)
+	}
+}
+
+func (s *Set) holdReport(i id, r *safeReport) {
+	if s.reports[i] == nil {
+		s.reports[i] = make(reports)
+	}
+	s.reports[i][r.name] = r
+}
+
+func (s *Set) saveReport(i id, r *safeReport) {
+	s.holdReport(i, r)
+	record.Put(s.Env.Store, reportKey(i, r.name), r)
+	s.announce(i)
+}
+
+func (s *Set) eraseReports(i id) {
+	delete(s.reports, i)
+	s.eraseRows(reportKey(i, ""))
+}
+
+// ReportSafe records that a person of a table is safe by someone else's word, and how that came. It ends no call for help.
+func (s *Set) ReportSafe(typed, name, how string) error {
+	switch how = strings.TrimSpace(how); {
+	case how == "":
+		return fmt.Errorf("%w: say who has told you, and how", ErrInvalid)
+	case len(how) > MaxHow || !utf8.ValidString(how):
+		return fmt.Errorf("%w: say how in up to %d bytes of UTF-8", ErrInvalid, MaxHow)
+	}
+	return s.report(typed, &safeReport{name: name, how: how})
+}
+
+// WithdrawReport takes back any seat's report of a person.
+func (s *Set) WithdrawReport(typed, name string) error {
+	return s.report(typed, &safeReport{name: name, withdrawn: true})
+}
+
+func (s *Set) report(typed string, r *safeReport) error {
+	t, err := s.findTable(typed)
+	if err != nil {
+		return err
+	}
+	if row, found := t.rows.find(r.name); !found || row.further {
+		return fmt.Errorf("%w: its table has nobody called %s", ErrInvalid, r.name)
+	}
+	if err := s.Outbox.MayKeep(len(r.how), max(len(s.colleagues()), 1)); err != nil {
+		return err
+	}
+	r.atMs, _ = s.nowMs()
+	r.by, r.turn = signer{s.Env.Identity.Name, s.Env.Identity.KeyID()}, r.atMs
+	if held := s.reports[t.id][r.name]; held != nil {
+		r.turn = min(max(r.turn, held.turn+1), lastMs)
+	}
+	r.via = r.by
+	for _, seat := range s.colleagues() {
+		r.sent = append(r.sent, s.tellSeat(seat, &reportList{t.id, []safeReport{*r}}))
+	}
+	s.saveReport(t.id, r)
+	return nil
+}
+
+func (s *Set) takeReports(via signer, list *reportList) {
+	isErased := slices.ContainsFunc(s.mirrors, func(m *mirror) bool { return m.id == list.call && m.deleted })
+	if isErased || (s.reports[list.call] == nil && len(s.reports) > len(s.calls)+len(s.mirrors)+mostOfOne) {
+		return
+	}
+	now, _ := s.nowMs()
+	for _, r := range list.all {
+		held := s.reports[list.call][r.name]
+		r.via, r.atMs = via, min(r.atMs, now)
+		isSound := s.Cards.AddressOf(r.by.seat) == s.Persons.Own() && r.turn < now+suspectFor.Milliseconds() // or nothing could replace it
+		isAtFirstHand := held != nil && via == r.by && held.via != r.by && !held.replaces(&r)
+		if isSound && (r.replaces(held) || isAtFirstHand) && !s.isSuspect(&r) && (held != nil || len(s.reports[list.call]) < 2*MaxPeople) {
+			s.saveReport(list.call, &r)
+		}
+	}
+}
+
+// isSuspect reports whether a report may be a thief's. A withdrawal stands, since it makes nobody safe.
+func (s *Set) isSuspect(r *safeReport) bool {
+	now, _ := s.nowMs()
+	isOut := func(g signer) bool { return s.Cards.View(g.seat).Excludes(g.key) }
+	return !r.withdrawn && now-r.atMs < suspectFor.Milliseconds() && (isOut(r.by) || isOut(r.via))
+}
+
+func (s *Set) dropSuspectReports() {
+	for _, i := range slices.SortedFunc(maps.Keys(s.reports), func(a, b id) int { return slices.Compare(a[:], b[:]) }) {
+		before := len(s.reports[i])
+		for _, name := range slices.Sorted(maps.Keys(s.reports[i])) {
+			if s.isSuspect(s.reports[i][name]) {
+				delete(s.reports[i], name)
+				s.Env.Store.Delete(reportKey(i, name))
+			}
+		}
+		if len(s.reports[i]) < before { // some may have been sound ones that the seat had only passed on
+			s.announce(i)
+			s.Env.Host.After(0, func() { s.askForReports(i, "") })
+		}
+	}
+}
+
+func (s *Set) askForReports(i id, except string) {
+	for _, seat := range s.colleagues() {
+		if seat != except && s.Outbox.MayKeep(0, 1) == nil {
+			s.tellSeat(seat, &want{call: i, onlyReports: true})
+		}
+	}
+}
+
+// restateReports sends a seat all those of a call.
+func (s *Set) restateReports(i id, seat string) {
+	list, room := &reportList{call: i}, noteRoom
+	flush := func() {
+		if len(list.all) > 0 && s.Outbox.MayKeep(noteRoom, 1) == nil {
+			s.tellSeat(seat, list)
+		}
+		list.all, room = nil, noteRoom
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.reports[i])) {
+		r := s.reports[i][name]
+		size := len(wire.Marshal(nil, r))
+		if size > room {
+			flush()
+		}
+		list.all, room = append(list.all, *r), room-size
+	}
+	flush()
+}
+
+// reportsLag reports whether some report that was made here has yet to come as far as a state.
+func (s *Set) reportsLag(i id, state report.State) (lags bool) {
+	for _, r := range s.reports[i] {
+		r.sent = slices.DeleteFunc(r.sent, func(pos uint64) bool { return !s.isUnderWay(pos) })
+		for _, pos := range r.sent {
+			sent, _ := s.Outbox.Find(pos)
+			lags = lags || (sent.State < state && !sent.NoDevice)
+		}
+	}
+	return lags
+}

@@ -1,0 +1,34 @@
+package duty
+
+import "slices"
+
+// WentBack follows the loss of a later store, in which a call may have been closed or made anew. So a caller believes no word until a
+// seat has said it again, and only keeps a call that it can repeat. A seat's calls are put right by their callers: see Restate.
+func (s *Set) WentBack() {
+	if s.IsSeat() {
+		return
+	}
+	for _, c := range s.all() {
+		if c.device != s.self() || !s.isOpen(c) {
+			s.erase(c)
+			continue
+		}
+		c.words, c.repeatedMs = nil, 0
+		s.save(c)
+		s.tendWithin(0)
+	}
+}
+
+// Restate says again what a device should know. It has lost mail, or has just been sent older mail that it had missed.
+func (s *Set) Restate(name string) {
+	of, isSeat := s.cards.AddressOf(name), s.cards.IsSeat(name)
+	if len(s.calls) == 0 || name == s.self() {
+		return
+	}
+	for _, c := range s.all() {
+		if (isSeat && slices.Contains(c.desks, of)) || of == s.cards.AddressOf(c.device) {
+			s.tell(c, name)
+			s.repeatTo(c, name)
+		}
+	}
+}

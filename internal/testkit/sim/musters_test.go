@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestMusters(t *testing.T) { runSeeds(t, Musters) }
