@@ -18,6 +18,4 @@ Independent tests left these. Those that were only read may be no bugs.
 | A restored phone that gets a pouch reports a gap, and marks that sender's next message `late`, with nothing later in its inbox. | `Harsh` 7210413, once in 1,000, on a build just before 4dd23fac. The seed draws another run now. The mark is needless, and nothing is lost. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept, and no run without it. |
 | A relay that passes a phone's acks, and drops its word that it is in arrears, may leave a repeat unmarked if the phone is lost within 30 s. | Read |
-| A roll call from someone who is neither a dispatcher nor a manager raises no alarm where there is a duty desk, and she is not told. | Read |
 | `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute` misses the minute at one seed in 60. | Seen before 4dd23fac, and not tried since. |
-| A caller and a desk can disagree for over an hour on which is her latest call for help. The desk rang for a later one that had no text, and her device showed the earlier one as `delivered`. | `Watches` 59 at 23e60a29. The seed draws another run now. Not traced. |
