@@ -41,6 +41,10 @@ type OfferClaim struct {
 	Ack   *Answer // of the message, once the sender has it: an owner holds a claim only beside that or the letter
 	Card  []byte  // the sender's, added by the entry relay
 	Body  bool    // the blob is the message's text, which has quotas of its own
+	// HasCover says that the sender can show the message's letter, which has the blob's key. An owner that has only that
+	// letter's ack then gives no receipt, and says at once that it lacks the letter. Cover is the letter, or nil.
+	HasCover bool
+	Cover    *Letter
 }
 
 func (f *OfferClaim) Code(c *Coder) {
@@ -48,8 +52,10 @@ func (f *OfferClaim) Code(c *Coder) {
 	c.Uint(&f.Nonce)
 	codeOptional(c, &f.Ack)
 	c.Bytes(&f.Card)
-	if c.More() && (c.reading || f.Body) {
-		c.Flags(&f.Body)
+	covered := f.Cover != nil
+	if c.More() && (c.reading || f.Body || f.HasCover || covered) {
+		c.Flags(&f.Body, &f.HasCover, &covered)
+		optional(c, &f.Cover, covered)
 	}
 }
 
@@ -113,6 +119,7 @@ type HandedClaim struct {
 	Claim Claim
 	Ack   *KeptAnswer // of its message, if the letter no longer waits
 	Body  bool        // as in OfferClaim. It is coded at the end of the manifest, where older relays skip it.
+	Cover *Letter     // the message's letter, if that is acknowledged. It is coded there too.
 }
 
 func (f *ClaimManifest) Code(c *Coder) {
@@ -122,9 +129,14 @@ func (f *ClaimManifest) Code(c *Coder) {
 		codeOptional(c, &item.Ack)
 	})
 	codeCards(c, &f.Cards)
-	if c.More() && (c.reading || slices.ContainsFunc(f.Items, func(item HandedClaim) bool { return item.Body })) {
+	if c.More() && (c.reading || slices.ContainsFunc(f.Items, func(item HandedClaim) bool { return item.Body || item.Cover != nil })) {
 		for i := range f.Items {
 			c.Flags(&f.Items[i].Body)
+		}
+	}
+	if c.More() && (c.reading || slices.ContainsFunc(f.Items, func(item HandedClaim) bool { return item.Cover != nil })) {
+		for i := range f.Items {
+			codeOptional(c, &f.Items[i].Cover)
 		}
 	}
 }
