@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -147,7 +148,7 @@ func TestARepeatIsLateBehindAMessageFromAFormerPhonesBackup(t *testing.T) {
 	}
 }
 
-// The lost phone took the first message after its backup, and never fetched the file. Only the sender can bring that one.
+// The lost phone took the first message after its backup, and never fetched the file. Owners of release 4.0.0 list no such letter, so only the sender can bring it.
 func TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.Rate = 2000
@@ -158,6 +159,12 @@ func TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail(t *testing.T)
 	to.Kill()
 	n.AwaitSaved(minute, first, from.Send(to, 100))
 	from.Kill()
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if page, is := f.(*wire.Leftovers); is {
+			page.Letters = slices.DeleteFunc(page.Letters, func(l wire.Deliver) bool { return l.Acked })
+		}
+		return 0
+	})
 	next := replaced(n, to)
 	next.Start()
 	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {

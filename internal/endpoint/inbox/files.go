@@ -251,7 +251,7 @@ func (f *Files) awaited(m *rows.Message) bool {
 
 // describe lists a message's attachments as they stand.
 func (f *Files) describe(m *rows.Message) []report.Attachment {
-	if m.Fate != label.Readable {
+	if !m.ShowsFiles() {
 		return nil
 	}
 	list := report.Describe(m.Fields)

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"tideline.example/driftwood/internal/endpoint/grants"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -59,6 +60,8 @@ func (o *Leftover) Take() Taking {
 		in.followRoom()
 		return DoesNotFit
 	case in.files.fillBody(h):
+	case in.files.lacksBody(h) && h.formerAcked && len(h.message.Fields.Attachments()) > 0:
+		h.message.Fate = label.Incomplete // the former phone had the text, and may not have had its files
 	case in.files.lacksBody(h):
 		in.files.dropBody(h)
 		return BodyIsGone

@@ -50,8 +50,11 @@ func (x *claimer) takeLack(p *links.Path, c *claim, seat int, state wire.ClaimSt
 	if c.objections[seat] == lacksPart || !x.outbox.transmitter.mayUpload() {
 		return
 	}
-	if state == wire.LacksLetter && c.message.ack != nil && !c.showedAck {
-		x.outbox.transmitter.repeat(p, x.frameFor(c))
+	if state == wire.LacksLetter && c.message.ack != nil && !c.showedAll {
+		x.outbox.transmitter.repeat(p, x.frameFor(c, true))
+	}
+	if c.nonce == 0 { // no answer was asked for, so this one may be old
+		return
 	}
 	c.objections[seat], c.receipts[seat] = lacksPart, receipt{}
 	switch lacking := c.objecting(lacksPart); {

@@ -128,17 +128,27 @@ func (x *claimer) offer(c *claim, p *links.Path) (cost int) {
 	if c.tries > 0 || c.need != staging {
 		c.nonce = 1 + x.env.Chance.Uint64N(1<<28-1)
 	}
+	frame := x.frameFor(c, c.terms == nil)
 	if c.tries > 0 {
-		return x.outbox.transmitter.repeat(p, x.frameFor(c))
+		return x.outbox.transmitter.repeat(p, frame)
 	}
-	frame := x.frameFor(c)
 	p.Send(frame)
 	return links.Cost(frame)
 }
 
-func (x *claimer) frameFor(c *claim) *wire.OfferClaim {
-	c.showedAck = c.message.ack != nil
-	return &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce, Ack: c.message.ack, Body: c == c.message.body()}
+// frameFor can add the letter of a file that is not saved yet. The text's ack has the owners delete that, unless they have the claim by then.
+func (x *claimer) frameFor(c *claim, withCover bool) *wire.OfferClaim {
+	m := c.message
+	f := &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce, Ack: m.ack, Body: c == m.body()}
+	f.HasCover = !f.Body && c.state == report.Queued
+	if f.HasCover && m.ack != nil {
+		cover := new(wire.Letter)
+		if _, f.HasCover = x.outbox.storedLetter(m, cover); f.HasCover && withCover {
+			f.Cover = cover
+		}
+	}
+	c.showedAll = m.ack != nil && (f.Cover != nil || !f.HasCover)
+	return f
 }
 
 // hurry offers again, at once, the claims for which a wait has become pointless.

@@ -81,7 +81,7 @@ type offering struct {
 	tries            int
 	via              *links.Path
 	nonce            uint64
-	showedAck        bool // the latest offer had the letter's ack, without which an owner that lacks the letter holds no claim
+	showedAll        bool // the latest offer had the letter's ack, and all else that an owner which lacks the letter needs
 	receipts         receipts
 	objections       [3]objection // by seat, to the latest offer
 }

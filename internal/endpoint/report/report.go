@@ -79,7 +79,7 @@ const (
 	Dropped  = Unreadable(label.Dropped) // too much from its sender was kept already
 	Garbled  = Unreadable(label.Garbled) // it was damaged before it left its sender
 
-	Incomplete = Unreadable(label.Incomplete) // release 1.0.0 sent it in parts; it takes a new position if the rest comes
+	Incomplete = Unreadable(label.Incomplete) // a long text that is not here: release 1.0.0 sent only some parts, or a former phone had it and left its files
 )
 
 // String is empty for Readable.

@@ -23,10 +23,13 @@ func (m *Message) TextSize() int {
 // Skips reports whether an attachment was declined or, in the outbox, missed by its recipient.
 func (m *Message) Skips(index int) bool { return m.Skipped&(1<<index) != 0 }
 
+// ShowsFiles is false for a message that this version cannot read. One that only lacks its long text has its attachments.
+func (m *Message) ShowsFiles() bool { return m.Fate == label.Readable || m.Fate == label.Incomplete }
+
 // Attachment finds one by its place in the message, from 0.
 func (m *Message) Attachment(index int) (label.Attachment, error) {
 	list := m.Fields.Attachments()
-	if index < 0 || index >= len(list) || m.Fate != label.Readable {
+	if index < 0 || index >= len(list) || !m.ShowsFiles() {
 		return label.Attachment{}, report.ErrNoAttachment
 	}
 	return list[index], nil

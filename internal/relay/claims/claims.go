@@ -3,7 +3,7 @@
 // A claim is admitted when its blob fits the quotas (quota.go). It is held once the whole blob is synced and the
 // relay has the message's letter or its ack. Only a held claim earns a receipt (offers.go) or is handed on
 // (custody.go). It ends when its recipient has acknowledged both it and its message (acks.go), even if its file
-// fails (short.go). Those acks are ordinary answers, which package mailbox keeps.
+// fails (short.go). Those acks are ordinary answers, which package mailbox keeps. Until then the letter stays too (covers.go).
 //
 // A claim retains its recipient's mailbox. So it is owned, moved, set aside and purged with that.
 package claims
@@ -67,7 +67,8 @@ type Table struct {
 	bySender  index[roster.Key]
 	byHolding index[holding]
 	byRoute   map[mailbox.Address]index[wire.Route]
-	count     uint64 // of admissions, which gives claims an order
+	covers    map[subject]wire.Ref // by message
+	count     uint64               // of admissions, which gives claims an order
 	sweeps    *sweep.Sweeper[*claim]
 	promised  int // claims
 	quotas
@@ -127,6 +128,8 @@ type claim struct {
 	pouch  *node.Origin // the same for its latest pouch, which may be a replay, and so is kept apart
 	asked  bool         // it was refused, and its recipient has just been reminded of it
 	notice host.Alarm
+
+	hasCover bool // by its sender's latest offer
 }
 
 func newClaim(terms *wire.Claim, sender roster.Key) *claim {
@@ -139,7 +142,7 @@ func (c *claim) to() mailbox.Address { return mailbox.Address{Name: c.Route.To, 
 func Load(config Config) *Table {
 	t := &Table{
 		Config: config, pairs: proof.NewPairs(config.Key, 1<<10), quotas: newQuotas(config.Mail.Limits()),
-		claims:   make(map[wire.Ref]*claim),
+		claims: make(map[wire.Ref]*claim), covers: make(map[subject]wire.Ref),
 		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[string]*recipient), refused: recent.New[wire.ID, *claim](1 << 10),
 	}
 	t.short, t.sweeps = make(map[*mailbox.Mailbox]*shortBox), sweep.New[*claim](t.Node.Host)
@@ -165,6 +168,7 @@ func Load(config Config) *Table {
 		}
 	}
 	t.loadMissed()
+	t.loadCovers()
 	t.blobs.Start()
 	for _, c := range slices.Clone(t.all) {
 		// A store that was merged may have had the acks in one part, and the claim in the other.
@@ -217,6 +221,9 @@ func (t *Table) drop(c *claim) {
 	t.all = t.all.Without(c)
 	t.bySubject.Remove(c.subject(c.ref.ID), c)
 	t.bySubject.Remove(c.subject(c.Message), c)
+	if !t.hasFiles(c.subject(c.Message)) {
+		t.deleteCover(c.subject(c.Message))
+	}
 	t.byBlob.Remove(c.Blob, c)
 	t.byName.Remove(c.Route.To, c)
 	t.bySender.Remove(c.sender, c)

@@ -24,7 +24,7 @@ import (
 // A short claim is offered too, to learn of its ack or of a whole copy. It holds up nothing here, since the
 // relay says that it lacks mail.
 
-const manifestItems = 128
+const manifestItems, manifestCovers = 128, 256 << 10 // the second in bytes
 
 type courier struct {
 	table *Table
@@ -227,7 +227,7 @@ func (x *courier) sendManifest() {
 	x.round, x.afterLetters = x.round+1, t.HasTakenLetters(x.peer)
 	manifest, signers := &wire.ClaimManifest{Round: x.round}, keyring.New(t.Cards, nil)
 	x.offered = nil
-	for looked := 0; x.nextDebt() != nil && len(x.offered) < manifestItems && looked < claimsATurn; looked++ {
+	for looked, covers := 0, 0; x.nextDebt() != nil && len(x.offered) < manifestItems && covers < manifestCovers && looked < claimsATurn; looked++ {
 		d := x.nextDebt()
 		d.pass = x.pass
 		x.queue.MoveToBack(d.place)
@@ -235,7 +235,10 @@ func (x *courier) sendManifest() {
 			continue
 		}
 		c := d.claim
-		item := wire.HandedClaim{Claim: c.Claim, Body: c.body}
+		item := wire.HandedClaim{Claim: c.Claim, Body: c.body, Cover: t.coverOf(c.subject(c.Message))}
+		if item.Cover != nil {
+			covers += mailbox.SizeOf(item.Cover)
+		}
 		signers.Add(t.Mail.SenderCard(c.Route.From, c.Route.FromKey))
 		// A letter that still waits comes with the rounds of mail. An ack may not have come yet.
 		if d.lacksLetter {

@@ -91,6 +91,7 @@ func (t *Table) takeHanded(h handed) wire.ClaimHolding {
 		t.keep(c)
 	}
 	c.handed = true
+	t.takeCover(c, h.Cover)
 	c.copy.Offered(h.from)
 	t.tryToHold(c)
 	return wire.ClaimHolding{State: c.state()}

@@ -45,6 +45,9 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	refused := t.mayUpload(from, c, sender)
 	if refused == wire.None {
 		c.heardFrom(from)
+		if !from.IsCarried() {
+			c.hasCover = f.HasCover
+		}
 		if c.message != acknowledged && c.isMessageAck(f.Ack) && t.signed(f.Ack) {
 			t.takeAck(c, f.Ack, mailbox.Arrival{})
 		}
@@ -59,6 +62,7 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	}
 	if refused == wire.None {
 		refused = t.admit(c, sender)
+		t.takeCover(c, f.Cover)
 		if t.has(c) && !c.promised() && !c.lent && c.carried != from.IsCarried() {
 			c.carried = from.IsCarried()
 			t.save(c)
@@ -68,6 +72,11 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	switch {
 	case refused != wire.None:
 		t.Node.Counters.Refused[refused]++
+	case t.awaitsCover(c) && !from.IsCarried():
+		t.fetch(c, from, sender)
+		if status.State = wire.LacksLetter; f.Ack == nil {
+			t.Reply(from, &wire.Delivered{Answer: t.messageAck(c).Answer})
+		}
 	case c.state() == wire.ClaimHeld && from.IsCarried(): // the receipt would go to a link that has not asked
 		return c
 	case c.state() == wire.ClaimHeld:
@@ -171,7 +180,7 @@ func (t *Table) renew(c *claim) {
 // giveReceipt proves to the sender that the claim and its whole blob are on disk.
 func (t *Table) giveReceipt(c *claim) {
 	pair := t.pairs.With(c.sender)
-	if c.origin == nil || c.state() != wire.ClaimHeld || pair == nil || !t.Mail.KnowsEveryRecord() || !t.Node.Owns(c.Route.To) {
+	if c.origin == nil || c.state() != wire.ClaimHeld || t.awaitsCover(c) || pair == nil || !t.Mail.KnowsEveryRecord() || !t.Node.Owns(c.Route.To) {
 		return
 	}
 	version, to := t.Node.Version(), *c.origin

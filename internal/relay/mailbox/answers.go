@@ -113,6 +113,7 @@ func (s *Store) apply(a *wire.Answer, date wire.Date) {
 		ended := q.endedBy(a, date)
 		for _, e := range ended {
 			s.node.Counters.Acked++
+			s.pins.Acknowledged(q, e.Ref)
 			q.remove(e)
 		}
 		more = more || len(ended) == mostSealings

@@ -3,12 +3,19 @@ package mailbox
 import "tideline.example/driftwood/internal/protocol/wire"
 
 // Leftovers fills in a page of the letters that are kept for a name's former phone, and that none of its phones has
-// acknowledged. It is for the phone that has the name now. A page is short, since it may have to cross a thin link.
+// acknowledged, or whose files none has. It is for the phone that has the name now. A page is short, since it may have to cross a thin link.
 func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 	m := s.Mailbox(Address{name, page.Key})
 	page.Through, page.Last = page.After, m == nil || !m.gone
 	for looked, size := 0, 0; !page.Last && looked < wire.MaxLeftovers && size < wire.MaxPart; looked++ {
 		q, e := m.letterAfter(page.Through)
+		if at, found := s.pins.CoverAfter(m.address, page.Through); found && (q == nil || at.Compare(wire.Bookmark{From: q.from, Ref: e.Ref}) < 0) {
+			page.Through = at
+			if l := s.pins.StrandedCover(m.address, at); l != nil && s.sender(l.From, l.FromKey) != nil {
+				size += s.addLeftover(page, l, Entry{from: s.sender(l.From, l.FromKey)}, true)
+			}
+			continue
+		}
 		if page.Last = q == nil; page.Last {
 			return
 		}
@@ -22,9 +29,14 @@ func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 			page.NotYet = true
 			return
 		}
-		item := wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e), Acked: acked}
-		page.Letters, size = append(page.Letters, item), size+len(wire.Marshal(nil, &item))
+		size += s.addLeftover(page, l, e, acked)
 	}
+}
+
+func (s *Store) addLeftover(page *wire.Leftovers, l *wire.Letter, e Entry, acked bool) (size int) {
+	item := wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e), Acked: acked}
+	page.Letters = append(page.Letters, item)
+	return len(wire.Marshal(nil, &item))
 }
 
 // letterAfter finds the next letter, waiting or refused. The queue is nil if there is none.

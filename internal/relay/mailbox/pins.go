@@ -11,6 +11,12 @@ type Pins interface {
 	Purged(Address)
 	// StrandedFiles lists the senders of files that a lost phone awaited, and that nobody has sent again.
 	StrandedFiles(Address) []wire.Sender
+	// Acknowledged comes just before an ack deletes a letter, which may have the keys of files that are still awaited.
+	Acknowledged(*Queue, wire.Ref)
+	// CoverAfter finds the next letter that has been kept for that reason.
+	CoverAfter(Address, wire.Bookmark) (at wire.Bookmark, found bool)
+	// StrandedCover returns such a letter of a lost phone if nobody has sent its files again, and otherwise nil.
+	StrandedCover(Address, wire.Bookmark) *wire.Letter
 	// Forked says that a device has been shown answers which another copy of its store has given.
 	Forked(Address)
 }
@@ -27,6 +33,10 @@ func (noPins) PinsAck(Address, string, wire.ID) bool { return false }
 func (noPins) StrandedFiles(Address) []wire.Sender   { return nil }
 func (noPins) Forked(Address)                        {}
 func (noPins) Purged(Address)                        {}
+func (noPins) Acknowledged(*Queue, wire.Ref)         {}
+
+func (noPins) CoverAfter(Address, wire.Bookmark) (at wire.Bookmark, found bool) { return at, false }
+func (noPins) StrandedCover(Address, wire.Bookmark) *wire.Letter                { return nil }
 
 // Retain keeps a mailbox, and has it handed off or set aside, even while it has no letters. Each call needs its Release.
 func (s *Store) Retain(a Address) *Mailbox {

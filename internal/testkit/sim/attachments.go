@@ -53,6 +53,11 @@ func (d *Device) SendFiles(sizes []int, to ...*Device) (messages []*Message) {
 // SendFile is SendFiles for one of each.
 func (d *Device) SendFile(to *Device, size int) *Message { return d.SendFiles([]int{size}, to)[0] }
 
+// SendLongWithFile is SendFile with a text of any size.
+func (d *Device) SendLongWithFile(to *Device, textSize, fileSize int) *Message {
+	return d.send(to, textSize, []*File{{Size: fileSize, name: fmt.Sprintf("m%d-0", len(d.Net.Messages))}})
+}
+
 // storeFiles puts a message's files on the shelf, unless they are there. The drafts must be closed.
 func (d *Device) storeFiles(m *Message) (files []report.File, drafts []*shelf.Draft) {
 	store := d.Endpoint.Attachments().Shelf()

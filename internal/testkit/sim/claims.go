@@ -205,6 +205,12 @@ func (n *Network) auditClaims() {
 		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !slices.Contains(destroyable, r) }) {
 			n.Failf("P2: %s is saved, and on no honest disk that is to stay (it is on %v, and was on %v)", c, c.on, c.ever)
 		}
+		hasKey := func(l *Letter) bool {
+			return l.To == c.letter.To && slices.ContainsFunc(l.On, func(r *Relay) bool { return r.Honest() && !slices.Contains(destroyable, r) })
+		}
+		if c.file >= 0 && !slices.ContainsFunc(c.letter.Message.Letters, hasKey) {
+			n.Failf("P2: %s is saved, and the letter with its key is on no honest disk that is to stay", c)
+		}
 		holdingOwners := slices.DeleteFunc(c.letter.To.Home(), func(r *Relay) bool { return !holds(r) })
 		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !r.Disk.FilesUnreadable }) && len(holdingOwners) < 2 {
 			c.unreadable += auditEvery

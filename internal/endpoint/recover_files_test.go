@@ -1,0 +1,117 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// recoverAll loses both phones, and gives the next one a backup that is older than the text.
+func recoverAll(t *testing.T, n *sim.Network, from, to *sim.Device, backup sim.Backup) *sim.Device {
+	t.Helper()
+	n.Run(sim.Soon) // The text's ack reaches the owners.
+	from.Destroy()
+	to.Destroy()
+	next := to.Replace()
+	next.Unwatched = to.Unwatched
+	n.PublishCards(next.Card)
+	n.Run(sim.Soon)
+	if found, err := next.Recover(to, backup); err != nil || found != (report.Recovered{Taken: 1}) {
+		t.Fatalf("the recovery reports %+v, %v", found, err)
+	}
+	return next
+}
+
+func TestASavedFileOutlivesThePhoneThatTookItsText(t *testing.T) {
+	// withhold stands for claims that come after the text's ack. It spoils them until the sender has that ack.
+	withhold := func(n *sim.Network, alsoTheFirstCover bool) {
+		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+			if offer, is := f.(*wire.OfferClaim); is && offer.Ack == nil {
+				offer.Claim.Sig[0]++
+			} else if is && offer.Cover != nil && alsoTheFirstCover {
+				offer.Cover, alsoTheFirstCover = nil, false
+			}
+			return 0
+		})
+	}
+	for name, c := range map[string]struct {
+		before, after func(*sim.Network, *sim.Device)
+	}{
+		"the claim came first":        {},
+		"the ack came first":          {before: func(n *sim.Network, _ *sim.Device) { withhold(n, false) }},
+		"the letter is lost at first": {before: func(n *sim.Network, _ *sim.Device) { withhold(n, true) }},
+		"the owners restart": {after: func(n *sim.Network, to *sim.Device) {
+			for _, r := range to.Home() {
+				r.Kill()
+				r.Start()
+			}
+		}},
+		"the owners are burned in turn": {after: func(n *sim.Network, to *sim.Device) {
+			for _, r := range to.Home() {
+				n.Burn(r)
+				n.Publish()
+				n.Await("the cell to settle", 10*minute, n.Settled)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			backup := to.Backup()
+			to.SetFetchLimit(1)
+			if c.before != nil {
+				c.before(n, to)
+			}
+			photo := from.SendFile(to, sim.PhotoSize)
+			n.AwaitSaved(5*minute, photo)
+			from.Kill()
+			n.AwaitReceived(sim.Soon, photo)
+			if c.after != nil {
+				n.Run(sim.Soon)
+				c.after(n, to)
+			}
+			if to.HasFiles(photo) {
+				t.Fatal("the phone fetched the file before it was lost")
+			}
+			next := recoverAll(t, n, from, to, backup)
+			n.Await("the saved file to reach the new phone", 10*minute, func() bool { return next.HasFiles(photo) })
+			if !next.Endpoint.Inbox(0, 1)[0].MayRepeat {
+				t.Error("its text is not marked as a possible repeat")
+			}
+		})
+	}
+}
+
+func TestTheOwnersKeepAnAcknowledgedLetterOnlyUntilItsFilesAreAnswered(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.SetFetchLimit(1)
+	m := from.SendFiles([]int{5000, 6000}, to)[0]
+	n.AwaitSaved(sim.Soon, m)
+	n.AwaitReceived(sim.Soon, m)
+	for file, want := range []int{3, 0} {
+		to.Decline(m, file)
+		n.Run(minute)
+		if kept := len(m.Letters[0].On); kept != want {
+			t.Errorf("%d owners have the letter after %d answers", kept, file+1)
+		}
+	}
+}
+
+func TestAFileIsRecoveredWithoutTheLongTextThatTheLostPhoneHad(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup := to.Backup()
+	to.SetFetchLimit(1)
+	m := from.SendLongWithFile(to, 3*wire.MaxPart, sim.PhotoSize)
+	n.AwaitSaved(minute, m)
+	n.AwaitReceived(minute, m)
+	to.Unwatched = true
+	next := recoverAll(t, n, from, to, backup)
+	n.Await("the saved file to reach the new phone", 10*minute, func() bool {
+		return next.Endpoint.Inbox(0, 1)[0].Attachments[0].State == report.Complete
+	})
+	if in := next.Endpoint.Inbox(0, 1)[0]; in.Unreadable != report.Incomplete || !in.MayRepeat {
+		t.Errorf("it is shown as %+v", in)
+	}
+}

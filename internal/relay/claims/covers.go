@@ -1,0 +1,129 @@
+package claims
+
+import (
+	"bytes"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/node"
+)
+
+// A file's key is in its message's letter, which the text's ack deletes. If that phone is then lost, only the letter and its
+// backup can open the file. So the letter stays, as the cover of the message's claims, until the last of those ends.
+// It is never delivered again, and is listed only for a recovery.
+
+// coverTable has those letters, in the order in which a recovery lists them.
+const coverTable = node.ClaimTable + 1
+
+func coverRows(to mailbox.Address) []byte {
+	return append(append(record.Key(coverTable, to.Key[:]), to.Name...), 0)
+}
+
+func coverKey(to mailbox.Address, at wire.Bookmark) []byte {
+	return at.Ref.Append(append(append(coverRows(to), at.From...), 0))
+}
+
+func readCoverKey(key []byte) (s subject, ref wire.Ref) {
+	names, last := key[1+len(wire.KeyID{}):len(key)-wire.RefSize-1], key[len(key)-wire.RefSize:]
+	to, from, _ := bytes.Cut(names, []byte{0})
+	record.Read(last, &ref)
+	return subject{mailbox.Address{Name: string(to), Key: wire.KeyID(key[1:])}, string(from), ref.ID}, ref
+}
+
+// loadCovers follows the claims. A merge may have left two covers of one message, and a claim in lent room leaves no row beside its own.
+func (t *Table) loadCovers() {
+	var keys [][]byte
+	for key := range record.Rows(t.Node.Store, []byte{coverTable}, nil) {
+		keys = append(keys, key)
+	}
+	for _, key := range keys {
+		s, ref := readCoverKey(key)
+		t.deleteCover(s)
+		if t.covers[s] = ref; !t.hasFiles(s) {
+			t.deleteCover(s)
+		}
+	}
+}
+
+// isFile is false for a large body, since the recipient has that before it acknowledges the letter.
+func (c *claim) isFile() bool { return !c.body && c.Form != wire.Converted }
+
+func (t *Table) hasFiles(message subject) bool {
+	return slices.ContainsFunc(t.bySubject.Of(message), (*claim).isFile)
+}
+
+func (t *Table) deleteCover(message subject) {
+	if ref, kept := t.covers[message]; kept {
+		t.Node.Store.Delete(coverKey(message.to, wire.Bookmark{From: message.from, Ref: ref}))
+		delete(t.covers, message)
+	}
+}
+
+// wantsCover prefers the last of a message's letters, so that the owners come to have the same.
+func (t *Table) wantsCover(message subject, ref wire.Ref) bool {
+	return t.hasFiles(message) && ref.Compare(t.covers[message]) > 0
+}
+
+func (t *Table) keepCover(message subject, ref wire.Ref, l *wire.Letter) {
+	t.deleteCover(message)
+	t.covers[message] = ref
+	record.Put(t.Node.Store, coverKey(message.to, wire.Bookmark{From: message.from, Ref: ref}), l)
+}
+
+// Acknowledged implements mailbox.Pins.
+func (t *Table) Acknowledged(q *mailbox.Queue, ref wire.Ref) {
+	if message := (subject{q.Mailbox().Address(), q.From(), ref.ID}); t.wantsCover(message, ref) {
+		if l := q.Read(ref); l != nil {
+			t.keepCover(message, ref, l)
+		}
+	}
+}
+
+// takeCover takes a letter that has come with a claim. It may be nil, or false.
+func (t *Table) takeCover(c *claim, l *wire.Letter) {
+	if l == nil || !t.has(c) || c.hasLetter() || l.Route != c.Route || l.ID != c.Message {
+		return
+	}
+	if message, ref := c.subject(c.Message), letter.RefOf(l); t.wantsCover(message, ref) && letter.Signed(c.sender, l) {
+		t.keepCover(message, ref, l)
+	}
+}
+
+// coverOf returns nil if the relay has none.
+func (t *Table) coverOf(message subject) *wire.Letter {
+	ref, kept := t.covers[message]
+	l := new(wire.Letter)
+	if !kept || !record.Get(t.Node.Store, coverKey(message.to, wire.Bookmark{From: message.from, Ref: ref}), l) {
+		return nil
+	}
+	return l
+}
+
+// awaitsCover reports whether a claim gets no receipt yet, since its text was acknowledged before it came and its sender can show the letter.
+func (t *Table) awaitsCover(c *claim) bool {
+	_, kept := t.covers[c.subject(c.Message)]
+	return c.hasCover && c.isFile() && c.message == acknowledged && !kept
+}
+
+// CoverAfter implements mailbox.Pins.
+func (t *Table) CoverAfter(lost mailbox.Address, after wire.Bookmark) (at wire.Bookmark, found bool) {
+	t.Node.Store.Scan(coverRows(lost), coverKey(lost, after), func(key, _ []byte) bool {
+		s, ref := readCoverKey(key)
+		at = wire.Bookmark{From: s.from, Ref: ref}
+		found = at != after
+		return !found
+	})
+	return at, found
+}
+
+// StrandedCover implements mailbox.Pins.
+func (t *Table) StrandedCover(lost mailbox.Address, at wire.Bookmark) *wire.Letter {
+	message := subject{lost, at.From, at.Ref.ID}
+	if !slices.ContainsFunc(t.bySubject.Of(message), func(c *claim) bool { return c.isFile() && t.isStranded(c) }) {
+		return nil
+	}
+	return t.coverOf(message)
+}
