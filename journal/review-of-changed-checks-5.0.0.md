@@ -4,7 +4,7 @@ A second reader held each loosened rule against the manual, and judged eight kep
 
 | Change | What it accepts | Verdict |
 | --- | --- | --- |
-| 9e2a98dc | A saved file is lost with the phone that took its text (960122). | **Stated nowhere, so it is removed.** The threat model says that a backup saves such mail, and here `recover` ran and found nothing amiss. The clause also passed under `STRICT=1`, and printed no limit. The product is at fault, and that is [open](bugs/a-texts-ack-deleted-its-files-key.md). |
+| 9e2a98dc | A saved file is lost with the phone that took its text (960122). | **Stated nowhere, so it is removed.** The threat model says that a backup saves such mail, and here `recover` ran and found nothing amiss. The clause also passed under `STRICT=1`, and printed no limit. The product is at fault, and that is [fixed](bugs/a-texts-ack-deleted-its-files-key.md). |
 | 9e2a98dc | An order's file falls in a restored phone's gap (960121). | Stated. It now also needs the restored folder to lack the text, and a living sender to show the file as `lost`. |
 | 9e2a98dc | A second copy sends what the first has cancelled. | Stated for every network, and kept. The record cannot show whether the first relay to answer knew of the cancel. |
 | 9e2a98dc | A post outlives an ack that is only on a stick. | Its sender cannot know of that ack. It is for the sleeper alone, and kept. |

@@ -1,6 +1,6 @@
 # A text's ack deletes the only key to its saved file
 
-**Open.** It breaks promise 2.
+It broke promise 2.
 
 **Who found it.** `FAULTS=all cases/load`, seed 960122, once. The checker [had excused it](../review-of-changed-checks-5.0.0.md) for a while, and fails on it again.
 
@@ -20,12 +20,26 @@ The simulation gave these results. In each, the owners still had the file when t
 | The lost phone never took the text | 4 | Always |
 | The sender lives | 4 | Always |
 
-**Best idea for a fix.** Nobody has tried it. Owners keep an acknowledged letter until each of its files is answered for or has expired, and hand it
-on with the mailbox. They do not deliver it again, but list it in `Leftovers` with `Acked` set. The new phone then takes it as a possible
-repeat, as it already does when an ack does not count. A recovery already asks two owners which files the lost phone fetched, and should ask that here too.
+**Fix.** An owner keeps the acknowledged letter as the *cover* of the message's claims, until the last of those ends. It hands the cover on with
+them, and lists it in `Leftovers` with `Acked` set while the file is stranded. The new phone takes it as a possible repeat. A phone that deletes
+the message declines its files, so the letter still goes then.
 
-The letter would stay on relays for longer, where a stolen backup opens it. So a cancelled message, or one whose life has ended, must still go at once.
+**What the first sketch missed.** A claim is offered when its file's upload begins, so in a line of photos the text's ack comes first, and no owner
+has the letter to keep. The sender therefore adds it to a first offer that follows the ack, which costs the letter's size once for each such file.
+An owner that has only the ack gives no receipt, and asks for the letter at once.
 
-**Not preferred.** The phone could hold back the text's ack until it has the files. But a file that is put off would then keep a text that has come from being acknowledged.
+A long text's body is gone by then. Its files come all the same, in a message that shows as `incomplete`.
 
-**Test.** `TestKnownASavedFileOutlivesThePhoneThatTookItsText`.
+**Not chosen.**
+
+| Idea | Why not |
+| --- | --- |
+| The phone holds back the text's ack until it has the files. | A file that is put off would keep a text that has come from being acknowledged. |
+| The key travels in the claim. | Every claim would pay for it, and it would need forward secrecy of its own. |
+| The owners keep the body for as long as the files. | A body's claim can end before the file's is offered. |
+
+**What remains.** A sender, entry relay or owner on 4.0.0 passes no cover on. A lying entry relay can pass for one, if the ack came before the claim.
+The new phone is then told of a gap, as before. The letter also stays on the relays for longer, where a stolen backup opens it.
+
+**Tests.** `TestASavedFileOutlivesThePhoneThatTookItsText`, `TestAFileIsRecoveredWithoutTheLongTextThatTheLostPhoneHad`, and
+`TestTheOwnersKeepAnAcknowledgedLetterOnlyUntilItsFilesAreAnswered`. In every simulation, a saved file's letter must be on an honest disk that is to stay.
