@@ -12,6 +12,7 @@ class Erasing(Strict):
         for rule, cause, holds in (
                 ("ERA-1 a deleted message is back", "it is listed as erased, and is not delivered", self.is_still_listed),
                 ("ERA-3 an undelivered message was deleted", "it was saved, or its sender is gone, and is judged as any such message", lambda case: "saved" in self.shown[case[1]] or case[0]["life"] in self.buried),
+                ("ERA-3 an undelivered message was deleted", "it is for a name without a device, its post had left, and it is still listed as erased", self.is_erased_with_its_post),
                 ("MSG-6 abandoned without damage", "it was erased, and its recipient has lost the keys", self.had_no_text_to_send),
                 ("ERA-2 a sender erased early", "another copy of its post had been delivered for long enough", self.post_had_expired),
                 ("BAK-6 late, though its sender was never restored or replaced", "its sender had given it up", lambda case: self.was_given_up(case[0])),
@@ -39,6 +40,11 @@ class Erasing(Strict):
         q = self.requests[key[0]] if key else {}
         return any(e["box"] == "outbox" and e["pos"] == pos and e["life"] in self.line(life) and e["code"] != 404 for e in self.of["delete"]) or \
             "expires_in" in q.get("query", {}) and q["how"] != "send" and any(self.got.get(other) or "delivered" in self.shown[other] for other in self.copies_of(key))
+
+    def is_erased_with_its_post(self, case):
+        e, key = case
+        has_left = any(self.came(*a[:2]) < e["t"] for other in self.copies_of(key) for a in self.got.get(other, []))
+        return key[1] == "nobody-here" and has_left and self.rows.get((e["life"], e["pos"]), {}).get("erased")
 
     def is_still_listed(self, case):
         life, box, pos = case

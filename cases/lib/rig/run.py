@@ -1087,7 +1087,9 @@ class Run:
         within(lambda: time.sleep(1) or not any(row.get("queued") for row in self.survey() if not row.get("removed")), 25)
         time.sleep(max(0, self.copy_ended + 75 - now()))  # a copy takes about a minute to find that the other has stopped
         self.last_posts(living)
-        self.operator("driftwood-ops", "status", "--dir", "desk", "--roster", self.net.newest, "--check")
+        if "cannot reach" in self.operator("driftwood-ops", "status", "--dir", "desk", "--roster", self.net.newest, "--check")[1]:
+            for relay in self.net.seated():  # these show whether the kernel or the relay holds a silent link up
+                sh(f"nsenter -t {holder[relay].pid} -n ss -tinom > {WORK}/{relay}.sockets.log")
         self.note("relays", rows=self.survey(), blobs={r: sum(f.is_file() for f in (WORK / r).glob("*/blobs/**/*")) for r in self.net.seated()})
         for life in living:
             self.fetch_files(life)

@@ -105,7 +105,7 @@ func (o *Outbox) AddOwnCopy(pos uint64, name, address string, unplaced bool) {
 }
 
 func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared rows.Shared, unplaced bool) {
-	if slices.ContainsFunc(o.family(pos, lead), func(e entry) bool { return e.Peer == name }) {
+	if o.HasCopy(pos, lead, name) {
 		return
 	}
 	if shared.Lead = pos; shared.Address == name {
@@ -128,6 +128,11 @@ func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared row
 	p.fields = append(p.fields, note.Field())
 	lead.Copies = append(lead.Copies, o.enter(name, p).pos)
 	o.putRow(pos, lead)
+}
+
+// HasCopy reports whether a message has been queued for a device.
+func (o *Outbox) HasCopy(pos uint64, lead *rows.Message, name string) bool {
+	return slices.ContainsFunc(o.family(pos, lead), func(e entry) bool { return e.Peer == name })
 }
 
 // putRow stores a change to the listed row of a message, which may still wait.

@@ -50,6 +50,8 @@ type inquiry struct {
 	step   inquiryStep
 	// conclude, if it is set, takes the acks that two owners count, and the inquiry then ends. See kept.go.
 	conclude func(counted []wire.Answer)
+	// oneIsEnough has it take those that any owner counts. See untaken.go.
+	oneIsEnough bool
 
 	question *wire.Ask
 	forPouch bool                         // it is about kept messages, and longer than a link should be asked
@@ -295,6 +297,9 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 	}
 	if replies < 2 {
 		return false
+	}
+	if q.oneIsEnough {
+		byTwo = byOne
 	}
 	disputed := func(a wire.Answer) bool { return ackAmong(byTwo, a.ToKey, a.Ref.ID) == nil }
 	if replies == 2 && slices.ContainsFunc(byOne, disputed) {

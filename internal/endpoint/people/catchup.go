@@ -11,7 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// A device that is found late gets, in order, the mail that was written since its card and the mail that none of her devices has.
+// A device that is found late gets, in order, the mail that was written since its card and the mail that none of her devices has (oldmail.go).
 // A stolen enroller could give a card any date, so that counts only back to when the slot was last seen empty.
 const (
 	// farthestBack holds for a slot that has not been seen empty since. It leaves room for one weekly round to fail.
@@ -65,39 +65,53 @@ func (s *Set) catchUp(p *person) (hadRoom bool) {
 	return hadRoom
 }
 
-func (s *Set) step(p *person, name string) (hadRoom bool) {
-	at, own := p.slotOf(name), p.address == s.Own()
-	positions := s.Index.SentTo(p.address, at.cursor, rowsAStep)
-	if own {
-		positions = s.Index.SentTo("", at.cursor, rowsAStep)
+// sentSince lists the next positions whose mail may be owed to one of an address's devices.
+func (s *Set) sentSince(p *person, after uint64) []uint64 {
+	if p.address == s.Own() {
+		return s.Index.SentTo("", after, rowsAStep)
 	}
-	for _, pos := range positions {
-		if row, ok := s.Outbox.Copyable(pos); ok && (row.SentMs >= at.floorMs || (row.Person() == p.address && !s.Outbox.HasReached(pos, &row))) {
-			if row.SentMs < at.floorMs && s.awaitsAcks() {
-				s.errands.paused = true
-				return true
+	return s.Index.SentTo(p.address, after, rowsAStep)
+}
+
+func (s *Set) step(p *person, name string) (hadRoom bool) {
+	at := p.slotOf(name)
+	positions := s.sentSince(p, at.cursor)
+	for i, pos := range positions {
+		row, isOwed := s.Outbox.Copyable(pos)
+		if isOwed && row.SentMs < at.floorMs {
+			isOwed = at.putOff == 0 && s.mayBeUntaken(p, name, pos)
+			if isOwed && !s.hasWordOn(p, name, positions[i:]) {
+				if s.awaitsWord(name) {
+					s.errands.paused = true
+					return true
+				}
+				at.putOff = pos
 			}
-			if s.Outbox.MayKeep(row.TextSize(), 1) != nil {
-				return false
-			}
-			if unplaced := pos <= s.rounds.row.breakPos; own {
-				s.Outbox.AddOwnCopy(pos, name, p.address, unplaced)
-			} else {
-				s.Outbox.AddCopy(pos, name, unplaced)
-			}
+			isOwed = isOwed && s.oldMail[name].untaken[pos]
+		}
+		if isOwed && !s.addCopy(p, name, pos, &row, pos <= s.rounds.row.breakPos) {
+			return false
 		}
 		at.cursor = pos
 	}
 	if len(positions) < rowsAStep {
-		at.stage = open
+		if at.stage = open; at.putOff == 0 {
+			delete(s.oldMail, name)
+		}
 	}
 	return true
 }
 
-// awaitsAcks reports whether the link is so new that acks may still be on their way, of mail that was taken while there was none.
-func (s *Set) awaitsAcks() bool {
-	const least = 2 * time.Second
-	return s.Links.Connected() && s.env.Now()-s.connectedAt < least+4*s.Links.Budget().RoundTrip()
+func (s *Set) addCopy(p *person, name string, pos uint64, row *rows.Message, unplaced bool) (hadRoom bool) {
+	switch {
+	case s.Outbox.MayKeep(row.TextSize(), 1) != nil:
+		return false
+	case p.address == s.Own():
+		s.Outbox.AddOwnCopy(pos, name, p.address, unplaced)
+	default:
+		s.Outbox.AddCopy(pos, name, unplaced)
+	}
+	return true
 }
 
 // errands are the addresses that have a slot to catch up or to tell, or that a hint has spoken of. They are stored,
@@ -107,7 +121,7 @@ type errands struct {
 	line   []string
 	alarm  host.Alarm
 	stuck  bool // for want of room
-	paused bool // for acks
+	paused bool // for the owners' word on old mail
 }
 
 // An errand is such an address's row.
@@ -152,7 +166,7 @@ func (s *Set) runErrands() {
 		of := e.line[0]
 		e.line = e.line[1:]
 		p := s.find(of)
-		if e.stuck = p != nil && !(s.catchUp(p) && s.sendHints(p)); e.stuck || (p != nil && p.in(catching) != 0) {
+		if e.stuck = p != nil && !(s.catchUp(p) && s.sendPutOff(p) && s.sendHints(p)); e.stuck || (p != nil && p.in(catching) != 0) {
 			e.line = append(e.line, of)
 			continue
 		}
@@ -160,7 +174,7 @@ func (s *Set) runErrands() {
 		if p != nil && p.in(closed) != 0 {
 			s.want(of, prompt, 0)
 		}
-		if s.looks.wanted[of] == nil {
+		if s.looks.wanted[of] == nil && !p.owesOldMail() {
 			s.env.Store.Delete(errandKey(of))
 		}
 	}

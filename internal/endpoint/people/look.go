@@ -208,7 +208,7 @@ func (s *Set) end(l *look) {
 	case s.hasRoom():
 		s.env.Store.Put(record.Key(rows.LookedTable, l.address), binary.AppendUvarint(nil, uint64(l.beganMs)))
 		s.retire(p, l.closed)
-		if !l.again && !s.errands.owed[l.address] && s.env.Store.Get(errandKey(l.address)) != nil {
+		if !l.again && !s.errands.owed[l.address] && !p.owesOldMail() && s.env.Store.Get(errandKey(l.address)) != nil {
 			s.env.Store.Delete(errandKey(l.address))
 		}
 		s.env.Store.Sync(func() {})

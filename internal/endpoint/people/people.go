@@ -9,7 +9,6 @@ package people
 
 import (
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -52,7 +51,7 @@ type Set struct {
 	looks   looks
 	rounds  rounds
 
-	connectedAt time.Duration
+	oldMail map[string]*oldMail // by the name of the device that may be owed it
 }
 
 // Open comes before any other call. The outbox may have been given the Set already.
@@ -63,7 +62,7 @@ func (s *Set) Open(env *env.Env, parts Parts) {
 		break
 	}
 	s.errands.owed, s.looks.wanted = make(map[string]bool), make(map[string]*look)
-	s.rounds.settled = make(map[string]bool)
+	s.rounds.settled, s.oldMail = make(map[string]bool), make(map[string]*oldMail)
 	s.looks.hints = recent.New[claim, struct{}](1024)
 	record.Get(env.Store, roundKey, &s.rounds.row)
 }
@@ -81,7 +80,6 @@ func (s *Set) Start() {
 
 // Connected follows the first link to a relay, after a time without one.
 func (s *Set) Connected() {
-	s.connectedAt = s.env.Now()
 	s.watchBacklogs(0)
 	s.goRound()
 	s.lookSoon()

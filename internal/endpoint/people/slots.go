@@ -26,6 +26,7 @@ type slot struct {
 	key     wire.KeyID // that last held it
 	cursor  uint64     // the last position of the outbox that it has had, or had no claim to
 	floorMs int64      // it is owed the mail since then, by this device's clock
+	putOff  uint64     // or zero; from this position to the cursor, older mail that may be untaken has yet to be asked about
 
 	owesHint bool // it has yet to be told what this device knows of the address
 	outdated bool // it is a sibling whose release cannot read own copies
@@ -50,6 +51,9 @@ func (p *person) Code(c *wire.Coder) {
 		}
 	}
 	wire.Int(c, &p.vouched, 0xff)
+	for i := 0; i < len(p.slots) && c.More(); i++ {
+		c.Uint(&p.slots[i].putOff)
+	}
 }
 
 // number is for the name of one of the address's slots.

@@ -13,7 +13,7 @@ import (
 type CopyNote struct {
 	ID  []byte  // what users call the message; empty for a post, whose id each reader works out
 	Tag SendTag // the same in all copies of the sender's store, so that a recipient knows one which is made twice
-	// Unplaced says that a restored sender has made it for a device that it has just found. The lost store may have sent later mail.
+	// Unplaced says that later mail may have gone to that device: from a lost store of its sender, or while this was being asked about.
 	Unplaced bool
 }
 

@@ -116,9 +116,9 @@ func (h *households) checkMail(d *Device) {
 			h.Failf("%s has %.8s under another id than its sender's", d, x.body)
 		case seen[at] && !in.MayRepeat:
 			h.Failf("P2: %s has %.8s twice", d, x.body)
-		case at < latest[x.from] && !(x.from.Restored && (in.Late || in.OrderUnknown)):
+		case at < latest[x.from] && !(x.from.Restored && (in.Late || in.OrderUnknown)) && !(x.writtenAt <= h.joined[d] && in.OrderUnknown):
 			h.Failf("P2: %s has %.8s after %.8s", d, x.body, h.texts[latest[x.from]].body)
-		case !isOwn && x.deliveredAt != 0 && x.deliveredAt < h.joined[d]-time.Second && !x.from.Restored && h.namesakes(d) == 1:
+		case !isOwn && x.deliveredAt != 0 && x.deliveredAt < h.joined[d]-time.Second && h.namesakes(d) == 1:
 			h.Failf("%s has %.8s, which was delivered before it joined", d, x.body)
 		case isOwn && x.writtenAt < h.joined[d]-time.Second && h.namesakes(d) == 1:
 			h.Failf("%s has %.8s, which its user sent before it joined", d, x.body)
