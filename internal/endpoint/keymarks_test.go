@@ -393,3 +393,39 @@ func TestARepeatIsHiddenOrMarkedThoughWordOfArrearsWasLostWithALink(t *testing.T
 		}
 	}
 }
+
+// One of her relays passes her acks on, and none of her marks. She is lost before she gives those again.
+func TestARepeatIsHiddenOrMarkedThoughARelayDropsMarks(t *testing.T) {
+	for seat := range 3 {
+		n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+		hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+		send := func() {
+			for i := range 8 {
+				key := fmt.Sprint("order", i)
+				n.On(hq, func() {
+					hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+				})
+				n.Run(second / 2)
+			}
+			n.Await("their delivery", 2*minute, func() bool { return hq.Status().Undelivered == 0 })
+		}
+		standby, hers := sim.BackUpAndRestart(hq), sim.BackUpAndRestart(her)
+		n.Run(minute)
+		sim.Tally(n, func(from, to *world.Node, f wire.Frame) int {
+			if ack, is := f.(*wire.Acknowledge); is && from == her.Node && to == her.Home()[seat].Node && ack.Answer.Ref.ID.IsMark() {
+				ack.Answer.To = "nobody"
+			}
+			return 0
+		})
+		send()
+		her.Restore(hers)
+		hq.Restore(standby)
+		n.Run(minute)
+		send()
+		for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {
+			if !m.MayRepeat {
+				t.Errorf("with a liar in seat %d, %q is shown again, unmarked", seat, m.Body)
+			}
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -153,17 +152,21 @@ func muteReplies(relays ...*sim.Relay) (undo func()) {
 }
 
 func TestARestoredSenderThatHearsNothingOfCancelsHoldsItsQueue(t *testing.T) {
+	for silence := 5 * minute; silence < 5*minute+25*second; silence += 5 * second { // it may end at any time between two questions
+		holdQueueInSilence(t, silence)
+	}
+}
+
+func holdQueueInSilence(t *testing.T, silence time.Duration) {
 	n, from, to, backup, order := cancelAfterBackup(t)
 	undo := muteReplies(from.Home()...)
 	from.Restore(backup)
-	n.Run(5 * minute)
+	n.Run(silence)
 	if sent := order.Outgoing(); sent.State != report.Queued || !strings.Contains(sent.Reason, "whether this was cancelled") {
 		t.Fatalf("in silence it is %+v", sent)
 	}
 	undo()
-	later := from.Send(to, 100)
-	n.Await("its next question to be answered", timers.KeepAlive+sim.LookEvery, func() bool { return order.Outgoing().State != report.Queued })
-	sim.AwaitDelivered(n, later)
+	sim.AwaitDelivered(n, from.Send(to, 100))
 	if state := order.Outgoing().State; state != report.Cancelled || order.Received {
 		t.Errorf("it is %v, and was received: %v", state, order.Received)
 	}

@@ -59,7 +59,16 @@ func (in *Inbox) markGivenUp(h *held, text, toldBy wire.ID) {
 func (in *Inbox) markErased(notice *held) {
 	if erased, isNotice := notice.message.Fields.ErasedID(); isNotice && readable(&notice.message) && !in.ledger.knows(notice.letter.From, erased) {
 		in.markGivenUp(notice, erased, erased)
+		in.env.Store.Put(standInKey(notice, erased), notice.ref.ID[:])
 	}
+}
+
+// standInKey names the row that has the id of an erased text's notice.
+func standInKey(h *held, erased wire.ID) []byte { return append(noticeKey(h, erased), 0) }
+
+// isStoodInFor reports whether a name's tip is the notice of this very text. A backup may still open or send that, and its place is then the notice's.
+func (in *Inbox) isStoodInFor(h *held, from *correspondent) bool {
+	return from.last == from.tip && from.phone == h.from.Key && slices.Equal(in.env.Store.Get(standInKey(h, h.ref.ID)), from.tip[:])
 }
 
 func (in *Inbox) hasOpenNotice(h *held) bool {

@@ -91,6 +91,9 @@ const (
 
 func (u *unreported) leaveKeyMark(mark subject, carriers []Way) {
 	in, links := u.in, slices.DeleteFunc(slices.Clone(carriers), func(way Way) bool { return !isLink(way) })
+	if owners := in.owners.ways(); len(links) == 1 && len(owners) > 1 { // one relay could pass the ack on, and drop the mark
+		links = append(links, owners[slices.IndexFunc(owners, func(way Way) bool { return way != links[0] })])
+	}
 	switch {
 	case len(links) > 0 && u.keyMarks.Take(in.env.Now(), keyMarkGap, keyMarksAtOnce):
 		// The message's own ack leaves first, and has the later serial, so that it is the one which owners show to a store that went back.

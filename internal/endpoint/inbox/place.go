@@ -148,6 +148,11 @@ func (in *Inbox) mark(h *held, from *correspondent) {
 		return
 	}
 	l, m, at := h.letter, &h.message, in.placeOf(h, from)
+	if !names(l, from.tip) && in.isStoodInFor(h, from) {
+		m.OrderUnknown = from.unplaced > 0
+		from.last, from.lastLate, from.runSum = l.ID, false, wire.ID{}
+		return
+	}
 	m.Late = m.Late || at == late
 	m.OrderUnknown = !m.Late && at == unproved
 	m.SeemsLate = m.OrderUnknown && in.mayPrecedeShown(h, from)

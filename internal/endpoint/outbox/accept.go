@@ -183,6 +183,7 @@ func (o *Outbox) enter(to string, p parcel) *message {
 		m.newFor = card.KeyID()
 	}
 	o.sealNext(s)
+	o.hurryMarks(s)
 	o.parts.Moved(to)
 	return m
 }

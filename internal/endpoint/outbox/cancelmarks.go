@@ -36,6 +36,7 @@ type markSearch struct {
 	question *wire.Ask     // about the first of those, or nil if there are none
 	askedAt  time.Duration // when that first left or, if it has one, had its first reply; or zero
 	patience time.Duration // from then on
+	dueAt    time.Duration // when it will have had the time for a reply
 	replied  []roster.Key
 	unsure   bool // a relay has replied to that question without being sure
 	overdue  bool // the search has used up its patience, so such replies count too
@@ -146,7 +147,15 @@ func (o *Outbox) askForMarks() {
 			p.Send(search.question)
 		}
 	}
+	search.dueAt = now + timeout
 	o.env.After(&search.alarm, timeout+min(now-search.askedAt, marksPatience), o.askForMarks)
+}
+
+// hurryMarks follows new mail, which would otherwise wait for a question that is repeated ever more rarely.
+func (o *Outbox) hurryMarks(s *stream) {
+	if s.reason == awaitsMarksReason && o.marks.alarm.IsSet() {
+		o.marks.alarm.NoLater(o.env.Host, max(o.env.Now(), o.marks.dueAt), o.askForMarks)
+	}
 }
 
 // holdInSilence says why the mail waits. What holds up a roll call's goes, since a call for help matters more than a cancel.

@@ -3,6 +3,8 @@ package people
 import (
 	"slices"
 	"time"
+
+	"tideline.example/driftwood/internal/protocol/label"
 )
 
 // Mail from before a device's card goes to it only on the owners' word that none of her devices has taken that. Her newer mail waits
@@ -75,7 +77,9 @@ func (s *Set) stepPutOff(p *person, name string) (hadRoom bool) {
 		if !s.hasWordOn(p, name, positions[i:]) {
 			return true
 		}
-		if row, _ := s.Outbox.Copyable(pos); s.oldMail[name].untaken[pos] && !s.addCopy(p, name, pos, &row, true) {
+		// A call for help would take the place of her later one. A new seat is told how her call stands anyway.
+		row, _ := s.Outbox.Copyable(pos)
+		if s.oldMail[name].untaken[pos] && !row.Fields.Has(label.Duty) && !s.addCopy(p, name, pos, &row, true) {
 			return false
 		}
 	}
