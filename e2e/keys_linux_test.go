@@ -10,20 +10,26 @@ import (
 
 var passphrase = keyfile.Passphrase{Text: "a rehearsal's passphrase", WorkFactor: 2}
 
-// madeKeys holds a folder of keys for each folder of programs.
-var madeKeys = struct {
+// madeKeys has a keyFolder for each folder of programs.
+var madeKeys sync.Map
+
+type keyFolder struct {
 	sync.Mutex
-	by map[string]string
-}{by: map[string]string{}}
+	path string // once it is made
+}
 
 // copyKeys gives the site successors, a root and an enroller. Each use of a key file costs a second
 // of scrypt, so the programs make them once, and they are locked again with less. The runbooks'
 // test pays in full.
 func (s *site) copyKeys(programs string) {
-	madeKeys.Lock()
-	defer madeKeys.Unlock()
-	if dir := madeKeys.by[programs]; dir != "" {
-		s.run("cp -a %q/. .", dir)
+	programs, err := filepath.EvalSymlinks(programs)
+	s.must(err)
+	entry, _ := madeKeys.LoadOrStore(programs, new(keyFolder))
+	made := entry.(*keyFolder)
+	made.Lock()
+	defer made.Unlock()
+	if made.path != "" {
+		s.run("cp -a %q/. .", made.path)
 		return
 	}
 
@@ -38,7 +44,7 @@ func (s *site) copyKeys(programs string) {
 	s.lockCheaply("root/root.key", keyfile.Root)
 	s.run("driftwood-ops enroller --dir desk >enroller" + unlocked)
 	s.lockCheaply("desk/enroller.key", keyfile.Enroller)
-	madeKeys.by[programs] = s.run(`kept=$(mktemp -dp %q); cp -a . "$kept"; echo "$kept"`, scratch)
+	made.path = s.run(`kept=$(mktemp -dp %q); cp -a . "$kept"; echo "$kept"`, scratch)
 }
 
 func (s *site) lockCheaply(name string, kind keyfile.Kind) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestPeopleOnTheLastReleaseKeepTheirMailAndGetTheButtonOnUpgrading(t *testing.T) {
+func TestReleaseKeepsTheMailOfPeopleOnTheLastAndGivesThemTheButton(t *testing.T) {
 	t.Parallel()
 	last := buildRelease(t, lastRelease)
 	n := newNetwork(t, programs(t), "chen")

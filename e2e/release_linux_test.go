@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 )
 
@@ -31,20 +32,41 @@ func TestReleaseInstallsFromAGitURL(t *testing.T) {
 	mainJob(t, bin)
 }
 
+// Each build spends minutes on one core to compress the web app, so nothing waits for the second.
 func TestReleaseIsReproducibleAndItsPackageWorks(t *testing.T) {
 	t.Parallel()
 	need(t, "dpkg-deb", "systemd-analyze")
-	build := func(umask string, env ...string) (out, sums string) {
+	build := func(t *testing.T, umask string, env ...string) (out, sums string) {
 		source, out := clone(t), t.TempDir()
 		defer os.RemoveAll(source)
 		return out, inCheckout(t, env, "bash", "-c", `umask "$0"; chmod -R =rwX "$1"; "$1"/packaging/release.sh "$2" "$3"`,
 			umask, source, out, "linux/"+runtime.GOARCH)
 	}
-	out, sums := build("022")
-	if _, again := build("077", "GOCACHE="+t.TempDir(), "TZ=Asia/Kabul", "CGO_ENABLED=1"); sums != again || sums == "" {
-		t.Errorf("one build gave\n%s\nand the next\n%s", sums, again)
+	var out, sums, again string
+	sideBySide(t, map[string]func(*testing.T){
+		"here": func(t *testing.T) {
+			out, sums = build(t, "022")
+			checkPackage(t, out)
+		},
+		"elsewhere": func(t *testing.T) {
+			_, again = build(t, "077", "GOCACHE="+t.TempDir(), "TZ=Asia/Kabul", "CGO_ENABLED=1")
+		},
+	})
+	if sums != again || sums == "" {
+		t.Errorf("one build gave\n%s\nand the other\n%s", sums, again)
 	}
+}
 
+// sideBySide runs subtests at once, without waiting for the places of the parallel ones, and returns when all have ended.
+func sideBySide(t *testing.T, parts map[string]func(*testing.T)) {
+	var running sync.WaitGroup
+	for name, part := range parts {
+		running.Go(func() { t.Run(name, part) })
+	}
+	running.Wait()
+}
+
+func checkPackage(t *testing.T, out string) {
 	root := t.TempDir()
 	inCheckout(t, nil, "bash", "-c", `dpkg-deb --extract "$0"/driftwood_*.deb "$1"`, out, root)
 	in := installation{root + "/usr/bin", root + "/lib/systemd/system/driftwood-relay.service", root + "/etc/driftwood/relay.env"}
@@ -61,9 +83,11 @@ func TestReleaseIsReproducibleAndItsPackageWorks(t *testing.T) {
 	checkNotices(t, in.programs, root+"/usr/share/doc/driftwood/copyright", filepath.Join(out, "linux-"+runtime.GOARCH, "THIRD-PARTY-NOTICES.txt"))
 	// The threshold is an exposure of 2.0, on systemd's scale of 10.
 	inCheckout(t, nil, "systemd-analyze", "security", "--offline=true", "--threshold=20", in.unit)
-	mainJob(t, in.programs)
-	rehearse(t, in)
-	checkPackagedApp(t, in)
+	sideBySide(t, map[string]func(*testing.T){
+		"main job": func(t *testing.T) { mainJob(t, in.programs) },
+		"runbooks": func(t *testing.T) { rehearse(t, in) },
+		"web app":  func(t *testing.T) { checkPackagedApp(t, in) },
+	})
 }
 
 // checkPackagedApp has the package's signer write a site with no more than its own files, and weighs what a phone fetches from that.

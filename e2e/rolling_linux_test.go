@@ -34,7 +34,7 @@ func buildNext(t *testing.T) string {
 	if err := os.WriteFile(dir+"/overlay.json", list, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return buildShipped(t, ".", "-overlay", dir+"/overlay.json")
+	return buildShipped(t, ".", t.TempDir(), "-overlay", dir+"/overlay.json")
 }
 
 func TestReleaseRollsOnToTheNext(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -17,8 +18,7 @@ import (
 // earlierReleases gives the commit of each.
 var earlierReleases = map[string]string{"1.0.0": "8cb8008", "2.0.0": "1a49d68", "2.1.0": "b97365ab"}
 
-func buildShipped(t *testing.T, source string, flags ...string) string {
-	dir := t.TempDir()
+func buildShipped(t *testing.T, source, dir string, flags ...string) string {
 	args := slices.Concat([]string{"go", "build", "-C", source, "-o", dir + "/"}, flags)
 	for _, program := range shipped {
 		args = append(args, "./cmd/"+program)
@@ -27,13 +27,27 @@ func buildShipped(t *testing.T, source string, flags ...string) string {
 	return dir
 }
 
+// building has a lock for each release. Many tests want one at the same moment, and each would compile all of it.
+var building sync.Map
+
+// buildRelease returns a folder that every test shares.
 func buildRelease(t *testing.T, commit string) string {
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("this checkout's history does not go back to %s", commit)
 	}
+	lock, _ := building.LoadOrStore(commit, new(sync.Mutex))
+	lock.(*sync.Mutex).Lock()
+	defer lock.(*sync.Mutex).Unlock()
+	dir := filepath.Join(scratch, commit)
+	if _, err := os.Stat(dir); err == nil {
+		return dir
+	}
 	source := t.TempDir()
 	inCheckout(t, nil, "bash", "-c", `set -o pipefail; git archive "$0" | tar -xC "$1"`, commit, source)
-	return buildShipped(t, source)
+	if err := os.Rename(buildShipped(t, source, dir+".part"), dir); err != nil {
+		t.Fatal(err)
+	}
+	return dir
 }
 
 // startFleet starts a network whose programs can be swapped.

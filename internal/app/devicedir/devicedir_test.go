@@ -81,8 +81,13 @@ func atEveryStep(t *testing.T, dir string, work func(durable.Disk), check func(i
 func everyByte(dir string) (all []byte) {
 	dt.Check(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		all = append(all, strings.TrimPrefix(path, dir)...)
-		if entry.Type().IsRegular() {
-			all = append(all, dt.Must(os.ReadFile(path))...)
+		if err == nil && entry.Type().IsRegular() {
+			var data []byte
+			data, err = os.ReadFile(path)
+			all = append(all, data...)
+		}
+		if path != dir && errors.Is(err, fs.ErrNotExist) { // a running store has removed it
+			return nil
 		}
 		return err
 	}))

@@ -18,6 +18,9 @@ import (
 // saltIn reports whether any bytes of a folder would let a guess at a post's text be tested against its id.
 func saltIn(found []byte, sent device.Outgoing, fields label.Fields, body string) bool {
 	for at := range len(found) - len(letter.Salt{}) {
+		if at > 0 && [8]byte(found[at:]) == [8]byte(found[at-1:]) { // most of a folder is zeros, which need only one try
+			continue
+		}
 		if id := label.NamePost("amina", [8]byte(found[at:]), fields, []byte(body)); hex.EncodeToString(id[:]) == sent.ID {
 			return true
 		}

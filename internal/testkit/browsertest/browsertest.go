@@ -23,6 +23,7 @@ func Start(t testing.TB) context.Context {
 		chromedp.ExecPath(find(t)), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("disable-quic", true), chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
 		chromedp.Flag("use-fake-device-for-media-stream", true), chromedp.Flag("use-fake-ui-for-media-stream", true),
+		chromedp.Env("TMPDIR=" + TempDir(t)),
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	t.Cleanup(cancel)
@@ -34,6 +35,16 @@ func Start(t testing.TB) context.Context {
 		t.Fatal(err)
 	}
 	return ctx
+}
+
+// TempDir is for the files that a killed browser leaves behind. The test's own has too long a path for a socket.
+func TempDir(t testing.TB) string {
+	dir, err := os.MkdirTemp("", "browser")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
 }
 
 func find(t testing.TB) string {

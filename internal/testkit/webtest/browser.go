@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"tideline.example/driftwood/internal/testkit/browsertest"
 )
 
 // The size of a small phone's screen.
@@ -23,9 +25,10 @@ type Browser struct {
 	Profile string
 	launch  func(*Browser) (newTab func() driver, hangUp func())
 
-	process *exec.Cmd
-	newTab  func() driver
-	hangUp  func()
+	temporary string
+	process   *exec.Cmd
+	newTab    func() driver
+	hangUp    func()
 }
 
 // A driver is one tab of a browser.
@@ -36,7 +39,7 @@ type driver interface {
 }
 
 func newBrowser(t testing.TB, launch func(*Browser) (func() driver, func())) *Browser {
-	b := &Browser{t: t, Profile: t.TempDir(), launch: launch}
+	b := &Browser{t: t, Profile: t.TempDir(), temporary: browsertest.TempDir(t), launch: launch}
 	t.Cleanup(b.Kill)
 	return b
 }
@@ -57,7 +60,7 @@ func find(t testing.TB, names ...string) string {
 // own makes a command's processes a group, so that they can be stopped together, and keeps their files in the profile.
 func (b *Browser) own(command *exec.Cmd) {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	command.Env = append(os.Environ(), "HOME="+b.Profile, "XDG_CONFIG_HOME=", "XDG_CACHE_HOME=")
+	command.Env = append(os.Environ(), "HOME="+b.Profile, "TMPDIR="+b.temporary, "XDG_CONFIG_HOME=", "XDG_CACHE_HOME=")
 	b.process = command
 }
 
