@@ -90,9 +90,10 @@ func TestDutyTheSecondDeskRingsThoughTheFirstAndThePhoneAreDead(t *testing.T) {
 	began := time.Now()
 	n.run("driftwood sos --dir amina --wait saved")
 	n.awaitCall("hq", "has come", func(helpCall) bool { return true })
+	came := time.Now() // the call was made between these two moments, which a busy machine can put far apart
 	running["amina"].kill()
 	n.eventually("the second desk rings", func() bool { return strings.Contains(following.output(), "RINGING") })
-	if took := time.Since(began); took < 175*time.Second || took > 200*time.Second {
+	if took := time.Since(began); took < 175*time.Second || time.Since(came) > 200*time.Second {
 		t.Errorf("it rang after %v", took)
 	} else {
 		t.Logf("it rang after %v", took)
