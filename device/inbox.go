@@ -164,10 +164,10 @@ func (d *Device) Receiving(ctx context.Context) (bool, error) {
 }
 
 // CatchUp returns true once a home relay has shown that it has no more texts for the device, and all that came are taken.
-// It does not wait for files. With no link, or while the device's own cell is down, nobody can show that, so it returns false.
+// It does not wait for files. While the device is cut off, or its own cell is down, nobody can show that, so it returns false.
 func (d *Device) CatchUp(ctx context.Context) (bool, error) {
 	for {
-		if status, err := d.Status(); err != nil || status.HomeDown || len(status.Connected) == 0 {
+		if status, err := d.Status(); err != nil || status.HomeDown || (status.CutOff && len(status.Connected) == 0) {
 			return false, err
 		}
 		if arriving, err := d.arriving(ctx, d.core.WatchTexts); err != nil || !arriving {

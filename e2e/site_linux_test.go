@@ -44,12 +44,12 @@ func programs(t *testing.T) string {
 	buildPrograms.Do(func() {
 		build, _ := debug.ReadBuildInfo()
 		racing := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-		var plain []string
+		var plain, cgo []string
 		if racing {
-			plain = []string{"CGO_ENABLED=0"} // as .ci/run has compiled them already
+			plain, cgo = []string{"CGO_ENABLED=0"}, []string{"CGO_ENABLED=1"} // as .ci/run has compiled them already
 		}
 		inCheckout(t, plain, "go", "build", "-o", dir+"/", "./cmd/driftwood-root", "./cmd/driftwood-ops")
-		inCheckout(t, nil, "go", "build", fmt.Sprint("-race=", racing), "-o", dir+"/", "./cmd/driftwood", "./cmd/driftwood-relay")
+		inCheckout(t, cgo, "go", "build", fmt.Sprint("-race=", racing), "-o", dir+"/", "./cmd/driftwood", "./cmd/driftwood-relay")
 	})
 	return dir
 }

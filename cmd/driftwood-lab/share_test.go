@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -91,8 +92,12 @@ func runShares(t *testing.T, flags ...string) {
 
 	shares[0].awaitRemark(t, "roster 2 is settled")
 	// The run ends with the devices' share. So that goes down first and comes back last, or it could end uncut.
+	// A cut can take seconds on a busy machine, so all three stand still before the first.
 	for _, n := range []int{5, 2, 0} {
 		shares[n].awaitRemark(t, "running")
+		shares[n].Process.Signal(syscall.SIGSTOP)
+	}
+	for _, n := range []int{5, 2, 0} {
 		cutPower(n)
 		shares[n].expect(t, -1)
 	}

@@ -203,7 +203,7 @@ func TestAStandDownTellsOfACallForHelpThatWaitedBehindLongTexts(t *testing.T) {
 	}
 	amina.run(0, "rollcall", "answer", id, "help")
 	contains(t, desk.run(0, "rollcall", "close", id, "Stand down", "--wait", "queued").remarks, "may still wait at the relays")
-	closed := desk.run(0, "rollcall", "close", id, "Stand down").remarks
+	closed := desk.run(0, "rollcall", "close", id, "Stand down", "--timeout", dt.Patience.String()).remarks
 	if !strings.Contains(closed, "need of HELP: 1") || strings.Contains(closed, "may still wait") {
 		t.Errorf("the stand-down says %q", closed)
 	}

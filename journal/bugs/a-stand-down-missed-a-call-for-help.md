@@ -9,7 +9,7 @@ It did so in 1 of 5 runs on a busy machine, and in 5 of 5 when the call waited b
 for a second owner's greeting, or behind earlier mail. The question at a terminal had the same fault: it took a device that was connected for one that had its mail.
 
 **Fix.** `Device.CatchUp` waits until the lead has answered a check with no letter before it, and no letter waits for its turn. `close` uses it after its wait,
-and before its question. If the time runs out, the device has no link, its cell is down, or `--wait` is `queued`, it warns that a call may still wait.
+and before its question. If the time runs out, the device is cut off, its cell is down, or `--wait` is `queued`, it warns that a call may still wait.
 
 **Not chosen.** Exit status 4 in those cases: the status speaks of the stand-down, and a close in a camp would then always fail. `Receiving` as it was: it waits for photos, and not for held letters.
 
