@@ -192,6 +192,11 @@ func rehearse(t *testing.T, in installation) {
 	r.eventually("nor can her laptop", func() bool { return !r.status(folder("chen-laptop")).CanSend })
 	r.eventually("the leaver cannot send", func() bool { return !r.status(folder("new-phone")).CanSend })
 
+	r.play("HR export")
+	if people := r.on("desk", "cat invitations/people.csv"); !strings.Contains(people, "amina,1,Amina,Nurse") || !strings.Contains(people, ",3,علي حسن,Driver") {
+		t.Errorf("the export has given:\n%s", people)
+	}
+
 	for heading := range r.runbooks {
 		t.Errorf("no test plays the runbook %q", heading)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
@@ -21,6 +22,7 @@ type addDeviceCommand struct {
 	ValidFor time.Duration `default:"14d" help:"How long the invitation lasts."`
 	Web      bool          `help:"Invite it to the web app, with a link."`
 	Duty     bool          `help:"It is a dispatcher's device, for a duty address. That may be a new name, and can have eight."`
+	For      string        `needs:"duty" placeholder:"NAME" help:"With --duty, the dispatcher's own name, so that sync revokes this device when she leaves."`
 	Name     string        `arg:"" help:"The person, or the duty address, that gets another device."`
 }
 
@@ -39,6 +41,9 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 	}
 	e, err := c.openToInvite(ctx)
 	if err != nil {
+		return err
+	}
+	if err := c.checkDispatcher(e); err != nil {
 		return err
 	}
 	find := e.Vacancy
@@ -69,6 +74,11 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s gets no further device: %w", name, err)
 	}
+	if c.For != "" {
+		if err := e.NoteSeat(e.bundle, inv.Name, text.Name(c.For)); err != nil {
+			return err
+		}
+	}
 	if err := handout.write(inv.Text()); err != nil {
 		return err
 	}
@@ -81,4 +91,15 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 		return cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Web: inv.Web, Expires: inv.Expires})
 	}
 	return c.print(nil, "%s", inv.Text())
+}
+
+func (c *addDeviceCommand) checkDispatcher(e *enroller) error {
+	if c.For == "" {
+		return nil
+	}
+	employees, err := desk.Employees(desk.Dir(c.Dir), e.bundle)
+	if err == nil && !slices.ContainsFunc(employees, func(e desk.Employee) bool { return e.Name == text.Name(c.For) && !e.Left }) {
+		err = cli.Usagef("--for: this desk has no present employee called %q: give her name in the column \"device\" of the people.csv that sync wrote", c.For)
+	}
+	return err
 }

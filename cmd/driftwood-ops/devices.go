@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -36,6 +38,7 @@ type deviceLine struct {
 	Copied    bool      `json:"copied,omitzero"`
 	Unadopted bool      `json:"unadopted,omitzero"`
 	Earlier   bool      `json:"seen_by_former_relays,omitzero"`
+	Release   int       `json:"release,omitzero"`
 }
 
 func (c *devicesCommand) Run(ctx context.Context) error {
@@ -51,7 +54,7 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 	if c.Behind > 0 {
 		devices = census.Behind(c.Behind)
 	}
-	out := newTable(c.JSON, "DEVICE", "CELL", "ROSTER", "LAST SEEN")
+	out := newTable(c.JSON, "DEVICE", "CELL", "ROSTER", "LAST SEEN", "RELEASE")
 	for _, d := range devices {
 		version, seen := fmt.Sprint(d.Version), moment(d.Seen)
 		if d.Version == 0 {
@@ -68,10 +71,11 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 			seen += "; " + d.StandingInWords()
 		}
 		_, copied := slices.BinarySearch(census.Copied, d.Name)
-		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses, copied, d.Standing == wire.Unadopted, d.Earlier}, d.Name, d.Cell, version, seen)
+		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses, copied, d.Standing == wire.Unadopted, d.Earlier, d.Release}, d.Name, d.Cell, version, seen, release(d.Release))
 	}
 	err = out.flush()
 	remarkAdoption(census)
+	remarkReleases(devices)
 	if census.Copied != nil {
 		cli.Remarkf("Warning: on two machines at once: %s.", strings.Join(census.Copied, ", "))
 	}
@@ -118,5 +122,23 @@ func remarkAdoption(census *ops.Census) {
 		} else {
 			cli.Remarkf("Roster %d: %s, %d connected now.", share.Version, part, share.Connected)
 		}
+	}
+}
+
+func release(major int) string {
+	if major == 0 {
+		return "-"
+	}
+	return strconv.Itoa(major)
+}
+
+func remarkReleases(devices []ops.Device) {
+	runs := make(map[int]int)
+	for _, d := range devices {
+		runs[d.Release]++
+	}
+	delete(runs, 0)
+	for _, major := range slices.Sorted(maps.Keys(runs)) {
+		cli.Remarkf("Release %d: %s.", major, count(runs[major], "listed device"))
 	}
 }

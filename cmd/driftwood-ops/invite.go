@@ -11,7 +11,6 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/roster"
 )
@@ -19,15 +18,13 @@ import (
 type inviteCommand struct {
 	deskFlags
 	jsonFlag
+	offerFlags
 	renumberedFlag
-	Out      string        `default:"invitations" placeholder:"DIR" help:"Write invitations.csv, and each NAME.txt and NAME.png, here."`
-	Column   string        `placeholder:"HEADING" help:"The column with the names (default: the one headed device, username or name, or first name and last name)."`
-	ValidFor time.Duration `default:"14d" help:"How long the invitations last."`
-	Replace  bool          `help:"Invite enrolled and revoked names too, after listing them. An old device is cut off when its invitation is used."`
-	Yes      bool          `help:"With --replace, do not ask."`
-	Web      bool          `help:"Invite them to the web app, with links. Whoever holds its site can take their devices over."`
-	DryRun   bool          `help:"Only read the list, and print the names that it would invite."`
-	List     string        `arg:"" help:"The staff list, as CSV."`
+	Column  string `placeholder:"HEADING" help:"The column with the names (default: the one headed device, username or name, or first name and last name)."`
+	Replace bool   `help:"Invite enrolled and revoked names too, after listing them. An old device is cut off when its invitation is used."`
+	Yes     bool   `help:"With --replace, do not ask."`
+	DryRun  bool   `help:"Only read the list, and print the names that it would invite."`
+	List    string `arg:"" help:"The staff list, as CSV."`
 }
 
 func (*inviteCommand) Help() string {
@@ -45,8 +42,8 @@ type invitationLine struct {
 }
 
 func (c *inviteCommand) Run(ctx context.Context) error {
-	if c.ValidFor < time.Second {
-		return cli.Usagef("--valid-for must be a second or more, such as 14d")
+	if err := c.offerFlags.check(); err != nil {
+		return err
 	}
 	data, err := cli.ReadFile(c.List, staff.MaxSize)
 	if err != nil {
@@ -67,12 +64,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	sheet, err := sheetPath(c.Out, list)
+	sheet, err := c.sheet(list, c.List)
 	if err != nil {
 		return err
-	}
-	if sameFile(sheet, c.List) {
-		return cli.Usagef("%s would be overwritten with the invitations: give another folder with --out", c.List)
 	}
 	e, err := c.openToInvite(ctx)
 	if err != nil {
@@ -81,26 +75,14 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := c.checkIDs(e.bundle, list); err != nil {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
-	offer := desk.Offer{Life: c.ValidFor, Web: c.Web}
-	if c.Web {
-		if offer.Usable, err = e.browserAddresses(ctx, c.siteNotes(), names); err != nil {
-			return fmt.Errorf("nobody was invited: %w", err)
-		}
-	}
-	if err := durable.MkdirAll(c.Out); err != nil {
-		return err
-	}
-	if err := forEach("Checking the folder", len(names), func(i int) error { return invitationHandout(c.Out, names[i]).check() }); err != nil {
-		return fmt.Errorf("nobody was invited: %w", err)
-	}
-	invitations, err := e.InviteWith(ctx, e.bundle, names, offer, func(taken desk.Taken) (bool, error) {
+	invitations, err := c.offer(ctx, e, c.siteNotes(), list, func(taken desk.Taken) (bool, error) {
 		if c.Replace {
 			e.remarkWaiting(ctx, slices.Concat(taken.Working, taken.Revoked, taken.Joining))
 		}
 		return c.replace(taken, len(names))
 	})
 	if err != nil {
-		return fmt.Errorf("nobody was invited: %w", err)
+		return err
 	}
 	invited := make(map[string]bool)
 	for i, inv := range invitations {
@@ -109,25 +91,19 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := e.noteStaffIDs(list, invited); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(sheet, list.Sheet(invitations), 0o600); err != nil {
+	made := slices.DeleteFunc(slices.Clone(invitations), func(inv *invite.Invitation) bool { return inv == nil })
+	if err := noteDisplayNames(e.Desk, e.bundle, list, made); err != nil {
 		return err
 	}
-	invitations = slices.DeleteFunc(invitations, func(inv *invite.Invitation) bool { return inv == nil })
-	if err := noteDisplayNames(e.Desk, e.bundle, list, invitations); err != nil {
+	if err := c.handOut(e, sheet, list, invitations); err != nil {
 		return err
 	}
-	if err := forEach("Drawing QR codes", len(invitations), func(i int) error { return invitationHandout(c.Out, invitations[i].Name).write(invitations[i].Text()) }); err != nil {
-		return err
-	}
-	if err := pruneSheets(e.Desk, e.bundle, sheet); err != nil {
-		cli.Remarkf("Warning: other sheets may have invitations that no longer work: %v.", err)
-	}
-	cli.Remarkf("Made %s from the column %s. Keep driftwood-ops redeem running while people join.", count(len(invitations), "invitation"), list.Source())
+	cli.Remarkf("Made %s from the column %s. Keep driftwood-ops redeem running while people join.", count(len(made), "invitation"), list.Source())
 	if !c.JSON {
 		return c.print(nil, "%s", sheet)
 	}
-	for i := 0; err == nil && i < len(invitations); i++ {
-		inv := invitations[i]
+	for i := 0; err == nil && i < len(made); i++ {
+		inv := made[i]
 		err = cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Web: inv.Web, Expires: inv.Expires})
 	}
 	return err
@@ -151,7 +127,7 @@ func (f *deskFlags) openToInvite(ctx context.Context) (*enroller, error) {
 
 // checkIDs counts a revoked name too, whose next phone gets its waiting mail, and one with an invitation that a leaver may hold.
 func (c *inviteCommand) checkIDs(b *roster.Bundle, list *staff.List) error {
-	if c.Renumbered || len(list.IDs()) == 0 {
+	if len(list.IDs()) == 0 {
 		return nil
 	}
 	records, err := desk.Invitations(desk.Dir(c.Dir), b)
@@ -162,7 +138,7 @@ func (c *inviteCommand) checkIDs(b *roster.Bundle, list *staff.List) error {
 	for _, r := range records {
 		invited[r.Name] = true
 	}
-	return checkStaffIDs(c.Dir, b, list, func(name string, hasID bool) bool { return hasID || invited[name] })
+	return checkStaffIDs(c.Dir, b, list, func(name string, hasID bool) bool { return !c.Renumbered && (hasID || invited[name]) })
 }
 
 // noteDisplayNames leaves out one that cannot be used, since that is no reason to keep its bearer off the network.

@@ -51,10 +51,11 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	present, err := c.everyone(register, e)
+	invited, err := desk.Invitations(desk.Dir(c.Dir), e.bundle)
 	if err != nil {
 		return err
 	}
+	present := everyone(register, invited)
 	names, err := c.lacking(list, present)
 	if err != nil {
 		return err
@@ -86,22 +87,23 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 	if len(names) == 0 {
 		return unconfirmed(register)
 	}
-	if err := c.confirm(len(names)); err != nil {
+	if err := confirmRevoking(len(names), c.Count, c.Yes); err != nil {
 		return err
 	}
 	return errors.Join(e.revokePeople(ctx, c.jsonFlag, names, c.Wipe), unconfirmed(register))
 }
 
-func (c *leaversCommand) confirm(leavers int) error {
+// confirmRevoking takes the number that the operator expects, if she has given one, and whether she has said yes.
+func confirmRevoking(leavers int, expected *int, yes bool) error {
 	question := fmt.Sprintf("Revoke %s? A revoked device can never be used again without new keys.", count(leavers, "name"))
 	switch {
-	case c.Count != nil && *c.Count != leavers:
-		return fmt.Errorf("nobody was revoked, because the list would revoke %s and --count says %d", count(leavers, "name"), *c.Count)
-	case c.Count == nil && leavers > mostUncounted && cli.Attended():
+	case expected != nil && *expected != leavers:
+		return fmt.Errorf("nobody was revoked, because the list would revoke %s and --count says %d", count(leavers, "name"), *expected)
+	case expected == nil && leavers > mostUncounted && cli.Attended():
 		return cli.ConfirmCount("Is the list whole? "+question, leavers)
-	case c.Count == nil && leavers > mostUncounted:
+	case expected == nil && leavers > mostUncounted:
 		return fmt.Errorf("nobody was revoked, because the list would revoke %d names, as one that was cut short might. If they have all left, add --count %[1]d", leavers)
-	case c.Yes:
+	case yes:
 		return nil
 	}
 	return cli.Confirm(question)
@@ -117,8 +119,7 @@ func unconfirmed(register *desk.Register) (err error) {
 }
 
 // everyone has each name that was ever enrolled or invited, and says whether it still may have a device or an invitation.
-func (c *leaversCommand) everyone(register *desk.Register, e *enroller) (map[string]bool, error) {
-	invited, err := desk.Invitations(desk.Dir(c.Dir), e.bundle)
+func everyone(register *desk.Register, invited []*desk.Invited) map[string]bool {
 	present := make(map[string]bool)
 	for _, end := range register.Endings {
 		present[end.Name] = false
@@ -136,7 +137,7 @@ func (c *leaversCommand) everyone(register *desk.Register, e *enroller) (map[str
 	for _, name := range register.Duty { // no staff list has those
 		present[name] = false
 	}
-	return present, err
+	return present
 }
 
 // lacking refuses to name anybody if the list, or --keep, may have meant somebody whom it would name.
@@ -153,6 +154,9 @@ func (c *leaversCommand) lacking(list *staff.List, present map[string]bool) ([]s
 		stays[name] = true
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(present)), func(name string) bool { return stays[name] || !present[name] })
+	if synced := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !desk.LooksDrawn(name) }); len(synced) > 0 {
+		return nil, fmt.Errorf("%s cannot be used, because it does not have the names that sync has drawn, such as %s: use driftwood-ops sync for leavers too", c.List, synced[0])
+	}
 	var doubts []error
 	spelled := list.Spelled(names, func(name string) bool { return present[name] })
 	for _, name := range slices.Sorted(maps.Keys(spelled)) {

@@ -15,7 +15,7 @@ import (
 type commands struct {
 	Publish  publishCommand  `cmd:"" group:"Network" help:"Hand a signed roster to the relays and mirrors."`
 	Status   statusCommand   `cmd:"" group:"Network" help:"Show each relay, and what is safe to burn or destroy."`
-	Devices  devicesCommand  `cmd:"" group:"Network" help:"Show which roster each device was last seen with."`
+	Devices  devicesCommand  `cmd:"" group:"Network" help:"Show which roster and release each device was last seen with."`
 	Evidence evidenceCommand `cmd:"" group:"Network" help:"After a burn, show when each device took its roster, and whose mailboxes the relay held."`
 	Console  consoleCommand  `cmd:"" group:"Network" help:"Watch the network on a local web page."`
 	Monitor  monitorCommand  `cmd:"" group:"Network" help:"Export for Prometheus what devices can reach."`
@@ -29,6 +29,7 @@ type commands struct {
 
 	Enroller    enrollerCommand    `cmd:"" group:"Enrolment" help:"Create an enroller, or print its public key again."`
 	Enrol       enrolCommand       `cmd:"" group:"Enrolment" aliases:"enroll" help:"Answer devices' requests with passes."`
+	Sync        syncCommand        `cmd:"" group:"Enrolment" help:"Invite, rename and revoke people as an HR export says, after a preview."`
 	Invite      inviteCommand      `cmd:"" group:"Enrolment" help:"Make one-use invitations from a staff list."`
 	Redeem      redeemCommand      `cmd:"" group:"Enrolment" help:"Stay online and enrol the devices that present an invitation."`
 	AddDevice   addDeviceCommand   `cmd:"" group:"Enrolment" help:"Invite another device for a person who has one."`

@@ -52,6 +52,7 @@ func (p *pipe) Backlog() int        { return 0 }
 func (p *pipe) BytesRead() int64    { return 0 }
 func (p *pipe) BytesArrived() int64 { return 0 }
 func (p *pipe) Binding() [32]byte   { return [32]byte{} }
+func (p *pipe) Protocol() int       { return wire.NewestProtocol }
 func (p *pipe) Allow(host.Class)    {}
 func (p *pipe) Close()              {}
 

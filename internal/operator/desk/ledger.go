@@ -26,6 +26,8 @@ const (
 	invitationPrefix = "invitation/" // name: its latest invitation
 	idPrefix         = "id/"         // an invitation's id: its salt, then the name
 	staffPrefix      = "staff/"      // name: its bearer's id in the staff list
+	employeePrefix   = "employee/"   // name: what sync last read of its bearer
+	seatPrefix       = "seat/"       // a dispatcher's device: the invitation's salt, then the person for whom that was made
 	dutyPrefix       = "duty/"       // address, or everyone: the profile for its devices
 	rosterPrefix     = "roster/"     // version: a roster that first listed an enroller
 )
@@ -144,7 +146,7 @@ func (l *ledger) expect(names int) {
 	if names < manyNames || l.preloaded != nil {
 		return
 	}
-	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix, endPrefix, staffPrefix}
+	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix, endPrefix, staffPrefix, employeePrefix, invitationPrefix}
 	for _, prefix := range l.prefixes {
 		err := l.store.Scan([]byte(prefix), nil, func(key, value []byte) bool {
 			within := bytes.HasPrefix(key, []byte(prefix))

@@ -18,8 +18,9 @@ type Register struct {
 	Unsure  []string // the others that may have one or an invitation, or whose revocation is not done
 	Endings []Ending // by name, and then as they were signed
 	Web     WebUsers
-	Further map[string]string // the address of each name that is a further device, or is invited to be one
-	Duty    []string          // the duty addresses
+	Further map[string]string    // the address of each name that is a further device, or is invited to be one
+	Joined  map[string]time.Time // when each further device that works got its card
+	Duty    []string             // the duty addresses
 	// Unconfirmed has the revoked names, by each owner that has not shown their end and so may serve them.
 	Unconfirmed map[string][]string
 }
@@ -57,7 +58,7 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 	if c.Own != nil {
 		c.insist(c.last, c.wholeCells(endedOnly)) // the caller will act on it
 	}
-	register, wide := &Register{Further: make(map[string]string), Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
+	register, wide := &Register{Further: make(map[string]string), Joined: make(map[string]time.Time), Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
 	restored := c.restored()
 	for _, name := range c.everyName() {
 		e := c.entries[name]
@@ -71,6 +72,9 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 		atTwo := holder.Read(name, stored, c.roster)
 		if of, slot := address.Split(name); slot > 1 && e.read(c.roster).IsSlot() {
 			register.Further[name] = of
+			if n.Holder != nil {
+				register.Joined[name] = time.UnixMilli(int64(n.Holder.Terms().Role.JoinedMs))
+			}
 		} else if n.Role().Duty {
 			register.Duty = append(register.Duty, name)
 		}

@@ -25,6 +25,7 @@ type Device struct {
 	Seen       time.Time // zero if it is unheard from
 	Earlier    bool      // only its former relays saw it, and others that are gone may have seen it since
 	Connected  bool
+	Release    int // the major one that it was last seen with; 0 if no relay says
 	Standing   wire.Standing
 }
 
@@ -57,6 +58,7 @@ type arrival struct {
 type listing struct {
 	wire.Sighting
 	wire.Enrolment
+	release int
 }
 
 // Everyone lists Devices and Former together, in order of name.
@@ -143,6 +145,9 @@ func (s *session) page(request *wire.DevicesRequest, relayClock time.Time) (item
 		}
 		item.Connected = item.IsConnected(relayClock)
 		after, items = item.Name, append(items, listing{Sighting: item, Enrolment: page.Enrolments[i]})
+		if i < len(page.Releases) {
+			items[i].release = page.Releases[i]
+		}
 	}
 	return items, nil
 }
@@ -192,7 +197,7 @@ func (s *session) sightings() ([]listing, error) {
 func (c *Census) add(cell int, answers [][]listing, newest uint64) {
 	r := c.Bundle.Roster
 	devices, listings := make(map[string]Device), make(map[string][]wire.Standing)
-	copies := make(map[string]int)
+	copies, releases := make(map[string]int), make(map[string][]int)
 	for _, sighting := range slices.Concat(answers...) {
 		if roster.CheckName(sighting.Name) != nil || r.Home(sighting.Name) != cell {
 			continue
@@ -218,10 +223,17 @@ func (c *Census) add(cell int, answers [][]listing, newest uint64) {
 				d.Seen = sighting.Seen
 			}
 			d.Connected = d.Connected || sighting.Connected
+			if sighting.release > 0 {
+				releases[d.Name] = append(releases[d.Name], sighting.release)
+			}
 		}
 		devices[d.Name] = d
 	}
 	for name, d := range devices {
+		if said := releases[name]; len(said) > 0 {
+			slices.Sort(said)
+			d.Release = said[(len(said)-1)/2] // so that one relay cannot hide an old one
+		}
 		// Of three standings it is the middle one. Of two it is the one nearer to a device that works.
 		slices.Sort(listings[name])
 		switch d.Standing = listings[name][(len(listings[name])-1)/2]; {

@@ -197,13 +197,13 @@ func TestOneLiarCannotInventDevicesOrVersions(t *testing.T) {
 	answers := make([][]listing, 3)
 	for i, said := range [][]wire.Sighting{honest, liar, honest} {
 		for _, sighting := range said {
-			answers[i] = append(answers[i], listing{Sighting: sighting})
+			answers[i] = append(answers[i], listing{Sighting: sighting, release: 4 + i%2})
 		}
 	}
 	answers[1][1].Standing = wire.Revoked
 	census.add(0, answers, 2)
 	slices.SortFunc(census.Devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
-	want := []Device{{"amina", "c01", 1, 2, 1, now.Add(-time.Hour), false, false, wire.Enrolled}, {"bilal", "c01", 2, 1, 1, time.Time{}, false, false, wire.Enrolled}, {Name: "chen", Cell: "c01"}}
+	want := []Device{{"amina", "c01", 1, 2, 1, now.Add(-time.Hour), false, false, 4, wire.Enrolled}, {"bilal", "c01", 2, 1, 1, time.Time{}, false, false, 4, wire.Enrolled}, {Name: "chen", Cell: "c01"}}
 	if !slices.Equal(census.Devices, want) || len(census.Behind(2)) != 3 || len(census.Behind(1)) != 1 || !slices.Equal(census.Adoption(), []Share{{Version: 2, Devices: 1}, {Version: 1, Devices: 1}, {Devices: 1}}) {
 		t.Errorf("got %+v", census.Devices)
 	}

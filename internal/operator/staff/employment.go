@@ -7,6 +7,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/team"
 )
 
 // This file reads what an HR export says of each person's employment, since such exports keep the rows of those who have left.
@@ -22,7 +28,7 @@ const (
 
 // These match the words of a heading or a status, as spell writes them.
 var (
-	idHeading     = whole(`(employee|empl?|staff|personnel|worker|associate|payroll|person|hr) ?(id|number|no|nr|num|code)|matricule`)
+	idHeading     = whole(`(employee|empl?|staff|personnel|worker|associate|payroll|person|hr) ?(id|number|no|nr|num|code)|matricule|(id|numero|no) (de )?empleado`)
 	statusHeading = whole(`((employment|employee|empl?|staff|worker|hr|contract|account|user|position|assignment|current) ?)?status( name| code| description)?|statut|estatus`)
 	yesIfWorking  = whole(`(is ?|currently |account ?)?(active|enabled|employed)( status)?`)
 	yesIfGone     = whole(`(is ?|has |account ?)?(terminated|inactive|left|leaver)|account ?disabled`)
@@ -50,6 +56,13 @@ func spell(field string) string {
 	return strings.Join(words(strings.ReplaceAll(field, "#", " no ")), " ")
 }
 
+func spellHeading(typed string) string { return spell(hint.ReplaceAllString(typed, " ")) }
+
+func isIDHeading(typed string) bool {
+	heading := spellHeading(typed)
+	return heading == "id" || idHeading.MatchString(heading)
+}
+
 // employment is the columns of a list that say who still works there.
 type employment struct {
 	header []string
@@ -59,6 +72,8 @@ type employment struct {
 	statuses, ifWorking, ifGone       []int // the last two hold yes or no
 	exits, ends, starts               []int // these hold dates
 	suspect, suspectYes, suspectDates []int
+
+	told map[string]standing // the statuses that the operator has explained
 }
 
 func (l *List) employmentColumns(now time.Time) *employment {
@@ -67,8 +82,8 @@ func (l *List) employmentColumns(now time.Time) *employment {
 		return e
 	}
 	for column, typed := range l.Header {
-		switch heading := spell(hint.ReplaceAllString(typed, " ")); {
-		case idHeading.MatchString(heading) || heading == "id":
+		switch heading := spellHeading(typed); {
+		case isIDHeading(typed):
 			if e.id < 0 || spell(l.Header[e.id]) == "id" {
 				e.id = column
 			}
@@ -169,9 +184,15 @@ func isYes(field string) bool {
 	return slices.Contains([]string{"yes", "y", "true", "1"}, strings.ToLower(field))
 }
 
-// plainID overlooks the zeros and the apostrophe that a spreadsheet takes away or adds.
+// formattedNumber matches a whole number, with the marks and the decimal zeros of a cell's format.
+var formattedNumber = regexp.MustCompile(`^(\d+|\d{1,3}([,. '’]\d{3})+)([.,]00?)?$`)
+
+// plainID overlooks the zeros, the marks and the quotes that a spreadsheet takes away or adds.
 func plainID(typed string) string {
-	id := strings.TrimSuffix(strings.TrimPrefix(strings.ToLower(typed), "'"), ".0")
+	id := strings.Trim(strings.ToLower(text.PlainDigits(norm.NFKC.String(team.DisplayName(typed)))), `='" `)
+	if number := formattedNumber.FindStringSubmatch(id); number != nil {
+		id = strings.Join(strings.FieldsFunc(number[1], func(r rune) bool { return !unicode.IsDigit(r) }), "")
+	}
 	return cmp.Or(strings.TrimLeft(id, "0"), "0")
 }
 
@@ -182,7 +203,11 @@ func (e *employment) status(row []string, onNotice bool) (status standing, err e
 		said, known := e.standing(column, row[column])
 		switch {
 		case !known:
-			return unstated, fmt.Errorf(`it is not clear whether %q, in the column %q, means that this person has left: write "active" or "terminated", or delete the column`, row[column], e.header[column])
+			advice := `write "active" or "terminated", or delete the column`
+			if e.told != nil {
+				advice = "give it with --active or --left"
+			}
+			return unstated, fmt.Errorf("it is not clear whether %q, in the column %q, means that this person has left: %s", row[column], e.header[column], advice)
 		case said == unstated, onNotice && spell(row[column]) == "resigned":
 		case status == unstated:
 			status, first = said, column
@@ -200,6 +225,8 @@ func (e *employment) standing(column int, field string) (s standing, known bool)
 	}
 	isYesOrNo, typed, spelled := !slices.Contains(e.statuses, column), strings.ToLower(field), spell(field)
 	switch {
+	case e.told[typed] != unstated:
+		return e.told[typed], true
 	case isBlank(field):
 		return unstated, true
 	case isYesOrNo && isYes(field):

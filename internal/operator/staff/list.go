@@ -35,8 +35,8 @@ var nameColumns = []string{"device", "device name", "username", "user name", "na
 
 // A list that has none of those may have a name in two parts.
 var (
-	firstNameColumns = []string{"first name", "firstname", "given name", "given names", "forename", "first"}
-	lastNameColumns  = []string{"last name", "lastname", "family name", "surname", "last"}
+	firstNameColumns = []string{"first name", "firstname", "given name", "given names", "forename", "first", "legal first name", "legal name first name", "preferred first name", "givenname"}
+	lastNameColumns  = []string{"last name", "lastname", "family name", "surname", "last", "legal last name", "legal name last name", "preferred last name"}
 )
 
 // A source is the column, or the two, that a name can be made from.
@@ -88,31 +88,29 @@ func ReadTable(data []byte, column string) (*List, error) {
 }
 
 func read(data []byte, column string, people bool, now time.Time) (*List, error) {
-	data = text.Decode(data)
-	if bytes.HasPrefix(data, []byte("PK\x03\x04")) || bytes.IndexByte(data, 0) >= 0 {
-		return nil, errors.New(`this is not a CSV file: save the sheet as "CSV UTF-8"`)
-	}
-	data = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimSuffix(data, []byte("\x1a")))))
-	if err := checkLines(data); err != nil {
+	data, err := plainText(data)
+	if err != nil {
 		return nil, err
 	}
-	// The right separator is the one that cuts the header into the most columns. A tab comes
-	// first, so that a list of one column may have commas in it.
-	var list *List
-	var rows *csv.Reader
-	for _, separator := range "\t,;|" {
-		if l, r := findHeader(data, separator, column); l != nil && (list == nil || len(l.Header) > len(list.Header)) {
-			list, rows = l, r
-		}
-	}
+	list, rows := findHeader(data, func(row []string) bool { return sourcesIn(row, column) != nil })
 	if list == nil && !people {
 		return nil, fmt.Errorf("no column is headed %q: put that above the names", column)
 	}
 	if list == nil {
 		return nil, fmt.Errorf(`no column is headed "%s": put that above the names, or give their heading with --column`, strings.Join(headings(column), `" or "`))
 	}
-	list.people = people
+	list.sources, list.column, list.people = sourcesIn(list.Header, column), column, people
 	return list, list.readRows(rows, now)
+}
+
+// plainText gives every line the same end.
+func plainText(data []byte) ([]byte, error) {
+	data = text.Decode(data)
+	if bytes.HasPrefix(data, []byte("PK\x03\x04")) || bytes.IndexByte(data, 0) >= 0 {
+		return nil, errors.New(`this is not a CSV file: save the sheet as "CSV UTF-8"`)
+	}
+	data = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimSuffix(data, []byte("\x1a")))))
+	return data, checkLines(data)
 }
 
 func checkLines(data []byte) error {
@@ -132,7 +130,18 @@ func headings(column string) []string {
 	return nameColumns
 }
 
-func findHeader(data []byte, separator rune, column string) (*List, *csv.Reader) {
+// findHeader takes the separator that cuts the header into the most columns. A tab comes first, so that a list of
+// one column may have commas in it.
+func findHeader(data []byte, isHeader func(row []string) bool) (list *List, rows *csv.Reader) {
+	for _, separator := range "\t,;|" {
+		if l, r := findHeaderWith(separator, data, isHeader); l != nil && (list == nil || len(l.Header) > len(list.Header)) {
+			list, rows = l, r
+		}
+	}
+	return list, rows
+}
+
+func findHeaderWith(separator rune, data []byte, isHeader func(row []string) bool) (*List, *csv.Reader) {
 	rows := csv.NewReader(bytes.NewReader(data))
 	rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, -1, separator != '\t'
 	var titles []Person
@@ -141,8 +150,8 @@ func findHeader(data []byte, separator rune, column string) (*List, *csv.Reader)
 		if err == io.EOF {
 			break
 		}
-		if sources := sourcesIn(row, column); sources != nil && err == nil {
-			return &List{Header: trimmed(row), Separator: separator, sources: sources, column: column, titles: titles}, rows
+		if err == nil && isHeader(row) {
+			return &List{Header: trimmed(row), Separator: separator, titles: titles}, rows
 		}
 		if len(row) > 0 {
 			line, _ := rows.FieldPos(0)
@@ -240,7 +249,7 @@ func (l *List) readRows(rows *csv.Reader, now time.Time) error {
 			continue
 		}
 		if (len(l.People)+len(l.Left)+1)*len(l.Header) > maxFields {
-			return fmt.Errorf("with its %d columns the list has over %d million fields: delete the columns that are not needed", len(l.Header), maxFields/1_000_000)
+			return l.errTooManyFields()
 		}
 		if left {
 			l.Left = append(l.Left, person)
@@ -263,7 +272,7 @@ func (l *List) readRows(rows *csv.Reader, now time.Time) error {
 
 func (l *List) name(row []string) (string, error) {
 	if len(row) > len(l.Header) {
-		return "", fmt.Errorf("it has %d fields and the header has %d: put quotes round a field that has %q in it, or give every column a heading", len(row), len(l.Header), l.Separator)
+		return "", l.errTooWide(row)
 	}
 	typed := l.typedName(row)
 	if typed == "" {
@@ -278,9 +287,17 @@ func (l *List) name(row []string) (string, error) {
 	}
 	err := roster.CheckName(name)
 	if err != nil && l.people {
-		err = fmt.Errorf(`%w (give this person a name in a column headed "device", which others may leave empty)`, err)
+		err = fmt.Errorf(`%w (give this person a name in a column headed "device", which others may leave empty, or use driftwood-ops sync)`, err)
 	}
 	return name, err
+}
+
+func (l *List) errTooManyFields() error {
+	return fmt.Errorf("with its %d columns the list has over %d million fields: delete the columns that are not needed", len(l.Header), maxFields/1_000_000)
+}
+
+func (l *List) errTooWide(row []string) error {
+	return fmt.Errorf("it has %d fields and the header has %d: put quotes round a field that has %q in it, or give every column a heading", len(row), len(l.Header), l.Separator)
 }
 
 // typedName takes either part alone too, since many people have only one name.

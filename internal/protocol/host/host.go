@@ -136,6 +136,8 @@ type Link interface {
 	Peer() roster.Key
 	// Binding is a secret that both ends of this link share, and that no other link has.
 	Binding() [32]byte
+	// Protocol is the version of the wire that both ends speak, or zero if no handshake has said.
+	Protocol() int
 	// Send encodes and queues a frame. It does nothing on a closed link.
 	Send(wire.Frame)
 	// Backlog is how many queued bytes the network has not taken yet.

@@ -119,12 +119,16 @@ func (f *DevicesRequest) Code(c *Coder) {
 type Devices struct {
 	Items      []Sighting
 	Enrolments []Enrolment // one for each item
+	Releases   []int       // likewise, from 5.0.0 on: the major one that it was last seen with, or zero
 }
 
 func (f *Devices) Code(c *Coder) {
 	List(c, &f.Items, MaxBatch, (*Sighting).Code)
 	List(c, &f.Enrolments, MaxBatch, func(e *Enrolment, c *Coder) { Int(c, &e.Standing, 255); c.Uint(&e.Since) })
 	c.Require(len(f.Enrolments) == len(f.Items))
+	if c.More() && (c.reading || f.Releases != nil) {
+		List(c, &f.Releases, MaxBatch, func(release *int, c *Coder) { Int(c, release, math.MaxInt32) })
+	}
 }
 
 // An Enrolment is what a relay's records say of a name.

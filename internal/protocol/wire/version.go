@@ -12,3 +12,12 @@ const (
 	OldestProtocol = 3
 	NewestProtocol = 5
 )
+
+// ReleaseOf is the major release of a peer whose link speaks a version, unless its release is later than this one.
+// It takes 3.0.0, which is not supported, for 4.0.0.
+func ReleaseOf(protocol int) int {
+	if protocol == 3 {
+		return 4
+	}
+	return protocol
+}

@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"math"
+
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -8,10 +10,23 @@ import (
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
-func (s *session) sighting() wire.Sighting {
+// A sighting is also the row that keeps one.
+type sighting struct {
+	wire.Sighting
+	release int // zero if it is not known
+}
+
+func (s *sighting) Code(c *wire.Coder) {
+	if s.Sighting.Code(c); c.More() {
+		wire.Int(c, &s.release, math.MaxInt32)
+	}
+}
+
+func (s *session) sighting() sighting {
 	n := s.in.node
 	seen := n.Host.Clock().Wall.Add(s.heardAt - n.Host.Now())
-	return wire.Sighting{Name: s.card.Name, Version: n.Keeper.PeerVersion(s.contact.Link()), Seen: seen, Connected: true}
+	link := s.contact.Link()
+	return sighting{wire.Sighting{Name: s.card.Name, Version: n.Keeper.PeerVersion(link), Seen: seen, Connected: true}, wire.ReleaseOf(link.Protocol())}
 }
 
 // saveSighting records when a device of this cell was last heard from.
@@ -31,9 +46,9 @@ func (in *Ingress) Sight(c *mesh.Contact) (device node.Device, found bool) {
 		return device, false
 	}
 	device = in.cards.Device(s.card)
-	var stored wire.Sighting
+	var stored sighting
 	record.Get(in.node.Store, device.Row(node.SightingTable), &stored)
-	if now := s.sighting(); now.Version != stored.Version || now.Seen.Sub(stored.Seen).Abs() >= timers.Sighting {
+	if now := s.sighting(); now.Version != stored.Version || now.release != stored.release || now.Seen.Sub(stored.Seen).Abs() >= timers.Sighting {
 		s.saveSighting()
 	}
 	return device, true
@@ -66,14 +81,15 @@ func (in *Ingress) Sightings(f *wire.DevicesRequest, also func(name string) bool
 	if len(f.Names) == 0 {
 		in.cards.NamesAfter(f.After, list)
 	}
-	for i := range answer.Items {
-		item := &answer.Items[i]
+	for i, item := range answer.Items {
+		last := sighting{Sighting: item}
 		if sessions := in.sessions[item.Name]; len(sessions) > 0 {
-			*item = sessions[len(sessions)-1].sighting()
+			last = sessions[len(sessions)-1].sighting()
 		} else if device, has := in.cards.PresentDevice(item.Name); has {
-			record.Get(in.node.Store, device.Row(node.SightingTable), item)
+			record.Get(in.node.Store, device.Row(node.SightingTable), &last)
 		}
-		item.Copied = in.Copied(item.Name)
+		last.Copied = in.Copied(item.Name)
+		answer.Items[i], answer.Releases = last.Sighting, append(answer.Releases, last.release)
 	}
 	return &answer
 }

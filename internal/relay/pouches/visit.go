@@ -306,6 +306,7 @@ func (*link) Backlog() int            { return 0 }
 func (*link) BytesRead() int64        { return 0 }
 func (*link) BytesArrived() int64     { return 0 }
 func (*link) Binding() [32]byte       { return [32]byte{} }
+func (*link) Protocol() int           { return 0 }
 func (*link) Allow(host.Class)        {}
 func (*link) Splice([]string)         {}
 func (*link) Close()                  {}

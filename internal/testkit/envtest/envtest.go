@@ -57,6 +57,7 @@ func (l *Link) Send(f wire.Frame)   { l.Sent = append(l.Sent, f) }
 func (l *Link) BytesRead() int64    { return l.Read }
 func (l *Link) BytesArrived() int64 { return l.Read }
 func (l *Link) Binding() [32]byte   { return [32]byte{} }
+func (l *Link) Protocol() int       { return wire.NewestProtocol }
 func (l *Link) Allow(host.Class)    {}
 func (l *Link) Close()              { l.Closed = true }
 

@@ -206,6 +206,7 @@ func (l *link) Peer() roster.Key {
 }
 
 func (l *link) Binding() [32]byte { return l.binding }
+func (l *link) Protocol() int     { return wire.NewestProtocol }
 
 func (l *link) Allow(class host.Class) { l.toDevice = class == host.Device || class == host.Visitor }
 

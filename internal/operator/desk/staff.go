@@ -1,0 +1,111 @@
+package desk
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"regexp"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// An Employee is the person to whom this desk takes a name to belong.
+type Employee struct {
+	Name, ID     string
+	DisplayName  string // it is kept in the name's entry, so NoteEmployees leaves it alone
+	Job, Station string
+	Teams        []string
+	Synced       bool // otherwise only her id is known
+	Left         bool
+	Told         bool // an invitation has been written out for her, or she needed none
+}
+
+// Code lists the fields of her row.
+func (e *Employee) Code(c *wire.Coder) {
+	c.String(&e.Job, math.MaxInt32)
+	c.String(&e.Station, math.MaxInt32)
+	wire.List(c, &e.Teams, math.MaxInt32, func(name *string, c *wire.Coder) { c.String(name, math.MaxInt32) })
+	c.Flags(&e.Synced, &e.Left, &e.Told)
+}
+
+// Employees lists, in order, the names whose bearers have an id.
+func Employees(folder Folder, b *roster.Bundle) (all []Employee, err error) {
+	err = inspect(folder, b, func(l *ledger) error {
+		names := l.names(staffPrefix)
+		l.expect(len(names))
+		for _, name := range names {
+			e := Employee{Name: name, ID: string(l.get(staffPrefix + name)), DisplayName: l.entry(name).displayName}
+			l.decode(employeePrefix+name, &e)
+			all = append(all, e)
+		}
+		return nil
+	})
+	return all, err
+}
+
+// NoteEmployees keeps some names' ids, so that a namesake in a later list cannot pass for their bearers, and all else of those that are synced.
+func (d *Desk) NoteEmployees(b *roster.Bundle, employees []Employee) error {
+	return transact(d.folder, b, func(l *ledger) error {
+		l.expect(len(employees))
+		for _, e := range employees {
+			if l.set(staffPrefix+e.Name, []byte(e.ID)); e.Synced {
+				l.set(employeePrefix+e.Name, wire.Marshal(nil, &e))
+			}
+		}
+		return nil
+	})
+}
+
+// A drawn name has no vowel, so that it spells no word, and no letter that is mistaken for a digit.
+const digits, consonants = "0123456789", "bcdfghjkmnpqrstvwxz"
+
+var drawn = regexp.MustCompile(fmt.Sprintf(`^[%s][%s][%[1]s%[2]s]{3}-[%[1]s%[2]s]{6}$`, consonants, digits))
+
+// DrawName returns a name for an employee's first, second or later spell. It tells a relay nothing of her. Every copy
+// of the desk draws the same, so one that was restored still finds her.
+func (d *Desk) DrawName(id string, spell int) string {
+	sum := d.derive("driftwood drawn name 1", fmt.Appendf(nil, "%d %s", spell, id))
+	name := make([]byte, 11)
+	for i := range name {
+		from := digits + consonants
+		if i < 2 {
+			from = []string{consonants, digits}[i]
+		}
+		name[i] = from[int(sum[i])%len(from)]
+	}
+	return string(name[:5]) + "-" + string(name[5:])
+}
+
+// LooksDrawn reports whether a name has the shape of those that DrawName returns.
+func LooksDrawn(name string) bool { return drawn.MatchString(name) }
+
+// NoteSeat keeps whose the dispatcher's device is that has just been invited.
+func (d *Desk) NoteSeat(b *roster.Bundle, seat, person string) error {
+	return transact(d.folder, b, func(l *ledger) error {
+		if record := l.invitation(seat); record != nil {
+			l.set(seatPrefix+seat, append(record.salt[:], person...))
+		}
+		return nil
+	})
+}
+
+// Seats says whose each dispatcher's device is. It leaves out one that has since gone to another key, at any desk.
+// The ledger knows of that once Register has run.
+func (d *Desk) Seats(b *roster.Bundle) (map[string]string, error) {
+	seats := make(map[string]string)
+	return seats, inspect(d.folder, b, func(l *ledger) error {
+		for _, seat := range l.names(seatPrefix) {
+			record, n := l.invitation(seat), l.entry(seat).read(b.Roster)
+			if record == nil {
+				continue
+			}
+			record.follow(n)
+			person, isLatest := bytes.CutPrefix(l.get(seatPrefix+seat), record.salt[:])
+			if isLatest && (record.State(d.Now()) == "open" || !record.Used.IsZero() && !n.Gone(record.usedBy)) {
+				seats[seat] = string(person)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,109 @@
+package hrsync
+
+import (
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/staff"
+)
+
+// This file gives ids to names. A name keeps its id for good, so that no newcomer gets a leaver's mail or teams.
+
+// linkAll goes from the surest ground to the weakest: the column "device", a name that was drawn for the id, and the spelling.
+func (p *planner) linkAll() {
+	p.index()
+	lines := make(map[string]int)
+	for _, row := range p.export.Employees {
+		if earlier := lines[row.Name]; earlier > 0 {
+			p.doubt(row, "the device %s is also that of line %d", row.Name, earlier)
+		} else if row.Name != "" {
+			lines[row.Name] = row.Line()
+			p.linkNamed(row)
+		}
+	}
+	p.index()
+	spellers := make(map[string][]staff.Employee)
+	for _, row := range p.export.Employees {
+		p.linkDrawn(row)
+		if len(p.byID[row.ID]) == 0 && p.Present[row.Spelled] && lines[row.Spelled] == 0 && (p.byName[row.Spelled] == nil || p.Renumbered) {
+			spellers[row.Spelled] = append(spellers[row.Spelled], row)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(spellers)) {
+		switch rows := spellers[name]; {
+		case len(rows) > 1:
+			p.doubt(rows[0], `%s may belong to this person, or to the one in line %d: write it in her row, in a column headed "device"`, name, rows[1].Line())
+		case !p.Link:
+			p.doubt(rows[0], `%s has no id yet. If it belongs to %s, add --link. If not, revoke it, or give this person another name in a column headed "device"`, name, rows[0].DisplayName)
+		default:
+			p.link(name, rows[0], "by its spelling")
+		}
+	}
+	p.index()
+}
+
+func (p *planner) index() {
+	p.byID = make(map[string][]*desk.Employee, len(p.byName))
+	for _, name := range slices.Sorted(maps.Keys(p.byName)) {
+		e := p.byName[name]
+		p.byID[e.ID] = append(p.byID[e.ID], e)
+	}
+}
+
+func (p *planner) linkNamed(row staff.Employee) {
+	e := p.byName[row.Name]
+	_, met := p.Present[row.Name]
+	working := slices.IndexFunc(p.byID[row.ID], func(e *desk.Employee) bool { return p.Present[e.Name] })
+	switch {
+	case e != nil && e.ID == row.ID:
+	case p.Reserved[row.Name]:
+		p.doubt(row, "%s is a duty address or a further device, and no person's name", row.Name)
+	case e != nil && !p.Renumbered:
+		p.doubt(row, "%s was given to the person with the id %s. If this is the same person, add --renumbered, and if not, leave her device empty", row.Name, e.ID)
+	case met || e != nil:
+		p.link(row.Name, row, "")
+	case row.Left:
+	case working >= 0:
+		p.doubt(row, "the id %s has the name %s, which cannot change to %s", row.ID, p.byID[row.ID][working].Name, row.Name)
+	default:
+		p.add(row.Name, row)
+	}
+}
+
+// linkDrawn finds the names that a copy of this desk has given out, as before a restore.
+func (p *planner) linkDrawn(row staff.Employee) {
+	for spell := 0; ; spell++ {
+		name := p.Draw(row.ID, spell)
+		if _, met := p.Present[name]; !met && p.byName[name] == nil {
+			return
+		} else if p.byName[name] == nil {
+			e := p.link(name, row, "by a copy of this desk")
+			e.Told = false // only the copy can redeem its invitation
+			p.byID[row.ID] = append(p.byID[row.ID], e)
+		}
+	}
+}
+
+func (p *planner) link(name string, row staff.Employee, how string) *desk.Employee {
+	e := p.byName[name]
+	if e == nil {
+		e = p.add(name, row)
+	}
+	e.ID, e.Told = row.ID, true
+	p.Steps = append(p.Steps, Step{Link, name, row.ID, row.DisplayName, how})
+	return e
+}
+
+func (p *planner) add(name string, row staff.Employee) *desk.Employee {
+	p.byName[name] = &desk.Employee{Name: name, ID: row.ID}
+	return p.byName[name]
+}
+
+func (p *planner) unusedName(id string) string {
+	for spell := 0; ; spell++ {
+		if name := p.Draw(id, spell); p.byName[name] == nil {
+			return name
+		}
+	}
+}

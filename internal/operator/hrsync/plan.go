@@ -1,0 +1,316 @@
+// Package hrsync decides what an HR export changes: who is invited, whose details are new, and who is revoked.
+//
+// It goes by employees' ids, and only by what the export says. A row that is missing says nothing, since an export can be cut short.
+package hrsync
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/staff"
+	"tideline.example/driftwood/internal/platform/text"
+)
+
+// A Network is what the desk and the relays know before the export is applied.
+type Network struct {
+	Employees []desk.Employee
+	// Present has each person's name that was ever enrolled or invited, and says whether it still may have a device or an invitation.
+	Present     map[string]bool
+	Enrolled    map[string]bool      // those of them that have, or have had, a device
+	Reserved    map[string]bool      // further devices and duty addresses
+	Invitations map[string]string    // the state of this desk's latest for each name
+	Seats       map[string]string    // the person who has each dispatcher's device, or "" if the desk was not told
+	Unseen      map[string]time.Time // the further devices that have long been silent, and when they were last seen
+	Draw        func(id string, spell int) string
+}
+
+// Choices are the operator's.
+type Choices struct {
+	Link          bool     // a row may be linked to a name by its spelling
+	Renumbered    bool     // a name may pass to another id
+	Renamed       bool     // an id may pass to a wholly different display name
+	Revoke        []string // some of those that are missing or unseen
+	RevokeMissing bool
+}
+
+// A Kind is what a plan does for a name, or only says of it.
+type Kind string
+
+// The first four are done. The others are for the operator to look at.
+const (
+	Link     Kind = "link"
+	Invite   Kind = "invite"
+	Update   Kind = "update"
+	Revoke   Kind = "revoke"
+	Missing  Kind = "missing"   // her row is not in the export
+	Unseen   Kind = "unseen"    // a further device
+	NoDevice Kind = "no_device" // she is present staff, and was revoked or had her invitation withdrawn
+	NoID     Kind = "no_id"     // the desk does not know whose it is
+)
+
+// Kinds lists them in the order of a plan.
+var Kinds = []Kind{Link, Invite, Update, Revoke, Missing, Unseen, NoDevice, NoID}
+
+// A Step is one line of a plan.
+type Step struct {
+	Kind        Kind   `json:"action"`
+	Name        string `json:"name"`
+	ID          string `json:"employee_id,omitzero"`
+	DisplayName string `json:"display_name,omitzero"`
+	Detail      string `json:"detail,omitzero"`
+}
+
+// A Plan is all that applying an export does.
+type Plan struct {
+	Steps        []Step
+	Employees    []desk.Employee   // everyone whom the desk then knows, in order
+	DisplayNames map[string]string // those to sign
+	People       []string          // who lose every device
+	Devices      []string          // that are revoked alone
+
+	Invited []staff.Person `json:"-"`
+}
+
+// Hash names a plan, together with any terms on which it is carried out. Mere remarks are left out, since those change with time.
+func (p *Plan) Hash(terms ...any) string {
+	done := *p
+	done.Steps = slices.DeleteFunc(append([]Step{}, p.Steps...), func(s Step) bool { return slices.Index(Kinds, s.Kind) > slices.Index(Kinds, Revoke) })
+	sum := sha256.New()
+	json.NewEncoder(sum).Encode([]any{done, terms})
+	return fmt.Sprintf("%.6x", sum.Sum(nil))
+}
+
+// Count is how many steps of a kind the plan has.
+func (p *Plan) Count(kind Kind) (n int) {
+	for _, s := range p.Steps {
+		if s.Kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+type planner struct {
+	Network
+	Choices
+	Plan
+	export   *staff.Export
+	byName   map[string]*desk.Employee
+	byID     map[string][]*desk.Employee
+	listed   map[string]bool // the names that a row accounts for
+	problems []error
+}
+
+const mostProblems = 1000
+
+// New makes the plan, or names the rows whose meaning is in doubt.
+func New(export *staff.Export, network Network, choices Choices) (*Plan, error) {
+	p := &planner{Network: network, Choices: choices, export: export, byName: make(map[string]*desk.Employee), listed: make(map[string]bool)}
+	p.DisplayNames = make(map[string]string)
+	for _, e := range network.Employees {
+		p.byName[e.Name] = &e
+	}
+	p.linkAll()
+	for _, row := range export.Employees {
+		if row.Left {
+			p.leave(row)
+		} else {
+			p.stay(row)
+		}
+	}
+	if p.problems == nil {
+		p.account()
+	}
+	if p.problems != nil {
+		return nil, errors.Join(p.problems...)
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.byName)) {
+		p.Plan.Employees = append(p.Plan.Employees, *p.byName[name])
+	}
+	slices.SortFunc(p.Steps, func(a, b Step) int {
+		return cmp.Or(slices.Index(Kinds, a.Kind)-slices.Index(Kinds, b.Kind), strings.Compare(a.Name, b.Name))
+	})
+	slices.Sort(p.People)
+	slices.Sort(p.Devices)
+	return &p.Plan, nil
+}
+
+func (p *planner) doubt(row staff.Employee, format string, args ...any) {
+	if len(p.problems) < mostProblems {
+		p.problems = append(p.problems, fmt.Errorf("line %d: %s", row.Line(), text.Safe(fmt.Sprintf(format, args...))))
+	}
+}
+
+func (p *planner) step(kind Kind, e *desk.Employee, detail string) {
+	p.Steps = append(p.Steps, Step{kind, e.Name, e.ID, e.DisplayName, detail})
+}
+
+// isAnother reports whether a row seems to be of someone else than the person who had its id.
+func (p *planner) isAnother(row staff.Employee, e *desk.Employee) bool {
+	words := func(name string) text.Query {
+		return text.NewQuery(strings.NewReplacer(",", " ", "-", " ").Replace(name))
+	}
+	if p.Renamed || row.Name == e.Name || row.DisplayName == e.DisplayName || row.DisplayName == "" || e.DisplayName == "" {
+		return false
+	}
+	earlier := words(e.DisplayName)
+	return !slices.ContainsFunc(words(row.DisplayName), func(word string) bool { return slices.Contains(earlier, word) })
+}
+
+// own returns the names of a row's person. It retires one of an earlier bearer of her id.
+func (p *planner) own(row staff.Employee) (own []*desk.Employee) {
+	for _, e := range p.byID[row.ID] {
+		switch p.listed[e.Name] = true; {
+		case e.Left && !p.Present[e.Name] || !p.isAnother(row, e):
+			own = append(own, e)
+		case p.Present[e.Name]:
+			p.doubt(row, "the id %s was that of %s (%s), and is now that of %s. If that is one person, add --renamed, and if not, revoke %[3]s", row.ID, e.DisplayName, e.Name, row.DisplayName)
+		default:
+			p.retire(e, "her id has gone to someone else")
+		}
+	}
+	return own
+}
+
+func (p *planner) leave(row staff.Employee) {
+	for _, e := range p.own(row) {
+		e.DisplayName = cmp.Or(e.DisplayName, row.DisplayName)
+		p.retire(e, "has left")
+	}
+}
+
+// retire takes a person's devices and her seats.
+func (p *planner) retire(e *desk.Employee, why string) {
+	if e.Synced, e.Left = true, true; p.Present[e.Name] {
+		p.People = append(p.People, e.Name)
+		p.step(Revoke, e, why)
+	}
+	for seat, person := range p.Seats {
+		if person == e.Name && !slices.Contains(p.Devices, seat) {
+			p.Devices = append(p.Devices, seat)
+			p.Steps = append(p.Steps, Step{Revoke, seat, e.ID, e.DisplayName, "her dispatcher's device"})
+		}
+	}
+}
+
+func (p *planner) stay(row staff.Employee) {
+	own := p.own(row)
+	current := slices.DeleteFunc(slices.Clone(own), func(e *desk.Employee) bool { return e.Left && !p.Present[e.Name] && e.Name != row.Name })
+	if slices.ContainsFunc(current, func(e *desk.Employee) bool { return p.Present[e.Name] }) {
+		current = slices.DeleteFunc(current, func(e *desk.Employee) bool { return !p.Present[e.Name] && !e.Synced && e.Name != row.Name })
+	}
+	if len(current) == 0 {
+		current = append(current, p.add(p.unusedName(row.ID), row))
+	}
+	for _, e := range current {
+		changes := p.describe(e, row)
+		e.Synced, e.Left, p.listed[e.Name] = true, false, true
+		switch state := p.Invitations[e.Name]; {
+		case !p.Enrolled[e.Name] && (state == "expired" || !e.Told && (state == "" || state == "open")):
+			person := row.Person
+			person.Name, e.Told = e.Name, false
+			p.Invited = append(p.Invited, person)
+			p.step(Invite, e, map[string]string{"expired": "her last invitation has expired"}[state])
+			continue
+		case !p.Present[e.Name]:
+			p.step(NoDevice, e, "")
+		}
+		if changes != nil {
+			p.step(Update, e, strings.Join(changes, ", "))
+		}
+	}
+}
+
+// describe gives a person her row's details, and says which are new. What the export has no column for stays as it is.
+func (p *planner) describe(e *desk.Employee, row staff.Employee) (changes []string) {
+	isNew := func(what, old, now string) bool {
+		if p.export.Used[what] == nil || old == now {
+			return false
+		}
+		if old != "" {
+			now += " (was " + old + ")"
+		}
+		changes = append(changes, what+": "+strings.TrimSpace(now))
+		return true
+	}
+	if isNew("name", e.DisplayName, row.DisplayName) {
+		e.DisplayName, p.DisplayNames[e.Name] = row.DisplayName, row.DisplayName
+	}
+	if isNew("job", e.Job, row.Job) {
+		e.Job = row.Job
+	}
+	if isNew("station", e.Station, row.Station) {
+		e.Station = row.Station
+	}
+	if isNew("team", strings.Join(e.Teams, "; "), strings.Join(row.Teams, "; ")) {
+		e.Teams = row.Teams
+	}
+	return changes
+}
+
+// account lists what no row has spoken of, and revokes those of them that the operator names.
+func (p *planner) account() {
+	named := make(map[string]bool)
+	for _, name := range p.Choices.Revoke {
+		named[name] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.byName)) {
+		switch e := p.byName[name]; {
+		case p.listed[name] || !p.Present[name] && (e.Left || !e.Synced):
+		case named[name] || p.RevokeMissing:
+			delete(named, name)
+			p.retire(e, "is not in the export")
+		default:
+			p.step(Missing, e, "")
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.Unseen)) {
+		s := Step{Kind: Unseen, Name: name, Detail: "its present relays have never seen it"}
+		if seen := p.Unseen[name]; !seen.IsZero() {
+			s.Detail = "last seen on " + seen.UTC().Format(time.DateOnly)
+		}
+		if e := p.byName[cmp.Or(p.Seats[name], name[:strings.LastIndex(name, "--")])]; e != nil {
+			if s.ID, s.DisplayName = e.ID, e.DisplayName; e.Left && (p.Present[e.Name] || p.Seats[name] != "") {
+				delete(named, name)
+				continue
+			}
+		}
+		if named[name] {
+			delete(named, name)
+			s.Kind, p.Devices = Revoke, append(p.Devices, name)
+		}
+		p.Steps = append(p.Steps, s)
+	}
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		p.problems = append(p.problems, fmt.Errorf("--revoke %s: that is neither missing from the export nor unseen. To cut it off all the same, use driftwood-ops revoke", text.Safe(name)))
+	}
+	p.accountForStrangers()
+}
+
+// accountForStrangers also keeps a second desk from inviting everybody again.
+func (p *planner) accountForStrangers() {
+	var drawn []string
+	for name, present := range p.Present {
+		if present && p.byName[name] == nil {
+			if p.Steps = append(p.Steps, Step{Kind: NoID, Name: name}); desk.LooksDrawn(name) {
+				drawn = append(drawn, name)
+			}
+		}
+	}
+	for seat, person := range p.Seats {
+		if person == "" {
+			p.Steps = append(p.Steps, Step{Kind: NoID, Name: seat, Detail: "a dispatcher's device that was added without --for"})
+		}
+	}
+	if slices.Sort(drawn); drawn != nil {
+		p.problems = append(p.problems, fmt.Errorf("another desk has synced %s, so this one would miss their leaving, or invite them twice: first sync that desk's people.csv here, or revoke them", desk.Some(drawn)))
+	}
+}

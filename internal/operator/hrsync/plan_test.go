@@ -1,0 +1,118 @@
+package hrsync
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/staff"
+)
+
+// office has amina, who is synced and has a laptop and a seat, and bilal, whom the desk enrolled without an id.
+func office() Network {
+	return Network{
+		Employees: []desk.Employee{{Name: "amina", ID: "1", DisplayName: "Amina Yusuf", Synced: true, Told: true}},
+		Present:   map[string]bool{"amina": true, "bilal": true},
+		Enrolled:  map[string]bool{"amina": true, "bilal": true},
+		Reserved:  map[string]bool{"amina--2": true, "security": true},
+		Seats:     map[string]string{"security": "amina"},
+		Draw:      func(id string, spell int) string { return fmt.Sprintf("b%04s-%06d", id, spell) },
+	}
+}
+
+func plan(t *testing.T, n Network, choices Choices, rows string) (*Plan, string) {
+	t.Helper()
+	export, err := staff.ReadExport([]byte("id,name,status,device\n"+rows+"\n"), staff.Hints{}, time.Time{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := New(export, n, choices)
+	if err != nil {
+		return nil, err.Error()
+	}
+	var steps []string
+	for _, s := range p.Steps {
+		steps = append(steps, fmt.Sprint(s.Kind, " ", s.Name))
+	}
+	return p, strings.Join(steps, ", ")
+}
+
+func TestPlans(t *testing.T) {
+	const amina = "1,Amina Yusuf,active\n"
+	gone := func(n *Network) { n.Present["amina"], n.Seats = false, nil }
+	unseen := func(n *Network) { n.Unseen = map[string]time.Time{"amina--2": {}} }
+	for name, c := range map[string]struct {
+		rows    string
+		choices Choices
+		change  func(*Network)
+		want    string // or, after a !, a part of the refusal
+	}{
+		"a namesake gets her own name":       {rows: amina + "2,Amina Yusuf,active", want: "invite b0002-000000, no_id bilal"},
+		"a leaver loses her seat":            {rows: "1,Amina Yusuf,terminated\n2,Amina Yusuf,active", want: "invite b0002-000000, revoke amina, revoke security, no_id bilal"},
+		"and does so without a phone":        {rows: "1,Amina Yusuf,terminated", change: func(n *Network) { n.Present["amina"] = false }, want: "revoke security, no_id bilal"},
+		"a missing row revokes nobody":       {rows: "2,Chen,terminated", want: "missing amina, no_id bilal"},
+		"unless she is named":                {rows: "2,Chen,terminated", choices: Choices{Revoke: []string{"amina"}}, want: "revoke amina, revoke security, no_id bilal"},
+		"or all that are missing are":        {rows: "2,Chen,terminated", choices: Choices{RevokeMissing: true}, want: "revoke amina, revoke security, no_id bilal"},
+		"present staff cannot be named":      {rows: amina, choices: Choices{Revoke: []string{"amina"}}, want: "!neither missing"},
+		"an unseen device stays":             {rows: amina, change: unseen, want: "unseen amina--2, no_id bilal"},
+		"until it is named":                  {rows: amina, change: unseen, choices: Choices{Revoke: []string{"amina--2"}}, want: "revoke amina--2, no_id bilal"},
+		"a spelling needs leave":             {rows: amina + "2,Bilal,terminated", want: "!add --link"},
+		"and then links":                     {rows: amina + "2,Bilal,terminated", choices: Choices{Link: true}, want: "link bilal, revoke bilal"},
+		"but not one of two":                 {rows: amina + "2,Bilal,terminated\n3,Bilal,active", choices: Choices{Link: true}, want: "!or to the one in line 4"},
+		"whom a column tells apart":          {rows: amina + "2,Bilal,terminated,bilal\n3,Bilal,active", want: "link bilal, invite b0003-000000, revoke bilal"},
+		"a name keeps its id":                {rows: "9,Amina Yusuf,active,amina", change: gone, want: "!--renumbered"},
+		"unless it is renumbered":            {rows: "9,Amina Yusuf,active,amina", choices: Choices{Renumbered: true}, want: "link amina, no_id bilal"},
+		"an id keeps its name":               {rows: "1,Amina Yusuf,active,yusuf", want: "!cannot change"},
+		"a duty address is nobody's":         {rows: amina + "2,Omar,active,security", want: "!no person's name"},
+		"a new surname is signed":            {rows: "1,Amina Diallo,active", want: "update amina, no_id bilal"},
+		"another person with her id is not":  {rows: "1,Chen Wei,active", want: "!--renamed"},
+		"nor does that one's leaving count":  {rows: "1,Chen Wei,terminated", want: "!--renamed"},
+		"and he gets a name of his own":      {rows: "1,Chen Wei,active", change: gone, want: "invite b0001-000000, no_id bilal"},
+		"a lost phone is not replaced":       {rows: amina, change: gone, want: "no_device amina, no_id bilal"},
+		"a returner gets a new name":         {rows: amina, change: func(n *Network) { gone(n); n.Employees[0].Left = true }, want: "invite b0001-000000, no_id bilal"},
+		"a restored desk finds its own":      {rows: amina + "2,Chen,terminated", change: func(n *Network) { n.Present["b0002-000000"] = true }, want: "link b0002-000000, revoke b0002-000000, no_id bilal"},
+		"a second desk invites nobody twice": {rows: amina + "2,Chen,active", change: func(n *Network) { n.Present["c1234-567890"] = true }, want: "!another desk has synced"},
+	} {
+		n := office()
+		if c.change != nil {
+			c.change(&n)
+		}
+		_, got := plan(t, n, c.choices, c.rows)
+		if refusal, refused := strings.CutPrefix(c.want, "!"); got != c.want && !(refused && strings.Contains(got, refusal)) {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestAnInvitationIsMadeAgainOnlyIfItExpiredOrWasNeverWrittenOut(t *testing.T) {
+	for state, want := range map[string][2]int{"": {1, 0}, "open": {1, 0}, "expired": {1, 1}, "withdrawn": {0, 0}} {
+		for i, told := range []bool{false, true} {
+			n := office()
+			n.Employees[0].Told, n.Enrolled["amina"], n.Invitations = told, false, map[string]string{"amina": state}
+			if p, got := plan(t, n, Choices{}, "1,Amina Yusuf,active"); len(p.Invited) != want[i] {
+				t.Errorf("with an invitation that is %q, and told %v: %s", state, told, got)
+			}
+		}
+	}
+}
+
+func TestTheHashCoversWhatIsDoneAndNoRemark(t *testing.T) {
+	hash := func(n Network, rows string, terms ...any) string {
+		p, _ := plan(t, n, Choices{}, rows)
+		return p.Hash(terms...)
+	}
+	const amina = "1,Amina Yusuf,active"
+	later := office()
+	delete(later.Present, "bilal")
+	first := hash(later, amina)
+	if later.Unseen = map[string]time.Time{"amina--2": {}}; hash(later, amina) != first {
+		t.Error("a remark changes it")
+	}
+	for _, other := range []string{hash(office(), "1,Amina Yusuf,terminated"), hash(office(), "1,Amina Diallo,active"), hash(office(), amina, true)} {
+		if other == first {
+			t.Error("another plan has the same")
+		}
+	}
+}
