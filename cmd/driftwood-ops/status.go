@@ -235,7 +235,8 @@ func holdups(s *ops.Survey) (lines []string) {
 
 // cures keeps "NOT safe to burn" from stopping the one burn that is needed.
 func cures(s *ops.Survey) (lines []string) {
-	for i := range s.Cells {
+	var dead []string
+	for i, cell := range s.Cells {
 		var down []string
 		for _, relay := range s.Seats(i) {
 			if !relay.Up {
@@ -248,7 +249,11 @@ func cures(s *ops.Survey) (lines []string) {
 				down[0], s.Bundle.Roster.Version+1))
 		case len(down) > 1:
 			lines = append(lines, fmt.Sprintf(`If %s are seized or gone for good, follow "Seized cell" in runbooks.md.`, strings.Join(down, " and ")))
+			dead = append(dead, cell.Name)
 		}
+	}
+	if dead != nil {
+		lines = append(lines, s.Outage(dead))
 	}
 	return lines
 }

@@ -130,7 +130,7 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 		if err != nil {
 			return err
 		}
-		err = send(localapi.OnStored(ctx, func() { stored.Store(true) }, remarkOnTwoRelays), client)
+		err = send(localapi.OnStored(ctx, func() { stored.Store(true) }, c.remarkOnTwoRelays), client)
 		mayBeStored = mayBeStored || !isRefusal(err)
 		return err
 	})
@@ -149,7 +149,11 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 	return err
 }
 
-func remarkOnTwoRelays() {
+func (c *sendCommand) remarkOnTwoRelays() {
+	if c.Team != "" {
+		cli.Remarkf("Two relays have it for each member who has a device. It counts as saved once this device has made sure that none of them is burned.")
+		return
+	}
 	cli.Remarkf("Two relays have it. It counts as saved once the device has made sure that neither is burned.")
 }
 

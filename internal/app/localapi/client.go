@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 )
 
 // A Client calls the API on a Unix socket.
@@ -75,6 +76,7 @@ func (c *Client) callWith(ctx context.Context, method, path string, header http.
 	maps.Copy(request.Header, header)
 	if httptrace.ContextClientTrace(ctx) != nil {
 		request.Header.Set(sayStoredHeader, "true")
+		request.Header.Set(sayHeldHeader, "true")
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
@@ -128,6 +130,8 @@ func readLines(ctx context.Context, response *http.Response, visit func(line []b
 			return fmt.Errorf("the running device answered %s: restart it with this version", response.Status)
 		case string(line) == storedLine && httptrace.ContextClientTrace(ctx) != nil:
 			httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
+		case string(line) == heldLine && httptrace.ContextClientTrace(ctx) != nil:
+			httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, textproto.MIMEHeader{placeHeader: {"two_relays"}})
 		case visit != nil:
 			if err := visit(line); err != nil {
 				return err

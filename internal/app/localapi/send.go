@@ -117,9 +117,11 @@ func (c *call) sayListStored() {
 // placeHeader comes with a second interim answer.
 const placeHeader = "Place"
 
+// soon is how long a message that two relays have may take to be saved, before its caller is told of them.
+const soon = 250 * time.Millisecond
+
 // sayHeld lets a caller know that two relays have its message, if that is not saved soon after.
 func (s *server) sayHeld(ctx context.Context, c *call, pos uint64) {
-	const soon = 250 * time.Millisecond
 	if o, err := s.device.WaitForTwoRelays(ctx, pos); err != nil || o.State != device.Queued {
 		return
 	}
@@ -132,7 +134,7 @@ func (s *server) sayHeld(ctx context.Context, c *call, pos uint64) {
 	}
 }
 
-// OnStored returns a context in which a send calls stored, from any goroutine, before it waits. A send to one name may
+// OnStored returns a context in which a send calls stored, from any goroutine, before it waits. A send to one name or a team may
 // later call held: two relays have the message, and it is not saved yet.
 func OnStored(ctx context.Context, stored, held func()) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
@@ -234,7 +236,11 @@ func (s *server) post(c *call, t terms) error {
 	c.sayStored()
 	ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
 	defer cancel()
-	return c.results(s.device.Posts().Wait(ctx, first.Post, t.wait))
+	results := s.device.Posts().Wait(ctx, first.Post, t.wait)
+	if t.wait > device.Queued && c.Header.Get(sayHeldHeader) != "" {
+		results = s.sayingPostHeld(c, first.Post, results)
+	}
+	return c.results(results)
 }
 
 // results ends with an error if any message's fate is unknown, since it may well be stored.

@@ -159,20 +159,8 @@ func (v *view) addCells() {
 	case v.Up == 0:
 		v.Alarms = []string{"No relay answers. Either the whole network is down, or this machine is cut off from it."}
 	default:
-		v.Alarms = []string{fmt.Sprintf("Two or three relays do not answer in %s, so no mail can be saved for the people there.%s", strings.Join(dead, ", "), v.standingIn(len(dead)))}
+		v.Alarms = []string{v.Survey.Outage(dead)}
 	}
-}
-
-// standingIn says what the other cells do for the people of those that are down. Each device listens at two relays.
-func (v *view) standingIn(dead int) string {
-	if dead == len(v.Cells) {
-		return ""
-	}
-	var links int64
-	for _, relay := range v.Survey.Relays {
-		links += relay.Status.StandsInFor
-	}
-	return fmt.Sprintf(" Other cells pass it on while sender and recipient are both connected, except to new and restored phones. Devices that get their mail that way now: about %d.", (links+1)/2)
 }
 
 func (v *view) addCensus(census *ops.Census) {
