@@ -25,7 +25,7 @@ import (
 )
 
 // Patience bounds a test's waits. It only turns a hang into a failure.
-const Patience = 5 * time.Minute
+const Patience = slowdown * 5 * time.Minute
 
 // A Network is relays on loopback, with their root and an enroller.
 type Network struct {
