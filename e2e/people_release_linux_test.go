@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -31,6 +32,13 @@ func TestReleaseKeepsTheMailOfPeopleOnTheLastAndGivesThemTheButton(t *testing.T)
 	n.awaitOutput(last+"/driftwood inbox --dir amina", "two")
 	n.run("%s/driftwood send --dir amina chen five --wait delivered", last)
 	n.awaitOutput("driftwood contacts --dir chen", "Amina Yusuf")
+
+	releases := func() string {
+		return fmt.Sprint(objects[struct{ Release int }](n.site, "driftwood-ops devices --json"+atDesk))
+	}
+	if got := releases(); got != "[{4} {5} {4} {5} {5}]" {
+		t.Errorf("amina, her laptop, bilal, chen and hq run %s", got)
+	}
 
 	phone.stop()
 	n.start("driftwood run --dir amina")

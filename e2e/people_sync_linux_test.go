@@ -138,3 +138,13 @@ func TestPeopleKeepAnUnseenLaptopUntilItIsNamed(t *testing.T) {
 		t.Errorf("the devices are %s", got)
 	}
 }
+
+func TestTheCheckWarnsWhileNoSpareRuns(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, programs(t), "amina")
+	const check = "driftwood-ops status --dir desk --roster v1.roster --check 2>&1 && echo passes; true"
+	n.awaitOutput(check, "\"More servers\" in runbooks.md.\npasses")
+	n.initRelay("spare")
+	n.startRelay("spare")
+	n.awaitOutput(check, "Every cell is safe to burn.\npasses")
+}

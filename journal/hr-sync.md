@@ -16,6 +16,7 @@ stopped 959, and an export that was cut short revoked about 2,700 people.
 | Earlier staff | Linked by a `device` column, or with `--link` by a spelling that only one row has. | Linking unasked: a newcomer may be the namesake of a leaver who has no row. |
 | Whose a dispatcher's device is | Noted with the invitation's salt, and void once the key that used it has ended. | A plain map from slot to person: another desk may have refilled the slot, and the wrong dispatcher would be cut off. |
 | A device's release | The protocol of its handshake, which the relay stores with the sighting. It costs the device no byte. | A full version in each greeting. So only the major release shows. |
+| No spare | `status --check` warns, and passes. | Failing: timers that follow 4.0.0's manual would fail wherever spares are kept switched off. |
 
 The hash of a plan leaves out what it only remarks on. Otherwise a laptop that became unseen between preview and apply would refuse the run.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ type statusCommand struct {
 	relayFlags
 	writeOffFlag
 	jsonFlag
-	Check  bool   `help:"Fail if anything needs an operator: any warning, or a cell that is not safe to burn."`
+	Check  bool   `help:"Fail if anything needs an operator: any warning but that of no spare, or a cell that is not safe to burn."`
 	Accept uint64 `placeholder:"VERSION" help:"Confirm that your own officers signed the live roster, which was published from elsewhere."`
 }
 
@@ -58,6 +59,7 @@ type relayLine struct {
 	HeldUpBy      []ops.Holdup `json:"cell_held_up_by,omitempty"`
 	Newest        uint64       `json:"newest_version"`
 	Expires       time.Time    `json:"expires"`
+	Release       int          `json:"release,omitzero"`
 	Error         string       `json:"error,omitempty"`
 }
 
@@ -162,6 +164,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	for _, warning := range warnings {
 		cli.Remarkf("Warning: %s.", warning)
 	}
+	// This one fails no check, since an operator may keep her spares switched off.
+	if c.Check && s.LacksSpares() {
+		cli.Remarkf(`Warning: no spare is running. Unless you keep one switched off, the next burn must wait for a new server: follow "More servers" in runbooks.md.`)
+	}
 	switch {
 	case c.Check && len(warnings) > 0:
 		return errors.New("the network needs attention: see the warnings above")
@@ -172,7 +178,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 func printRelays(s *ops.Survey, json bool) error {
-	out := newTable(json, "RELAY", "CELL", "STATE", "VERSION", "DEVICES", "QUEUED", "DISK FREE")
+	out := newTable(json, "RELAY", "CELL", "STATE", "VERSION", "DEVICES", "QUEUED", "DISK FREE", "RELEASE")
 	spares := s.Spares()
 	for _, r := range s.Relays {
 		line := relayLine{
@@ -191,13 +197,14 @@ func printRelays(s *ops.Survey, json bool) error {
 			state = "removed, " + state
 		}
 		if r.Up {
-			out.row(line, r.Name, r.Cell, state, line.Version, line.Devices, line.Queued, ops.Size(line.Room))
+			line.Release = cmp.Or(r.Status.Release, 4) // which does not say
+			out.row(line, r.Name, r.Cell, state, line.Version, line.Devices, line.Queued, ops.Size(line.Room), line.Release)
 			continue
 		}
 		if r.Err != nil {
 			line.Error = r.Err.Error()
 		}
-		out.row(line, r.Name, r.Cell, state, "-", "-", "-", "-", line.Error)
+		out.row(line, r.Name, r.Cell, state, "-", "-", "-", "-", "-", line.Error)
 	}
 	return out.flush()
 }

@@ -253,6 +253,9 @@ func (s *Survey) SparesInWords() string {
 	return fmt.Sprint(s.Spares())
 }
 
+// LacksSpares reports whether enough relays answer to tell that no spare runs.
+func (s *Survey) LacksSpares() bool { return s.SparesInWords() == "0" }
+
 // CopiedDevices is how many devices say that they run on two machines.
 func (s *Survey) CopiedDevices() (all int64) {
 	for cell := range s.Cells {
