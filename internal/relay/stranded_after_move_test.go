@@ -6,7 +6,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
-	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // The burned relays have the only copies of a lost phone's mail, and hand them in after its name has moved to another cell.
@@ -35,21 +34,19 @@ func TestStrandedMailThatBurnedRelaysHandToAnotherCellIsReported(t *testing.T) {
 func TestAnOwnerThatKeepsSayingThatMoreIsStrandedIsAskedOnceAMinute(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1})
 	next := replaced(n, to)
-	next.Home()[0].Tap().Speak = func(l host.Link, f wire.Frame) {
-		l.Send(f)
-		if _, is := f.(*wire.Senders); is {
-			l.Send(wire.MoreStranded())
+	questions := make(map[*sim.Relay]int)
+	for _, r := range next.Home() { // all lie, since two that agree may spare the third its question
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			l.Send(f)
+			if _, is := f.(*wire.Senders); is {
+				questions[r]++
+				l.Send(wire.MoreStranded())
+			}
 		}
 	}
-	questions := sim.Tally(n, func(from, to *world.Node, f wire.Frame) int {
-		if _, is := f.(*wire.Senders); is && from == next.Node && to == next.Home()[0].Node {
-			return 1
-		}
-		return 0
-	})
 	next.Start()
 	n.Run(10 * minute)
-	if *questions < 2 || *questions > 12 {
-		t.Errorf("it was asked %d times", *questions)
+	if most := max(questions[next.Home()[0]], questions[next.Home()[1]], questions[next.Home()[2]]); most < 2 || most > 12 {
+		t.Errorf("one was asked %d times", most)
 	}
 }
