@@ -268,7 +268,7 @@ func (f *file) WriteAt(p []byte, at int64) (n int, err error) {
 		if err != nil || len(p) == 0 {
 			return err
 		}
-		if at+int64(len(p))-info.Size() > f.disk.free() {
+		if growth := at + int64(len(p)) - info.Size(); growth > 0 && growth > f.disk.free() { // which walks the whole folder
 			return syscall.ENOSPC
 		}
 		f.node.changes = append(f.node.changes, change{at, bytes.Clone(p)})
