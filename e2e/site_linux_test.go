@@ -8,8 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +16,7 @@ import (
 
 	"tideline.example/driftwood/internal/lab/run/netns"
 	"tideline.example/driftwood/internal/testkit/loopback"
+	"tideline.example/driftwood/internal/testkit/race"
 )
 
 // patience bounds every wait. It catches a hang, and says nothing of speed.
@@ -42,14 +41,12 @@ var buildPrograms sync.Once
 func programs(t *testing.T) string {
 	dir := filepath.Join(scratch, "bin")
 	buildPrograms.Do(func() {
-		build, _ := debug.ReadBuildInfo()
-		racing := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 		var plain, cgo []string
-		if racing {
+		if race.Enabled {
 			plain, cgo = []string{"CGO_ENABLED=0"}, []string{"CGO_ENABLED=1"} // as .ci/run has compiled them already
 		}
 		inCheckout(t, plain, "go", "build", "-o", dir+"/", "./cmd/driftwood-root", "./cmd/driftwood-ops")
-		inCheckout(t, cgo, "go", "build", fmt.Sprint("-race=", racing), "-o", dir+"/", "./cmd/driftwood", "./cmd/driftwood-relay")
+		inCheckout(t, cgo, "go", "build", fmt.Sprint("-race=", race.Enabled), "-o", dir+"/", "./cmd/driftwood", "./cmd/driftwood-relay")
 	})
 	return dir
 }

@@ -8,8 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run"
 	"tideline.example/driftwood/internal/lab/workload"
+	"tideline.example/driftwood/internal/testkit/race"
 )
 
 // asProgram makes the test binary, and so its children too, behave as driftwood-lab.
@@ -85,7 +84,7 @@ func (c *call) expect(t *testing.T, status int) string {
 
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(5 * time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(race.Slowdown * 5 * time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
@@ -264,11 +263,6 @@ func TestWrongCallsSayWhy(t *testing.T) {
 		}
 	}
 }
-
-var raceDetector = func() bool {
-	build, _ := debug.ReadBuildInfo()
-	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}()
 
 // The manual leaves the list of workloads to this command.
 func TestEveryWorkloadIsListed(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run"
+	"tideline.example/driftwood/internal/testkit/race"
 )
 
 // These tests show that each step has its effect. They assert only that something did not happen
@@ -160,7 +161,7 @@ func TestAnExpiredRosterIsRenewedWhenTheRunSettles(t *testing.T) {
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	if testing.Short() || raceDetector {
+	if testing.Short() || race.Enabled {
 		t.Skip("it starts 70 processes")
 	}
 	out := t.TempDir()

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"tideline.example/driftwood/internal/testkit/race"
 )
 
 // patience only turns a hang into a failure.
-const patience = 8 * time.Minute
+const patience = race.Slowdown * 8 * time.Minute
 
 // Start returns the context of a fresh browser's tab. It skips the test if there is no browser.
 func Start(t testing.TB) context.Context {

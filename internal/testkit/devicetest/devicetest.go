@@ -19,13 +19,14 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/relay/daemon"
 	"tideline.example/driftwood/internal/testkit/porttest"
+	"tideline.example/driftwood/internal/testkit/race"
 	"tideline.example/driftwood/internal/testkit/sparse"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
 
 // Patience bounds a test's waits. It only turns a hang into a failure.
-const Patience = slowdown * 5 * time.Minute
+const Patience = race.Slowdown * 5 * time.Minute
 
 // A Network is relays on loopback, with their root and an enroller.
 type Network struct {
