@@ -135,7 +135,7 @@ class Traced(Findings):
 
     def had_file(self, key, n):
         return any((e["tag"], self.name(e["life"]), e["n"], e["code"]) == (*key, n, 200) for e in self.of["file"]) or \
-            any(m.get("tag") == key[0] and m["attachments"][n]["state"] == "complete" for e in self.of["inbox"] if self.name(e["life"]) == key[1] for m in e["rows"])
+            any(m.get("tag") == key[0] and m["attachments"][n]["state"] == "complete" for e in self.of["inbox"] + self.of["read"] if self.name(e["life"]) == key[1] for m in e.get("rows", [e.get("it")]))
 
     def answer(self, case):
         read = any(m["tag"] == case[-1]["tag"] for box in self.held.values() for _, m in box.values())

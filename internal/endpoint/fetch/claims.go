@@ -119,7 +119,7 @@ func (f *Fetcher) AnsweredByFormer(b wire.Blob, message wire.ID) {
 func (f *Fetcher) StopAwaiting(sender roster.Key, message wire.ID) {
 	var ended []*want
 	for b, w := range f.wants {
-		if len(w.claims) == 1 && w.claims[0].Message == message && w.claims[0].ID == letter.ClaimID(sender, message, b) && !w.isBody() {
+		if !w.givenUp && len(w.claims) == 1 && w.claims[0].Message == message && w.claims[0].ID == letter.ClaimID(sender, message, b) && !w.isBody() {
 			ended = append(ended, w)
 		}
 	}

@@ -244,13 +244,7 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key, covered map[*held]int)
 			others = append(others, h.ref)
 			continue
 		}
-		asked := h.replies[owner].ids % len(h.ids) // all again, if only the listing is missing
-		for ; asked < len(h.ids) && len(f.IDs) < wire.MaxRefs; asked++ {
-			if !slices.Contains(f.IDs, h.ids[asked]) { // old letters share many with their neighbours
-				f.IDs = append(f.IDs, h.ids[asked])
-			}
-		}
-		covers[h] = asked
+		covers[h] = in.addIDs(f, h, h.replies[owner])
 		if h.listsEarlier() {
 			f.Before = h.ref.Date
 		}
@@ -272,6 +266,21 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key, covered map[*held]int)
 	}
 	f.Question = in.env.Chance.Uint64()
 	return &question{frame: f, covers: covers}
+}
+
+// addIDs adds as many of a letter's ids as fit, and returns how many its owner will then have been asked about.
+func (in *Inbox) addIDs(f *wire.Ask, h *held, had reply) (asked int) {
+	// An old letter has several. If only the listing is missing, it is enough that this leaves the letter out.
+	if h.isLegacy && had.ids == len(h.ids) && !had.unsure && !h.keyMark.resent && !in.lostStoreMayHave(h) {
+		f.IDs = append(f.IDs, h.ref.ID)
+		return had.ids
+	}
+	for asked = had.ids % len(h.ids); asked < len(h.ids) && len(f.IDs) < wire.MaxRefs; asked++ {
+		if !slices.Contains(f.IDs, h.ids[asked]) { // old letters share many with their neighbours
+			f.IDs = append(f.IDs, h.ids[asked])
+		}
+	}
+	return asked
 }
 
 // takeReply takes an owner's reply. The device's own answers count from anyone, and the rest only as the reply to an open question.

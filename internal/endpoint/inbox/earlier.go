@@ -171,7 +171,7 @@ func (q *queue) dropListing(owner roster.Key, spent *listing, first wire.Ref) {
 	at, _ := q.search(first)
 	for _, h := range q.letters[at:] {
 		if r := h.replies[owner]; r.listing == spent {
-			h.replies[owner] = reply{ids: r.ids}
+			h.replies[owner] = reply{ids: r.ids, unsure: r.unsure}
 		}
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/bulk"
+	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -23,7 +25,11 @@ const (
 
 // noticeKey binds a notice to its sender's key, so that a phone can give up only its own texts.
 func noticeKey(h *held, message wire.ID) []byte {
-	return idKey(rows.GivenUpTable, h.letter.From, letter.ClaimID(h.from.Key, message, wire.Blob{}))
+	return noticeKeyOf(h.letter.From, h.from.Key, message)
+}
+
+func noticeKeyOf(from string, sender roster.Key, message wire.ID) []byte {
+	return idKey(rows.GivenUpTable, from, letter.ClaimID(sender, message, wire.Blob{}))
 }
 
 // readNotice does not wait for the notice's turn, since that comes after the text's.
@@ -42,6 +48,22 @@ func (in *Inbox) followNotice(h *held) {
 	if in.hasOpenNotice(h) {
 		in.files.StopAwaiting(h.from.Key, h.ref.ID)
 	}
+}
+
+// followOldNotices is for those that release 4.0.0 took. It noted them, and went on awaiting the files.
+func (in *Inbox) followOldNotices(from fetch.Cursor) {
+	in.env.Host.After(timers.BetweenSteps, func() {
+		claims, next := in.files.Claims(from, false)
+		for _, c := range claims {
+			sender := in.ledger.correspondent(c.From).phone
+			if slices.Contains(in.env.Store.Get(noticeKeyOf(c.From, sender, c.Message)), noticeOpen) {
+				in.files.StopAwaiting(sender, c.Message)
+			}
+		}
+		if next != nil {
+			in.followOldNotices(next)
+		}
+	})
 }
 
 // markGivenUp tells the owners of a replacement, which would otherwise list the text as mail that its predecessor never took.

@@ -114,6 +114,7 @@ func (in *Inbox) Start() {
 	in.history.start()
 	in.lost.repeatAfter(0)
 	in.files.resumeJudging()
+	in.followOldNotices(nil)
 	in.expiry.AwaitRelays(in.links.ClockOffset, in.revealed)
 }
 

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -302,6 +303,8 @@ func (in *Inbox) decideLegacy(q *queue, h *held) state {
 	}
 	h.predecessorHad, h.mayPassEarlier = verdict == PredecessorHad, h.mayPassEarlier || h.message.OrderUnknown
 	in.take(q, h, verdict == Show)
+	// While mail moves, the known letters in a listing were only taken after it was made. Naming them would crowd out those that are held.
+	q.done = slices.DeleteFunc(q.done, func(id wire.ID) bool { return in.ledger.knows(q.name, id) })
 	if verdict == Show && len(alsoAck) > 0 {
 		in.files.oweUnder(h, alsoAck[len(alsoAck)-1])
 	}

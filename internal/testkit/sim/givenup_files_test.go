@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
 // One owner has the text, so it arrives, though its sender gives it up as not saved.
@@ -35,6 +37,30 @@ func TestAFileOfATextThatWasGivenUpIsSoonShownAsLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Release 4.0.0 stores the notice, and leaves the rows of the awaited files as they were.
+func TestAFileOfATextThatWasGivenUpBeforeAnUpgradeIsSoonShownAsLost(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	AwaitDelivered(n, from.Send(to, 100))
+	from.Unwatched, to.Unwatched, from.Rate = true, true, 20_000
+	away := to.Home()[1:]
+	for _, r := range away {
+		r.Kill()
+	}
+	m := from.send(to, 50_000, []*File{{Size: 20 << 20, name: "film"}})
+	n.Await("the text", 2*minute, func() bool { return len(to.Endpoint.Inbox(1, 1)) == 1 })
+	awaited := maps.Clone(to.Disk.Table())
+	maps.DeleteFunc(awaited, func(key string, _ []byte) bool { return key[0] != rows.FetchTable })
+	m.GiveUp()
+	for _, r := range away {
+		r.Start()
+	}
+	n.Run(minute)
+	to.Kill()
+	maps.Copy(to.Disk.Table(), awaited)
+	to.Start()
+	n.Await("the file to show as lost", minute, func() bool { return to.Endpoint.Inbox(1, 1)[0].Attachments[0].State == report.Lost })
 }
 
 func TestAFileOfATextThatWasGivenUpIsShownAsLostThoughItsOwnersChange(t *testing.T) {

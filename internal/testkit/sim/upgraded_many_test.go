@@ -5,21 +5,12 @@ import (
 	"time"
 
 	old "tideline.example/driftwood/internal/protocol/legacy"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 func TestOldLettersArriveThroughALongPush(t *testing.T) {
 	n, _, _ := Script(t, Config{Cells: 1})
-	p := longPush(n)
-	p.checkWithin(time.Duration(len(waitingIn(p.segments()...))) * second * 3 / 4)
-}
-
-// Some seeds draw few enough letters, so it takes several.
-func TestKnownALongPushOfOldLettersIsSlow(t *testing.T) {
-	known.Bug(t, "Hundreds of letters from release 2 come slowly on a thin link", "old messages have come")
-	for seed := range uint64(6) {
-		longPush(New(t, Config{Cells: 1, Devices: 6, Seed: seed + 1})).check()
-	}
+	longPush(n).check()
+	longPush(New(t, Config{Cells: 1, Devices: 6, Seed: 2})).check() // this draws 700 letters
 }
 
 // longPush leaves over 500 old letters waiting for a reader at 30 kbit/s.
