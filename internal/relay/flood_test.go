@@ -134,11 +134,16 @@ func TestAStandbyThatReadsItsCellmatesLateSendsFewNotices(t *testing.T) {
 		r.Start()
 		n.Run(minute)
 	}
+	marks := make(map[wire.Answer]int)
 	acks := sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
-		if _, ok := f.(*wire.Acknowledge); ok && from == to.Node {
-			return 1
+		ack, ok := f.(*wire.Acknowledge)
+		if !ok || from != to.Node {
+			return 0
 		}
-		return 0
+		if marks[ack.Answer]++; ack.Answer.Ref.ID.IsMark() && marks[ack.Answer] == 2 { // a key's mark takes two ways, with or without notices
+			return 0
+		}
+		return 1
 	})
 	var texts []*sim.Message
 	for range 6 {
