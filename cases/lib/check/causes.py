@@ -133,10 +133,6 @@ class Traced(Findings):
         life, pos, key, n = case[:4]
         return "another folder of that phone had fetched it" if self.had_file(key, n) else None
 
-    def had_file(self, key, n):
-        return any((e["tag"], self.name(e["life"]), e["n"], e["code"]) == (*key, n, 200) for e in self.of["file"]) or \
-            any(m.get("tag") == key[0] and m["attachments"][n]["state"] == "complete" for e in self.of["inbox"] + self.of["read"] if self.name(e["life"]) == key[1] for m in e.get("rows", [e.get("it")]))
-
     def answer(self, case):
         read = any(m["tag"] == case[-1]["tag"] for box in self.held.values() for _, m in box.values())
         return "the caller's lost store had acknowledged it" if read or case[-1]["delivered"] < NEVER else None

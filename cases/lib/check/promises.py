@@ -332,6 +332,10 @@ class Findings:
             q["life"] in wiped and q["size"] > 4096 and (name in q["to"] or q["how"] == "post" and not any(key[0] == tag for key in self.place) or (tag, name) in self.place)
             and tag not in refused and not self.got.get((tag, name)) and set(self.shown.get((tag, name), {})) <= {"queued"} for tag, q in self.requests.items())
 
+    def had_file(self, key, n):
+        return any((e["tag"], self.name(e["life"]), e["n"], e["code"]) == (*key, n, 200) for e in self.of["file"]) or \
+            any(m.get("tag") == key[0] and m["attachments"][n]["state"] == "complete" for e in self.of["inbox"] + self.of["read"] if self.name(e["life"]) == key[1] for m in e.get("rows", [e.get("it")]))
+
     def files(self):
         of = self.of
         self.counts["files read"] = sum(e["code"] == 200 for e in of["file"])
@@ -358,7 +362,7 @@ class Findings:
                 self.limits["a file whose sender went before it was saved"].append(what)
             elif why == "pending":
                 self.broken["ATT-2/BAK-4 a file is still pending at rest"].append((*what, "it ran twice" * bool(self.changed(key[1], "copy"))))
-            elif self.changed(key[1], "copy") and life in self.final and key not in dropped and not any(e["code"] == 200 and (e["tag"], self.name(e["life"]), e["n"]) == (*key, n) for e in of["file"]):
+            elif self.changed(key[1], "copy") and life in self.final and key not in dropped and not self.had_file(key, n):
                 self.broken["ATT-2 a file reached neither of two copies"].append(what)
             elif self.suffered(life, "damage") or self.suffered(sender, "damage"):
                 self.limits["received mail was lost to damage, and named"].append(what)
@@ -647,13 +651,20 @@ class Findings:
                 if not any(c["id"] == to and c.get("draft") in allowed for c in self.final[life]["conversations"]):
                     self.broken["PAGE-2/API-16 a draft is lost"].append((life, to))
 
+    def may_hold_a_void_card(self, sender, to):
+        """A sender that has not written since a disowning cannot know which key its next message will go to."""
+        disowned = max([f["t"] for f in self.of["fault"] if f["what"] == "disown-enroller"], default=None)
+        since = min([r["at"] for r in self.of["roster"] if disowned and r["at"] > disowned], default=NEVER)
+        return since < NEVER and not any(name == to and came and self.name(self.requests[tag]["life"]) == sender and self.first_try.get(tag, 0) > since for (tag, name), came in self.got.items())
+
     def secrecy(self):
         """A record shows only what each end says."""
         says = {(self.name(life), c["id"]): c.get("protected") or {} for life, e in self.final.items() for c in e["conversations"]}
         sent = collections.Counter((self.name(self.requests[tag]["life"]), to) for (tag, to), came in self.got.items() if came and self.requests[tag]["life"] in self.final and came[-1][0] in self.final)
         for (a, b), protected in says.items():
             self.counts["pairs protected"] += bool(protected.get("sending"))
-            if protected.get("receiving") and (b, a) in says and not says[b, a].get("sending") and len(self.by_name[b]) == len(self.by_name[a]) == 1 and not self.damaged(a) and not self.damaged(b):
+            if protected.get("receiving") and (b, a) in says and not says[b, a].get("sending") and len(self.by_name[b]) == len(self.by_name[a]) == 1 and not self.damaged(a) and not self.damaged(b) \
+                    and not self.may_hold_a_void_card(b, a):
                 self.broken["FS-3 protected at the recipient, and not at the sender"].append((b, a, says[b, a]))
             if sent[a, b] > 4 and a != b and not protected.get("sending"):
                 self.noted["a pair is not protected at rest"].append((a, b, sent[a, b], protected))
