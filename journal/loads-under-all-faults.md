@@ -12,7 +12,7 @@ No run lost a saved text. The machine's load was 30 to 780 on 32 cores, and the 
 | 960122 | failed | [Word of arrears was lost with a link](bugs/word-of-arrears-was-lost-with-a-link.md). Fixed. It also met a stated limit. |
 | 960141 | failed | [A post's tally counted other mail](bugs/a-posts-tally-counted-other-mail.md). Fixed. |
 | 960104, 960108, 960113, 960114, 960121, 960124, and upgrade 960204 | failed | [The checker](changed-scripts.md). Each record passes the mended one. |
-| 960143 | failed | A needless `order_unknown`, which is [open](open-without-a-test.md). |
+| 960143 | failed | A needless `order_unknown`, [since fixed](bugs/a-recovered-text-displaced-its-notice.md). |
 | 960145 | failed | Two limits, for which the checker still knows no cause. A damaged phone left no last backup, so files that it awaited were lost with a gap once their sender was wiped. And a text that had gone back from `saved` to `queued` was given up, and came all the same, marked `late`. |
 | 960146 | failed | Only partly traced. A sender showed three files as `lost`. The one that was looked at had gone to a folder which was restored just after taking its text. And a text that was cancelled during a backup, in the seconds before a restore, was sent by that backup, marked `late`. |
 | 960131, 960133 | did not start | The relays were not ready within 40 s, at a load of over 500. |

@@ -13,9 +13,8 @@ Independent tests left these. Those that were only read may be no bugs.
 | --- | --- |
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
 | A restored sender repeats a keyed long text just as its recipient's folder is copied, and that folder is later destroyed. The repeat still showed `saved` after 200 s. The text itself had arrived. | `UPGRADE_FROM` with `FAULTS=all cases/load`, seed 950205, once. It may be the day's wait for a copy's files: the copy would have acknowledged the letter and not its body. The record is gone, and 460 timings of that script in the simulation all ended `delivered`. |
-| After `recover` has brought a text that its sender had erased and given up, that sender's next message is marked `order_unknown`, though it is in its turn. | `FAULTS=all cases/load`, seed 960143. The recovered text seems to become the tip, which the next letter does not name. The mark is needless, and nothing is lost. |
+| A relay's link to a cellmate stayed silent for 70 s after that one's line was no longer throttled, while the link the other way worked. `status --check` warned, rightly, and no mail was late. | `FAULTS=all cases/load`, seed 1010102, once. A silent link is kept for three minutes if its peer shows that it runs. Whether TCP or the relay held it up is not known, so the rig now keeps each relay's sockets when this happens. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
 | A restored phone that gets a pouch reports a gap, and marks that sender's next message `late`, with nothing later in its inbox. | `Harsh` 7210413, once in 1,000, on a build just before 4dd23fac. The seed draws another run now. The mark is needless, and nothing is lost. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept, and no run without it. |
-| A relay that passes a phone's acks, and drops its word that it is in arrears, may leave a repeat unmarked if the phone is lost within 30 s. | Read |
 | `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute` misses the minute at one seed in 60. | Seen before 4dd23fac, and not tried since. |

@@ -12,3 +12,6 @@ That would have lasted for three days, and a timed message does not begin to exp
 That was not enough, as seed 950108 showed: owners that have the file's claim go on saying that the rest may come. Once the longest patience is over, their lacking it now suffices to show it as lost.
 
 **Test.** `TestAFileOfATextThatWasGivenUpIsSoonShownAsLost`, with the notice before and after the text, and `TestAFileOfATextThatWasGivenUpIsLostThoughTheOwnersAwaitIt`.
+
+**After an upgrade.** Release 4.0.0 stored the notice and went on waiting, and so did the upgraded phone (seeds 970311 and 1010206). Each start now holds the awaited files against the stored notices
+(`TestAFileOfATextThatWasGivenUpBeforeAnUpgradeIsSoonShownAsLost`).

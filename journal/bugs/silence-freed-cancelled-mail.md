@@ -17,3 +17,6 @@ Both began afresh at each start, so a phone that runs only for seconds never got
 | --- | --- | --- | --- |
 | 20 s for a second word on cancels | Only one home relay replies. | The time of the first reply is stored. | `TestTheWaitForASecondWordOnCancelsAddsUpOverShortRuns` |
 | 30 s for a third owner, before mail goes to a new phone | One owner is down, and the others differ on an ack. | A later run waits only two retry timeouts. The new phone asks about each repeat itself. | `TestTheWaitForTheThirdOwnerEndsThoughEveryRunIsShorter` |
+
+In silence the question is repeated every 20 s or so, and new mail waited for the next. That test was once given the time for it. New mail now has the question asked at once, and the test
+has its old limit, with the silence ending at five points between two questions.

@@ -13,4 +13,5 @@ The load's record shows that `doctor` had just closed the phone's links. It cann
 
 **Test.** `TestARepeatIsHiddenOrMarkedThoughWordOfArrearsWasLostWithALink`.
 
-**Still open.** A link to a liar that drops the mark and passes the ack has the same effect, until the marks are given again half a minute later.
+**A liar did the same.** A relay that passed the acks on and dropped the marks left all eight of a script's repeats unmarked. Marks that leave at once, and the mark of arrears, now take two links
+(`TestARepeatIsHiddenOrMarkedThoughARelayDropsMarks`). For 174 keyed texts from 29 senders, that is 74 marks where there were about half as many. A phone that reaches only the liar still has no second way.
