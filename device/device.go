@@ -138,7 +138,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	d := &Device{started: make(chan struct{}), files: parts.Files, log: log, opened: time.Now(), offline: o.Offline, brief: o.Brief, waiters: make(map[uint64][]*listener)}
 	d.neighbours = newNeighbours(d, parts.Identity.Name)
 	d.proxy = egress.Config{Proxy: o.Proxy, Dial: o.Dial}.ChosenProxy()
-	config := live.Config{Key: parts.Identity.Key, Dial: o.Dial, Sockets: s.Sockets, Web: s.Web, Proxy: o.Proxy, Clock: s.Clock, Layer: s.Layer, Log: o.Log}
+	config := live.Config{Key: parts.Identity.Key, Dial: o.Dial, Sockets: s.Sockets, Outlet: s.Outlet, Web: s.Web, Proxy: o.Proxy, Clock: s.Clock, Layer: s.Layer, Log: o.Log}
 	if d.files != nil {
 		config.AddressFile, config.AddressCipher = d.files.AddressFile(), d.files
 	}

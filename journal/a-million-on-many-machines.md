@@ -9,3 +9,34 @@ over half of the visits' dials. So one machine cannot answer these:
    That is the model at half size, on about 290 cores.
 2. Do 2,000 of the lab's devices fit on a core through all that? A run whose devices' machines are saturated says nothing of the relays.
 3. If so, does the million itself pass, and how much memory does a relay then take?
+
+The model's own targets were met first, at eea79241, in one run each with the filter upstream. A start at 22,000 packets stayed calm with no miss, the squeeze was over after 36 s, and 99% had a link
+23 s after a blackout. A first run of the blackout gave 31 s, while other work took the relays' share of the processors. The model now gives them a weight that prevents that.
+
+## The first run at half size was void
+
+It ran at ea125293: 250,000 devices on 24 machines of eight cores, and 150 relays on 51 of three cores, in three sites 20, 30 and 40 ms apart. Other tenants took up to 63% of some machines' time.
+
+The start, the burst and the burn went well: 97% had a link 25 s after the first start, the p99 wait after the burn was 0.47 s, and its roster reached the last device in 10.2 s. **Ten seconds into the
+site's loss, the devices' machines were saturated, and they stayed so to the end.** The checker failed: 220 of 299,316 messages had not arrived when the run gave up, two minutes after the last was due. The relays' machines still had a tenth to a third idle.
+
+Each device visits every silent relay, with four datagrams and a dial. A process that is late for that finds its rolls late too, and then visits all the others. In a profile of one machine:
+
+| Part of its time | What |
+| ---: | --- |
+| 23% | The search's steps. Each looks at every relay, and each failed dial took one of its own. A third of that was reading the clock. |
+| 20% | The collector, since each hanging dial holds three goroutines |
+| 18% | The scheduler, and the runtime's timers |
+| 16% | Datagrams, of which a third was looking up the relays' names |
+| 8% | The roll's tags, mostly allocation in `hmac.New` |
+
+Two faults of the lab also showed. Shadows ignored the cut, so they reached the lost site. And seven relays could not open their inner doors at first, whose ports lay among those that these machines give to outgoing connections.
+
+| Change | Gain |
+| --- | --- |
+| The lab says beforehand which visits' first packets are lost (`live.Outlet`), so those take no goroutine. It also loses any beyond 4,000 under way in a process, which is more than the filter passes. | With the next two, a site's loss costs a device 15 ms, and not 40. Its memory fell from 1.5 to 0.67 MiB. |
+| A timer's turn reads the clock once. | The clock was 10% of the time, and is now under 1%. |
+| Among more than 64 relays, changes to the links share one step. | Steps after failed dials were 6% of the time. |
+| A tag is computed on a buffer that is kept, in place of a cache of keyed HMACs. | 0.55 µs and no allocation, where it took 1.5 to 2.0 µs and five. A key that was in the cache took 0.35 µs. Relays gain as much, for each device in each roll. |
+
+The first three were measured in one pair of runs of 1,400 devices and 300 relays, on a busy machine. All but the first help a real phone too.

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/egress"
+	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/trust"
@@ -23,6 +24,7 @@ type Seams struct {
 	Clock   func() host.Reading
 	Layer   host.Layer
 	Sockets egress.DialFunc
+	Outlet  live.Outlet
 	// Web asks mirrors, on a host that has no TCP.
 	Web http.RoundTripper
 	// Browser says that the web app's site could take the device over, so it joins only by an invitation that allows for that.

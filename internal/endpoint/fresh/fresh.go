@@ -92,7 +92,14 @@ func (m *Monitor) WaitedOut(wait *rows.SearchWait, letter wire.Ref) bool {
 func (m *Monitor) Searching() bool { return m.search.lingering() }
 
 // ConsiderSweep moves the search on, after a change to the links or the roster.
-func (m *Monitor) ConsiderSweep() { m.search.step() }
+// A step looks at every relay, and in a large network a volley's dials fail together. So there they share one step.
+func (m *Monitor) ConsiderSweep() {
+	if s := m.search; len(s.sweep.targets) > usualRelays && s.sweep.version == m.env.Roster().Version {
+		s.stepBy(m.env.Now())
+	} else {
+		s.step()
+	}
+}
 
 // RestartPass has the search try every silent relay afresh, after a change of network.
 func (m *Monitor) RestartPass() {

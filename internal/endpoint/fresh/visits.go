@@ -55,7 +55,7 @@ func (s *sweep) visit() {
 		volley := s.volley(ask.target, !s.links.Budget().Thin())
 		for _, t := range volley {
 			s.ask(t)
-			scale.Asked(t.relay, s.env.Keeper.NewestRank())
+			scale.Asked(s.env.Identity.Name, t.relay, s.env.Keeper.NewestRank())
 		}
 		s.askedAt += time.Duration(scale.Factor*len(volley)-1) * s.askGap()
 		ask = s.nextAsk()
@@ -359,7 +359,7 @@ func (s *sweep) dial(t *target) {
 		defer s.links.Insist(t.relay.Key)
 	} else {
 		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, atLeast), !s.links.Budget().Thin()
-		scale.Dialled(t.relay)
+		scale.Dialled(s.env.Identity.Name, t.relay)
 		if t.blind && t.guest != nil {
 			t.guest.LetHomeGoFirst()
 		}

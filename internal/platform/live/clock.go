@@ -22,7 +22,7 @@ type steadyClock struct {
 	stoppedAt   time.Duration // zero while it runs
 }
 
-// stop keeps the clock at one reading for a link's turn, in which a relay would read it thousands of times.
+// stop keeps the clock at one reading for the turn of a link or a timer, which may read it thousands of times.
 func (c *steadyClock) stop(now time.Duration) { c.stoppedAt = now }
 
 func (c *steadyClock) resume() { c.stoppedAt = 0 }

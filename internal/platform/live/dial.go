@@ -37,8 +37,18 @@ func (e busyError) Error() string { return fmt.Sprint("the relay is busy for ", 
 
 // Dial implements host.Host.
 func (h *Host) Dial(route host.Route) host.Link {
+	l := &link{host: h, class: host.Relay}
+	if h.config.Outlet != nil && isVisit(route) {
+		h.dialThroughOutlet(l, route, 0)
+	} else {
+		h.dial(l, route, func() {})
+	}
+	return l
+}
+
+func (h *Host) dial(l *link, route host.Route, over func()) {
 	ctx, cancel := context.WithCancel(h.ctx)
-	l := &link{host: h, class: host.Relay, cancelDial: cancel}
+	l.cancelDial = cancel
 	hooks := dialHooks{connected: h.poller.awaitRound, unhurried: route.PutOff != nil || h.config.Crowded}
 	if h.strays != nil {
 		hooks.stray = h.openStray
@@ -50,6 +60,7 @@ func (h *Host) Dial(route host.Route) host.Link {
 		ctx = egress.WhenReached(ctx, func() { l.whileDialling(route.Reached) })
 	}
 	go func() {
+		defer over()
 		defer cancel()
 		s, err := h.dialer.connect(ctx, route, &h.stats, hooks)
 		if proxy, ok := errors.AsType[*egress.ProxyError](err); ok && ctx.Err() == nil {
@@ -79,7 +90,6 @@ func (h *Host) Dial(route host.Route) host.Link {
 			s.Close()
 		}
 	}()
-	return l
 }
 
 // dialHooks are what a host adds to a dial. Any may be zero.

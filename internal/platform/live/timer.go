@@ -85,7 +85,9 @@ func (h *Host) ring() {
 		}
 		call := ts.heap[0].call
 		ts.heap[0].Stop()
+		h.clock.stop(h.Now())
 		call()
+		h.clock.resume()
 	}
 	h.arm(h.Now())
 }

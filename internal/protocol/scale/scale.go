@@ -14,6 +14,6 @@ var Factor = 1
 
 // Asked and Dialled are told of each visit of a sweep, so that the lab can make the k-1 others that it stands for.
 var (
-	Asked   = func(relay *roster.Relay, rank uint64) {}
-	Dialled = func(relay *roster.Relay) {}
+	Asked   = func(device string, relay *roster.Relay, rank uint64) {}
+	Dialled = func(device string, relay *roster.Relay) {}
 )

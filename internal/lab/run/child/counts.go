@@ -48,6 +48,16 @@ func countDials(dial live.DialFunc) live.DialFunc {
 	}
 }
 
+func countLost(outlet live.Outlet) live.Outlet {
+	return func(address string, datagram int) (func(), bool) {
+		over, leaves := outlet(address, datagram)
+		if !leaves {
+			tally.Add(tally.VisitsLost, 1)
+		}
+		return over, leaves
+	}
+}
+
 func countStatus(before, now history.Event) {
 	tally.Add(tally.Started, one(before.Kind == ""))
 	tally.Add(tally.Linked, one(now.Connected > 0)-one(before.Connected > 0))

@@ -61,6 +61,7 @@ type outgoing struct {
 func newDevice(p *pack, index int, counters *Counters) (*device, error) {
 	d := &device{pack: p, index: index, number: p.job.Devices[index], counters: counters, outbox: map[uint64]outgoing{}}
 	d.link.Meter, d.link.Touch, d.link.Spared = &counters.Meter, d.touch, spared(p.job.Cues, d.number)
+	shadowLinks.Store(plan.DeviceName(d.number), &d.link)
 	if p.job.OwnSources {
 		d.link.Source = shape.SourceOf(d.number)
 	}

@@ -56,6 +56,9 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 	var err error
 	if job.Memory != nil {
 		seams.Verifier, seams.Pairs = d.pack.rosters.advance, d.pairs
+		if d.link.Namespace == nil {
+			seams.Outlet = countLost(d.link.Outlet)
+		}
 		if seams.Parts, err = d.disklessParts(seams.Clock()); err != nil {
 			return nil, err
 		}

@@ -46,8 +46,19 @@ var shadowPort = sync.OnceValue(func() *net.UDPConn {
 	return conn
 })
 
-func shadowDatagrams(relay *roster.Relay, rank uint64) {
+// shadowLinks has each device's *shape.Link, by its name. What that link blocks, its shadows cannot reach either.
+var shadowLinks sync.Map
+
+func blocked(device string, relay *roster.Relay) bool {
+	link, _ := shadowLinks.Load(device)
+	return link.(*shape.Link).Blocks(relay.Addresses[0])
+}
+
+func shadowDatagrams(device string, relay *roster.Relay, rank uint64) {
 	tally.Add(tally.Datagrams, scale.Factor-1)
+	if blocked(device, relay) {
+		return
+	}
 	go func() {
 		to, err := net.ResolveUDPAddr("udp", relay.Addresses[0])
 		if err != nil {
@@ -61,13 +72,21 @@ func shadowDatagrams(relay *roster.Relay, rank uint64) {
 	}()
 }
 
-func shadowDials(relay *roster.Relay) {
+func shadowDials(device string, relay *roster.Relay) {
 	tally.Add(tally.Dials, scale.Factor-1)
 	for i := 1; i < scale.Factor; i++ {
-		time.AfterFunc(time.Duration(i)*shadowDialGap, func() {
-			if !shadow.Call(nil, shadowSource(), relay.Addresses[0]) {
-				tally.Add(tally.ShadowsLeftOut, 1)
-			}
-		})
+		time.AfterFunc(time.Duration(i)*shadowDialGap, func() { shadowDial(device, relay, time.Second, 2*time.Second) })
+	}
+}
+
+// shadowDial repeats a blocked first packet after each of the gaps.
+func shadowDial(device string, relay *roster.Relay, gaps ...time.Duration) {
+	switch {
+	case !blocked(device, relay):
+		if !shadow.Call(nil, shadowSource(), relay.Addresses[0]) {
+			tally.Add(tally.ShadowsLeftOut, 1)
+		}
+	case len(gaps) > 0:
+		time.AfterFunc(gaps[0], func() { shadowDial(device, relay, gaps[1:]...) })
 	}
 }

@@ -18,10 +18,10 @@ import (
 	"tideline.example/driftwood/internal/lab/workload"
 )
 
-// Each host's listening ports count up from firstPort, and stay below those of the inner doors.
+// Each host's listening ports count up from firstPort, and skip those of the inner doors.
 const (
 	firstPort = 7000
-	lastPort  = shape.FirstInnerPort - 1
+	lastPort  = 32767
 )
 
 // FirstPorts are those of a machine that has up to 64 relays.
@@ -119,12 +119,15 @@ func New(w *workload.Workload, hosts Hosts, seed Seed, perProcess int) (*Plan, e
 	}
 	p.planCues()
 	if slices.Max(p.ports) > lastPort+1 {
-		return nil, fmt.Errorf("the relays and neighbours of one machine need more than %d ports; use more machines", lastPort+1-firstPort)
+		return nil, fmt.Errorf("the relays and neighbours of one machine need ports beyond %d; use more machines", lastPort)
 	}
 	return p, nil
 }
 
 func (p *Plan) address(host int) string {
+	if p.ports[host] == shape.FirstInnerPort {
+		p.ports[host] = shape.LastInnerPort + 1
+	}
 	p.ports[host]++
 	return net.JoinHostPort(cmp.Or(p.Hosts[host].Inner, p.Hosts[host].Address), strconv.Itoa(p.ports[host]-1))
 }

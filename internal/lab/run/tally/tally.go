@@ -31,6 +31,7 @@ const (
 	Dials          = "dials"
 	Datagrams      = "datagrams"
 	ShadowsLeftOut = "shadow dials left out"
+	VisitsLost     = "first packets lost at the outlet"
 	RelayCPU       = "relays' CPU, in microseconds"
 	DeviceCPU      = "devices' CPU, in microseconds"
 	RelayMemory    = "relays' peak memory, in bytes"
