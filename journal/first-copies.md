@@ -18,6 +18,18 @@ that the ledger admits, which is 4 KiB of them.
 
 Sending the copy after 2 ms, and not 60, lost. With 5% of packets lost in fades, the p99 on LTE rose from 133 to 186 ms.
 
+## A link that only seemed thin
+
+`TestAWithholderCostsNoRoundTripWhileDisksStall` passed at its own seed, and failed at 10 of the first 14. In each run that we read, one text's first copy had waited a round trip for
+checks. Only handshakes time the downlink, so a link of 30 kbit/s often passes for a thin one, and two texts with their copies then pass for a queue.
+A first copy now waits only if both directions are thin, and 2 of 24 seeds fail. Those two show the same wait, and are not traced further.
+
+## The two links that miss 70 ms
+
+One run on real packets and a busy machine had a failing relay add 88 ms at 64 kbit/s, and 81 ms at 700 ms. In the simulation with its jitter taken out, the first three texts of a burst
+lose at most 61 ms on both links, whichever ranks are paused or withhold at the two ends (three seeds). That is the copy's delay. The excess of 28 and 21 ms is about
+250 bytes on either link, which three `Prefer` frames or three checks would explain. That is a guess, since we had no quiet machine on which to look.
+
 ## Two relays have it
 
 Beside a dead home relay, `saved` took 28 s on LTE, because [it waits for the search](saved-beside-the-silent.md). The receipts

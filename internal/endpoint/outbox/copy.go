@@ -54,7 +54,7 @@ func (x *transmitter) sendCopies(q *copyQueue, rank int) {
 		}
 		if p, flights := x.wayForCopy(next); delay > 0 && p != nil {
 			// A first copy is part of the first try, which has had its room. If it waited for more, it would be a round trip late.
-			if (rank > 1 || x.links.Behind()) && !x.mayRepeat(flights[len(flights)-1].Flight) {
+			if (rank > 1 || x.links.MailIsBehind()) && !x.mayRepeat(flights[len(flights)-1].Flight) {
 				return
 			}
 			x.copyThrough(p, flights)
