@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"tideline.example/driftwood/internal/app/chat"
@@ -52,20 +54,32 @@ func Build(ctx context.Context, dir string) error {
 	return buildProgram(ctx, dir)
 }
 
-// preloadScripts lists all scripts in the page, since a browser would otherwise find them one level of imports at a time.
+var staticImport = regexp.MustCompile(`(?m)^import (?:[^"]* from )?"\./([^"]+)";`)
+
+// preloadScripts lists the scripts in the page, since a browser would otherwise find them one level of imports at a time.
+// Those that only the chat page needs are in a template, so that they do not hold up the program and the passphrase's screen.
 func preloadScripts(dir string) error {
-	scripts, _ := fs.Glob(os.DirFS(dir), "*.js")
-	languages, _ := fs.Glob(os.DirFS(dir), "languages/*.js")
-	var links strings.Builder
-	for _, script := range append(languages, scripts...) {
-		fmt.Fprintf(&links, "<link rel=\"modulepreload\" href=\"%s\">\n", script)
+	listed := make(map[string]bool)
+	links := func(scripts ...string) (lines string) {
+		for i := 0; i < len(scripts); i++ {
+			if script := scripts[i]; !listed[script] {
+				listed[script] = true
+				lines += fmt.Sprintf("<link rel=\"modulepreload\" href=\"%s\">\n", script)
+				source, _ := os.ReadFile(filepath.Join(dir, script)) // the browser reports one that is missing
+				for _, found := range staticImport.FindAllSubmatch(source, -1) {
+					scripts = append(scripts, path.Join(path.Dir(script), string(found[1])))
+				}
+			}
+		}
+		return lines
 	}
-	path := filepath.Join(dir, "index.html")
-	page, err := os.ReadFile(path)
+	head := links("boot.js", "app.js") + "<template id=\"later\">\n" + links("hosting.js", "chat.js") + "</template>\n</head>"
+	index := filepath.Join(dir, "index.html")
+	page, err := os.ReadFile(index)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, []byte(strings.Replace(string(page), "</head>", links.String()+"</head>", 1)), 0o644)
+	return os.WriteFile(index, []byte(strings.Replace(string(page), "</head>", head, 1)), 0o644)
 }
 
 // inlined lists the code that is worth inlining. Doing so everywhere makes the download a sixth larger. See journal/the-web-apps-download.md.

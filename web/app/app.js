@@ -7,18 +7,14 @@ import { showEnd } from "./endings.js";
 import { Engine } from "./engine.js";
 import { unlock, untilOpen } from "./entering.js";
 import { host } from "./host.js";
-import { hostChatPage } from "./hosting.js";
 import { dropInvitation, takeLink } from "./invitations.js";
 import { forgetDevice, hadDevice, noteDevice, noteVolume, removeVolume } from "./keeping.js";
 import * as life from "./life.js";
 import { sleep } from "./pace.js";
 import { phrases } from "./phrases.js";
-import { runningRelease } from "./release.js";
 import { show } from "./screen.js";
 import { confirmSheet, toast } from "./sheet.js";
 import { showElsewhere, takeTurn } from "./tabs.js";
-import { Updates } from "./updates.js";
-import { watchWaking } from "./waking.js";
 
 /** @import {Ending} from "./endings.js" */
 
@@ -88,8 +84,9 @@ export async function run() {
   else show("starting", { title: "Driftwood" }, element("progress", { ariaLabel: phrases.opening }));
   const started = (engine = new Engine(end));
   host.fetch = (url, init) => started.fetch(url, init);
-  const release = runningRelease().catch(() => 0);
   noteVolume((await started.ready).isNew);
+  document.head.append(/** @type {HTMLTemplateElement} */ (document.getElementById("later")).content);
+  const hosting = import("./hosting.js");
   if ((await life.stage()) === "erasing") return life.erase().then(() => end("wiped", ""));
   await untilOpen();
 
@@ -101,9 +98,5 @@ export async function run() {
   });
   watchNetwork();
 
-  const updates = new Updates(stopGently);
-  hostChatPage(updates, await release);
-  await import("./chat.js");
-  updates.watch();
-  watchWaking();
+  await (await hosting).showChatPage(stopGently);
 }

@@ -1,9 +1,12 @@
 // The page's side of the worker that runs the device. It carries the local API's calls there, as fetch would to a program.
 
+import { stretch } from "./stretching.js";
+
+/** @import {Job} from "./stretching.js" */
 /** @import {Ending} from "./endings.js" */
 /** @typedef {{method: string, path: string, headers: [string, string][], body: Blob | Uint8Array}} Call */
 /** @typedef {{status?: number, headers?: Record<string, string>, data: Uint8Array, last: boolean, broken?: boolean}} Part of an answer */
-/** @typedef {{id: number} & Part | {isNew: boolean} | {ending: Ending, cause: string}} Report from the worker */
+/** @typedef {{id: number} & Part | {isNew: boolean} | {job: Job} | {ending: Ending, cause: string}} Report from the worker */
 
 export class Engine {
   #worker = /** @type {Worker} */ (/** @type {any} */ (globalThis).deviceWorker);
@@ -15,9 +18,10 @@ export class Engine {
   constructor(ended) {
     /** @type {Promise<{isNew: boolean}>} says whether the volume has only just been made */
     this.ready = new Promise((resolve) => {
-      this.#worker.onmessage = (/** @type {MessageEvent<Report>} */ { data }) => {
+      this.#worker.onmessage = (/** @type {MessageEvent<Report>} */ { data, ports }) => {
         if ("id" in data) this.#waiting.get(data.id)?.(data);
         else if ("ending" in data) ended(data.ending, data.cause);
+        else if ("job" in data) stretch(data.job).then((result) => ports[0].postMessage(result), (error) => ended("failed", error.message));
         else resolve(data);
       };
     });

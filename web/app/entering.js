@@ -12,6 +12,7 @@ import * as life from "./life.js";
 import { Mistake, explainStep, phrases } from "./phrases.js";
 import { form, passphraseInput, say, show } from "./screen.js";
 import { field } from "./sheet.js";
+import { dropAhead, expectPassphrase, stretchAhead } from "./stretching.js";
 import { words } from "./words.js";
 
 /** Guessing a passphrase from a copy of the phone's files is slow, but nothing limits the tries. */
@@ -34,6 +35,7 @@ export async function untilOpen() {
   else if (stage === "empty" && hadDevice()) showEnd("evicted", "", button(phrases.haveInvitation, () => welcome(), "solid"), button(phrases.restore, restore));
   else welcome();
   await opened.promise;
+  dropAhead();
   dropInvitation();
 }
 
@@ -99,6 +101,7 @@ export function unlock() {
   const passphrase = passphraseInput("passphrase");
   const work = async (/** @type {(doing: string) => void} */ report) => {
     report(phrases.opening);
+    stretchAhead(passphrase.value);
     await foundLocked.promise;
     await life.open(passphrase.value).finally(() => (passphrase.value = ""));
     opened.resolve();
@@ -108,4 +111,5 @@ export function unlock() {
   show("unlocking", { title: words.locked }, say(phrases.lockedNote), !!heldInvitation() && say(phrases.hasDevice),
     form(words.unlock, work, field(words.passphrase, passphrase)), button(phrases.cannotOpen, cannotOpen));
   passphrase.focus();
+  expectPassphrase();
 }

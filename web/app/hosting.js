@@ -9,11 +9,13 @@ import { askToErase } from "./erasing.js";
 import { host } from "./host.js";
 import { notices } from "./notices.js";
 import { phrases } from "./phrases.js";
+import { runningRelease } from "./release.js";
 import { attempt, closeSheet } from "./sheet.js";
-import { wakingSettings } from "./waking.js";
+import { Updates } from "./updates.js";
+import { wakingSettings, watchWaking } from "./waking.js";
 import { words } from "./words.js";
 
-/** @import {Updates} from "./updates.js" */
+const release = runningRelease().catch(() => 0);
 
 /** @type {Map<HTMLElement, string>} the address of the copy that each picture or sound shows */
 const sources = new Map();
@@ -83,7 +85,7 @@ function notify(title, options, clicked) {
  * @param {Updates} updates
  * @param {number} release
  */
-export function hostChatPage(updates, release) {
+function hostChatPage(updates, release) {
   const lookForUpdate = () => {
     closeSheet();
     updates.lookNow();
@@ -99,4 +101,13 @@ export function hostChatPage(updates, release) {
   Object.assign(words, phrases.chat);
   words.device["This device's disk takes no writes, so it can neither send nor receive:"] = phrases.diskFull;
   new MutationObserver(dropUnused).observe(document.documentElement, { childList: true, subtree: true });
+}
+
+/** @param {() => Promise<void>} stopDevice comes before an update */
+export async function showChatPage(stopDevice) {
+  const updates = new Updates(stopDevice);
+  hostChatPage(updates, await release);
+  await import("./chat.js");
+  updates.watch();
+  watchWaking();
 }

@@ -1,7 +1,5 @@
 // Runs the device (web/device), and gives it what it needs of the browser.
 
-import { fileSystem, mediumCalls, openVolume } from "./files.js";
-
 /** @import {Ending} from "./endings.js" */
 /** @import {Call, Part, Report} from "./engine.js" */
 /** @import {Serve} from "./files.js" */
@@ -66,6 +64,19 @@ function fetchFile(url, limit, done) {
  */
 const readBlob = (blob, from, to) => new Uint8Array(new scope.FileReaderSync().readAsArrayBuffer(blob.slice(from, to)));
 
+/**
+ * @param {Uint8Array} passphrase
+ * @param {Uint8Array} salt
+ * @param {number} passes
+ * @param {number} kib
+ * @param {(result: Uint8Array) => void} tell
+ */
+function stretch(passphrase, salt, passes, kib, tell) {
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = ({ data }) => [port1.close(), tell(data)];
+  scope.postMessage({ job: { passphrase, salt: [...salt], passes, kib } }, [port2]);
+}
+
 /** @param {(call: Call, tell: (part: Part) => void) => () => void} serveCall returns a function that hangs up */
 function takeCalls(serveCall) {
   /** @type {Map<number, (() => void) | undefined>} */
@@ -88,14 +99,6 @@ async function fetchOwn(name) {
   return response;
 }
 
-/** Chromium would keep two copies of a program that it has compiled as a stream. */
-async function compile() {
-  const code = await (await fetchOwn("device.wasm")).arrayBuffer();
-  const compiling = WebAssembly.compile(code);
-  code.transfer(0); // frees it at once
-  return compiling;
-}
-
 /**
  * The program's data comes apart from its code (see web/relink), and goes into its memory with no other whole copy.
  * @param {ArrayBuffer} memory
@@ -108,7 +111,8 @@ async function fillMemory(memory, { body }) {
 
 async function run() {
   const turn = new Promise((resolve) => (onmessage = resolve)); // until then another window may have the device
-  const [compiling, data, runtime] = [compile(), fetchOwn("device.data"), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
+  const [compiling, data, runtime] = [WebAssembly.compileStreaming(fetchOwn("device.wasm")), fetchOwn("device.data"), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
+  const { fileSystem, mediumCalls, openVolume } = await import("./files.js"); // only now, since the program takes longer
   await turn;
   const volume = await openVolume(end);
   if (!volume) return;
@@ -117,7 +121,7 @@ async function run() {
   const memory = () => /** @type {WebAssembly.Memory} */ (instance.exports.mem).buffer;
   const { medium, lastFailure } = mediumCalls(volume, memory);
   scope.browser = {
-    lastFailure, end, openSocket, closeSocket, fetchFile, readBlob,
+    lastFailure, end, openSocket, closeSocket, fetchFile, readBlob, stretch,
     whenThere: (/** @type {() => void} */ tell) => void volume.isThere().then((is) => is && tell()),
     ready(/** @type {Serve} */ serveFiles, /** @type {Parameters<typeof takeCalls>[0]} */ serveCall) {
       files.connect(serveFiles);

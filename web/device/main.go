@@ -12,6 +12,7 @@ import (
 	"syscall/js"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/app/webapp"
 	"tideline.example/driftwood/internal/platform/volume"
@@ -21,6 +22,7 @@ import (
 var browser = js.Global().Get("browser")
 
 func main() {
+	devicedir.Stretch = stretch
 	files, err := mount()
 	if err != nil {
 		end(err)

@@ -101,6 +101,11 @@ const (
 	passphrasePasses = 6
 )
 
+// Stretch is Argon2id with one lane. A browser's host replaces it before it opens a folder, to have another thread do the work.
+var Stretch = func(passphrase, salt []byte, passes, kib uint32) []byte {
+	return argon2.IDKey(passphrase, salt, passes, kib, 1, 32)
+}
+
 // A keyRecord is what the key file holds. A new one overwrites all of the last one's head.
 type keyRecord struct {
 	keyHead
@@ -137,7 +142,7 @@ func (r *keyRecord) outerKey(passphrase string, key []byte) box.Key {
 	var material []byte
 	switch r.Protection {
 	case ByPassphrase:
-		material = argon2.IDKey([]byte(passphrase), r.Salt[:], r.Passes, r.KiB, 1, 32)
+		material = Stretch([]byte(passphrase), r.Salt[:], r.Passes, r.KiB)
 	case ByKey:
 		material = key
 	}

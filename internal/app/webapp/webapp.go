@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -137,7 +136,6 @@ func (a *app) unlock(r *http.Request) error {
 
 func (a *app) start(passphrase string) error {
 	d, err := device.OpenWith(a.Dir, a.under(passphrase), a.Seams)
-	runtime.GC() // or the heap would grow to twice what checking the passphrase has taken, and a browser's never shrinks
 	if err == nil {
 		a.running.Store(&running{d, chat.Calls(d)})
 	}

@@ -107,3 +107,9 @@ func (f firefoxTab) evaluate(expression string) (string, error) {
 func (f firefoxTab) navigate(url string) error {
 	return f.call("browsingContext.navigate", object{"context": f.Context, "url": url, "wait": "none"}, new(any))
 }
+
+func (f firefoxTab) screenshot() []byte {
+	var picture struct{ Data []byte }
+	dt.Check(f.call("browsingContext.captureScreenshot", object{"context": f.Context}, &picture))
+	return picture.Data
+}

@@ -5,6 +5,8 @@ package webtest
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -138,6 +140,8 @@ func (t *Tab) Look(name string) {
 	t.Until(`innerWidth === %s && [...document.querySelectorAll("html, .screen, .content")].every((e) => e.scrollWidth <= e.clientWidth)`, width)
 	if tab, is := t.driver.(chromiumTab); is {
 		browsertest.ScreenshotWindow(tab.ctx, t.t, "app-"+name)
+	} else if dir := os.Getenv("DRIFTWOOD_SCREENSHOTS"); dir != "" {
+		dt.Check(os.WriteFile(filepath.Join(dir, "firefox-"+name+".png"), t.driver.(firefoxTab).screenshot(), 0o644))
 	}
 }
 
