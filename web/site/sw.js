@@ -69,9 +69,6 @@ const ending = (file) => file.name.slice(file.name.lastIndexOf("."));
 const address = (file) => `${location.origin}/files/${file.hash}${ending(file)}`;
 
 /** @param {ListedFile} file */
-const isProgram = (file) => ending(file) === ".wasm";
-
-/** @param {ListedFile} file */
 const cached = (file) => caches.match(address(file), { cacheName: "files" });
 
 /** @param {ListedFile} file @param {ArrayBuffer} body */
@@ -237,9 +234,7 @@ async function serve({ request, resultingClientId }, url) {
     return new Response(installer, { headers: { ...guards, "Content-Type": "text/html", "Content-Security-Policy": "frame-ancestors 'none'" } });
   }
   serving ??= (await releases()).running;
-  const file = serving?.files.find((each) => each.name === (url.pathname.slice(1) || "index.html") || (isProgram(each) && address(each) === url.href));
-  // Chromium keeps the code that it has compiled beside a cached file, but only if that was asked for by the address that it has there.
-  if (file && isProgram(file) && address(file) !== url.href) return Response.redirect(address(file));
+  const file = serving?.files.find(({ name }) => name === (url.pathname.slice(1) || "index.html"));
   const found = file && (await cached(file));
   if (!found) return new Response("The app has no such file.", { status: 404 });
   // The program needs no guards, and is quicker to come straight from the cache.
