@@ -99,6 +99,14 @@ async function fetchOwn(name) {
   return response;
 }
 
+/** Chromium would keep two copies of a program that it has compiled as a stream. */
+async function compile() {
+  const code = await (await fetchOwn("device.wasm")).arrayBuffer();
+  const compiling = WebAssembly.compile(code);
+  code.transfer(0); // frees it at once
+  return compiling;
+}
+
 /**
  * The program's data comes apart from its code (see web/relink), and goes into its memory with no other whole copy.
  * @param {ArrayBuffer} memory
@@ -111,7 +119,7 @@ async function fillMemory(memory, { body }) {
 
 async function run() {
   const turn = new Promise((resolve) => (onmessage = resolve)); // until then another window may have the device
-  const [compiling, data, runtime] = [WebAssembly.compileStreaming(fetchOwn("device.wasm")), fetchOwn("device.data"), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
+  const [compiling, data, runtime] = [compile(), fetchOwn("device.data"), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
   const { fileSystem, mediumCalls, openVolume } = await import("./files.js"); // only now, since the program takes longer
   await turn;
   const volume = await openVolume(end);

@@ -109,6 +109,9 @@ func returnAtOnce(code []instruction) []instruction {
 		return code
 	}
 	exit := code[end].value
+	if slices.ContainsFunc(code, func(in instruction) bool { return in.is(opLoop, exit) }) { // a branch to a loop goes to its start
+		return code
+	}
 	for i, in := range code {
 		if in.is(opBrIf, exit) {
 			code[i] = instruction{raw: []byte{opIf, noResult, opI32Const, 1, opReturn, opEnd}}

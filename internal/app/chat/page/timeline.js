@@ -6,6 +6,8 @@ import { address, call, conversationPath, isTeam, maxBody, teamPath } from "./ap
 
 const pageSize = 40;
 const mostShown = 4 * pageSize;
+/** Each change has the whole stretch read again, so at first it is only what is sure to overfill the window. */
+const firstSize = () => Math.min(Math.max(Math.ceil(innerHeight / 35), pageSize / 2), pageSize);
 
 export class Timeline {
   /** @type {Conversation | undefined} */
@@ -21,7 +23,7 @@ export class Timeline {
   hasOlder = false;
   /** The order that the stretch ends before, or 0 if it follows the newest message. */
   #before = 0;
-  #size = pageSize;
+  #size = firstSize();
 
   /** @param {string} id */
   constructor(id) {
@@ -81,7 +83,7 @@ export class Timeline {
   }
 
   toEnd() {
-    if (this.hasNewer) this.#size = pageSize;
+    if (this.hasNewer) this.#size = firstSize();
     this.#before = 0;
   }
 
@@ -92,7 +94,7 @@ export class Timeline {
 
   older() {
     this.hold();
-    if (this.#size < mostShown) this.#size += pageSize;
+    if (this.#size < mostShown) this.#size = Math.min(this.#size + pageSize, mostShown);
     else this.#before = this.messages.at(-pageSize)?.order ?? this.#before;
   }
 
