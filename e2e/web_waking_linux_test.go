@@ -122,6 +122,11 @@ func TestRelaysWakeAClosedAppThroughAListedPushService(t *testing.T) {
 	phone.Until(`subscriptions[1].ended && (await api("life/waking"))[0].relays === 0`)
 	turnOn(service)
 	phone.Until(isOn, 3)
+	// An app that has been restored has not chosen alerts, and must take back those of the last phone.
+	phone.Run(`localStorage.removeItem("waking")`)
+	phone.Until(`(await api("life/waking"))[0].relays === 0`)
+	turnOn(service)
+	phone.Until(isOn, 3)
 
 	home := webtest.Get[string](phone, `(await api("v1/status"))[0].connected[0]`)
 	r.on("signer", "driftwood-root burn "+home+" --out v3.roster")

@@ -121,8 +121,13 @@ func TestAFailedWakeIsRepeatedAndAnEndedSubscriptionIsForgotten(t *testing.T) {
 func TestRelaysKeepNoSubscriptionThatTheyMayNotUse(t *testing.T) {
 	for name, end := range map[string]func(*sleep){
 		"turned off": func(s *sleep) { s.On(s.phone, func() { s.Must(s.phone.Endpoint.Waking().Set("", [32]byte{})) }) },
-		"revoked":    func(s *sleep) { s.PublishCards(s.phone.Revoke()) },
-		"unlisted":   func(s *sleep) { s.list("other.example.org") },
+		"restored": func(s *sleep) {
+			s.phone.Restore(s.phone.Backup())
+			s.phone.Start()
+			s.On(s.phone, func() { s.Must(s.phone.Endpoint.Waking().Set("", [32]byte{})) })
+		},
+		"revoked":  func(s *sleep) { s.PublishCards(s.phone.Revoke()) },
+		"unlisted": func(s *sleep) { s.list("other.example.org") },
 		"lapsed": func(s *sleep) {
 			s.phone.Kill()
 			s.Skip(timers.WakeLife)
