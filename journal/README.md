@@ -177,6 +177,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [first-links](first-links.md): Every device's first link goes before anyone's second.
 - [a-million-start](a-million-start.md): Devices repeat less while a large fleet starts. The collapse of a million was not reproduced.
 - [collapse-model](collapse-model.md): A scale model repeats the collapse of a million devices on one machine.
+- [back-from-a-blackout](back-from-a-blackout.md): When the network returns, a device's visits wait a moment for the roll.
 - [two-doors](two-doors.md): A relay serves admitted work before visits, in its own time and through a filter upstream.
 - [a-site-returns](a-site-returns.md): Which delays after the loss of a site were the lab's, and which the product's.
 - [fleet](fleet.md): What was changed because of the runs on many machines.

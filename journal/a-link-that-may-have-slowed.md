@@ -56,3 +56,12 @@ by arithmetic. A photo after a rest takes about one more round trip. On a crampe
 - We thought of asking at once the relays that a prompt roll lacks. That helps only against home relays that withhold a roster and yet pass the roll on, which no liar would do.
 
 **Tests.** `internal/endpoint/fallen_link_test.go` and `slowed_fleet_test.go`.
+
+## Later
+
+- [Shorter questions](bugs/late-dials-miss-a-longer-round-trip.md) made room for the dials to leave at 52 s.
+- Among forgers at 30 kbit/s, the true roster's pieces were dropped behind whole forged ones that guests sent, and one run never got it. A slow link's dials now wait while claims are being fetched, for up to 48 s after the last roll.
+  Eight runs then took 14 to 36 s, and 16 to 41 s before. So the gain shows only in the two runs that had failed.
+- Asking again for as long as no other cell had answered gained nothing: 1 of 100 photos was late with it and without. Nor did discounting the datagrams that had left at a quick link's pace. Neither was kept.
+- A long post is still late in 13 to 16 runs of 100. Traces show two or three letters of 3.3 kB leaving before anything has shown the fall, since a letter may leave while less than 4 KiB is unanswered, whatever its own size.
+  With the chat's acks that is a queue of over 40 s. Counting the letter's own bytes is the next thing to try.

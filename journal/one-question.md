@@ -70,7 +70,7 @@ So without a filter that start still collapses, which the prototype's did not. T
 
 | Loop | State |
 | --- | --- |
-| A late roll brings visits; a visit cannot be put off | They remain, behind [the outer door](two-doors.md). |
+| A late roll brings visits; a visit cannot be put off | They remain behind [the outer door](two-doors.md), but [the dials come later, and wait when a blackout ends](back-from-a-blackout.md). |
 | A late proof is asked again; a late roll is called through three paths | Within the budget. |
 | Lateness brings checks, and replaces links | Checks remain. Nothing else is asked while all of them are unanswered. |
 | A silent device knocks, and dials guests | [Less](a-link-that-may-have-slowed.md) in its first minute, with up to 160 relays. Otherwise as before. |

@@ -11,7 +11,7 @@ import (
 
 // Each false claim takes a question and a piece to refute: 335 bytes up, so 76 s for 57 at 250 bytes a second.
 func TestKnownAThinLinkAmongLiarsGetsTheRosterInAMinute(t *testing.T) {
-	known.Bug(t, "Many liars on a thin link can cost the minute", "in vain for the roster")
+	known.Bug(t, "Some searches do not fit the minute at 2 kbit/s", "in vain for the roster")
 	play(t, sim.Config{Cells: 20}, func(s *stage) {
 		d, honest := s.from, s.foreign(s.from)[4]
 		s.put(thinnest, d)
@@ -29,7 +29,7 @@ func TestKnownAThinLinkAmongLiarsGetsTheRosterInAMinute(t *testing.T) {
 
 // A handshake is 1,150 bytes up, so 57 of them take over four minutes.
 func TestKnownAThinLinkWithoutDatagramsFindsTheOneHonestRelayInAMinute(t *testing.T) {
-	known.Bug(t, "A thin link without UDP can miss the minute", "in vain for the roster")
+	known.Bug(t, "Some searches do not fit the minute at 2 kbit/s", "in vain for the roster")
 	for _, place := range []int{4, 24, 44} {
 		play(t, sim.Config{Cells: 20}, func(s *stage) {
 			s.from.NoDatagrams = true
@@ -41,9 +41,9 @@ func TestKnownAThinLinkWithoutDatagramsFindsTheOneHonestRelayInAMinute(t *testin
 	}
 }
 
-// A pass over 60 relays takes 12 s at 2 kbit/s.
+// A pass over 60 relays takes 10 to 12 s at 2 kbit/s.
 func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
-	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the roster")
+	known.Bug(t, "Some searches do not fit the minute at 2 kbit/s", "in vain for the roster")
 	for _, place := range []int{4, 24, 44} {
 		play(t, sim.Config{Cells: 20}, func(s *stage) {
 			d, honest, toLose := s.from, s.foreign(s.from)[place], 0
@@ -61,6 +61,6 @@ func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.
 }
 
 func TestKnownADeviceThatKeepsRestartingOnAThinLinkGetsTheRosterInAMinute(t *testing.T) {
-	known.Bug(t, "Restarts on a thin link can cost the minute", "in vain for the roster")
+	known.Bug(t, "Some searches do not fit the minute at 2 kbit/s", "in vain for the roster")
 	playRestarts(t, thinnest, false, 12*second, 5*second)
 }

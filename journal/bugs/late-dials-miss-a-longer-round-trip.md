@@ -1,23 +1,33 @@
-# Late dials miss the minute if the round trip grows
+# Late dials missed the minute if the round trip grew
 
-This is open. It came with 4dd23fac ([a link that may have slowed](../a-link-that-may-have-slowed.md)), whose entry foresaw it.
+It came with 4dd23fac ([a link that may have slowed](../a-link-that-may-have-slowed.md)), whose entry foresaw it. No release had it.
 
-**How it shows.** In the simulation, with 60 relays, a device on LTE loses UDP and all relays but one, just after a roll. That relay alone has a burn. At the same moment
-the round trip grows from 60 ms to 2 s, and the rate stays at 8 Mbit/s. Each cell gives the late runs of 24, and the range of the times.
+**How it showed.** In the simulation, with 60 relays, a device on LTE loses UDP and all relays but one, just after a roll. That relay alone has a burn. At the same moment
+the round trip grows from 60 ms to 2 s. The burn took 61 to 64 s, where it had taken 42 to 48.
 
-| Round trip after the block | Packets lost | Just before 4dd23fac | At 23e60a29 |
-| --- | --- | --- | --- |
-| 2 s | 3% | 0; 41.7 to 47.9 s | 24; 61.2 to 64.1 s |
-| 2 s | none | not run | 24; 60.8 to 62.7 s |
-| 60 ms | 3% | 0; 36.0 to 40.7 s | 0; 55.7 to 56.2 s |
-| 60 ms | none | not run | 0; 55.7 to 56.1 s |
+**Cause.** Two searches needed the same seconds, and a silent device cannot tell which it is in. Times count from the last roll.
 
-So the longer round trip is enough, and loss adds little. The roster came in every run. None of this was run on real packets.
+| The link may have | It needs |
+| --- | --- |
+| grown long, and lost UDP | all dials out by 52.5 s, for three round trips of up to 2.4 s |
+| fallen to 2 kbit/s, and lost one datagram | no dial before 55.4 s: silence shows at 28.2, two passes take 23.5, knocks and ranks 1.4, and the last answer 2.3. The dials' first packets would then keep the request for the roster waiting for 14 s. |
 
-**Cause.** This is from the code, and no run was traced. Datagrams passed until the block, so the device leaves the silent link to them and holds its dials back. `rushDue`, in
-`internal/endpoint/fresh/caution.go`, times the dials to end at 57.5 s by the round trip that was last measured. Nothing has answered since, so that is still LTE's.
+**Fix.** A question and its answer are now one block of AES each, so 44 bytes on the link, and not 52. Two passes take 19.9 s, and the dials leave at 52 s. A relay is asked that way once it
+has called the roster current on the roll, which 4.0.0 never does. Only the first two tries are short, in case it has gone back.
 
-**Tried.** With the dials 4.6 s sooner, all 24 runs were in time. But they then filled a link that had fallen to 2 kbit/s, where the search by datagram needs up to 58 s, and
-`TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked` failed. That was taken out. The two cases need the same last seconds, so one of the searches must get shorter.
+| Late runs of 24, and the times | Before | Now |
+| --- | --- | --- |
+| The round trip grows, and 3% of packets are lost | 24; 61 to 64 s | 0; 57 to 59.8 s |
+| The link falls to 2 kbit/s | 0; 44 to 58 s | 0; 42 to 54 s |
 
-**Test.** `TestKnownTheOneHonestRelayIsFoundByDialIfTheRoundTripGrowsAsDatagramsAreBlocked`.
+The first row has room for one lost packet only if the trips are usual ones. While the relays run 4.0.0, the second case is late if the honest relay is in the last quarter of the pass, by arithmetic.
+
+| Not chosen | Why |
+| --- | --- |
+| Only dialling sooner | It broke the second row. |
+| A keep-alive of 22 s | It would cost every idle device 14% more bytes. |
+| Starting the pass as soon as the roll is 0.6 s late | One dead relay would set it off at each keep-alive. |
+| Dials in place of the second pass | The kernel sends three packets for each before a long link answers. |
+| The update in the answer to a TLS hello | It would save a round trip, and make every visit by dial cheap. It needs changes to both hosts and to bridges, and was not tried. |
+
+**Tests.** `internal/endpoint/late_dials_test.go` and `internal/protocol/probe/short_test.go`.

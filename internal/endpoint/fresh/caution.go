@@ -9,7 +9,7 @@ import (
 
 // A link that has fallen silent may have become the thinnest, and nothing would show that. So its visits begin as soon as
 // the roll is due, and go at the thinnest link's pace. Those that do not fit leave in a rush, at the last moment that suits
-// the link as it was measured. On a thin one, whatever follows the rush is too late.
+// both the link as it was measured and a long one. On a thin one, whatever follows the rush is too late.
 
 // shortQueue is the most that a datagram joins.
 const shortQueue = 300 * time.Millisecond
@@ -56,7 +56,8 @@ func (s *sweep) cautiousAsk() visit {
 // rushDue leaves time for a relay's other visits, and for the roster.
 func (s *sweep) rushDue(t *target) time.Duration {
 	if s.spares() {
-		return t.clearAt + timers.RushEnd - 4*s.links.Budget().RoundTrip() - time.Duration(3*len(s.targets))*s.askGap()
+		asMeasured := timers.RushEnd - 4*s.links.Budget().RoundTrip() - time.Duration(3*len(s.targets))*s.askGap()
+		return t.clearAt + min(asMeasured, timers.LatestRush)
 	}
 	pass := max(time.Duration(scale.Factor*len(s.targets))*s.askGap(), s.repeatWait())
 	return t.clearAt + timers.DialDue - 2*s.answerWait() - time.Duration(quickAsks-t.asks)*pass

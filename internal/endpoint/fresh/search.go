@@ -173,6 +173,8 @@ func (s *search) step() {
 	s.followRoster()
 	s.followLink()
 	s.sweep.hearLinks()
+	s.sweep.lookForReturn()
+	s.callAfterReturn()
 	s.guests.review()
 	s.guests.seek()
 	s.sweep.visit()

@@ -28,6 +28,7 @@ type target struct {
 	lot      uint32 // orders targets that are due together, differently on each device
 	cell     int    // its place in the roster
 	home     bool
+	short    bool          // it answers short questions
 	listedAt time.Duration // when a roster last added it, moved it, or made it a home relay
 
 	state   targetState

@@ -18,6 +18,7 @@ import (
 const (
 	usualRelays         = 64 // lists of that length stay on the stack
 	relaysAVisit        = 12 // beyond those, for each further visit in a volley
+	few                 = 3  // relays, whose visits leave a thin link room for more
 	probeBytes          = 52
 	handshakeBytes      = 1150   // what a dial sends, if the relay answers
 	thinAsks, thinDials = 160, 8 // are what the minute has room for, at a thin link's pace
@@ -111,8 +112,8 @@ func (s *sweep) needsWholeLink(ask visit) bool {
 	case ask.by > now+timers.LongestTrip && !(s.repeats(ask.target) && ask.asks > 0):
 		return false
 	}
-	const few = 3
-	missed := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.clearAt > ask.clearAt || !s.repeats(t) })
+	tries := s.tries()
+	missed := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.clearAt > ask.clearAt || !t.repeats(tries) })
 	return len(missed) > few || budget.FreeAt() > max(ask.by, now)+timers.ThinTurn
 }
 
@@ -169,7 +170,7 @@ func (s *sweep) nextAsk() visit {
 		}
 	}
 	next = s.soonest(next, firstOf(quick, 0), s.cautiousAsk(), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
-	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil)
+	next.by = max(next.by, s.askedAt+s.askGap(), s.heldUntil())
 	return next
 }
 
@@ -216,10 +217,11 @@ func (s *sweep) ask(t *target) {
 }
 
 // asked follows ask, when the datagram has had its turn on the link.
-func (s *sweep) asked(relay roster.Relay) {
-	s.links.Budget().Spend(probeBytes)
+func (s *sweep) asked(relay roster.Relay, bytes int) {
+	s.askBytes = bytes
+	s.links.Budget().Spend(bytes)
 	if s.links.Budget().Thin() { // its pace may be above the thinnest link's
-		s.links.Budget().Occupy(int(s.askGap()*pace.LeastRate/time.Second) - probeBytes)
+		s.links.Budget().Occupy(int(s.askGap()*pace.LeastRate/time.Second) - bytes)
 	}
 	if t := s.byKey[relay.Key]; t != nil {
 		t.askedAt = s.env.Now()
@@ -256,7 +258,7 @@ func (s *sweep) nextDial() visit {
 		due.by = max(due.by, min(s.rushDue(due.target), s.links.Budget().FreeAt()+timers.LongestTrip))
 	}
 	next := s.soonest(due, s.spread(s.ahead(firstOf(later, s.dialGap()), s.answerWait()), s.dialledAt, period), firstOf(claimants, 0))
-	next.by = max(next.by, s.dialledAt+s.dialGap(), s.pausedUntil)
+	next.by = max(next.by, s.dialledAt+s.dialGap(), s.heldUntil())
 	return next
 }
 
@@ -289,7 +291,16 @@ func (s *sweep) firstDial(t *target, grace time.Duration, cautious bool) time.Du
 	if cautious || (!s.progress.hurried() && t.clearAt <= s.progress.since) {
 		at = max(at, s.rollDue(t)) // it was asked early, and its dial keeps the usual time
 	}
+	if s.dialsLate() {
+		at = max(at, t.clearAt+timers.LatestRush-timers.FirstPass-timers.SweepYield)
+	}
 	return at
+}
+
+// dialsLate reports whether the first dials wait until their pass only just ends in time. A large network's relays cannot
+// bear them from a whole fleet, and by then each has been sent two datagrams.
+func (s *sweep) dialsLate() bool {
+	return scale.Factor*len(s.targets) > thinAsks && !s.progress.hurried() && !s.slow() && !s.blocksDatagrams() && !s.links.Dialer().HasChoice()
 }
 
 // routine times a later visit. A device with no link shuns nobody: the roster may have been lost on its way, and that
@@ -326,7 +337,9 @@ func (s *sweep) holdsDial(ask visit) bool {
 		return true
 	}
 	if !s.links.Budget().Thin() {
-		return s.slow() && s.probes.Busy()
+		// A relay that has made a false claim sends a whole forged roster on a link, and the true one would wait behind that.
+		claims := s.probes.Fetching() || s.refutedAt > s.rolledAt && ask.target != nil && ask.state == unvisited
+		return s.slow() && (s.probes.Busy() || claims && s.env.Now() < s.rolledAt+timers.LaterPass)
 	}
 	if s.hurriesToFew() && !s.probes.Fetching() && (ask.target == nil || ask.state != unvisited || ask.heardAt > s.progress.since) {
 		return false // a connection costs little until its handshake, which still waits for its turn
@@ -340,7 +353,6 @@ func (s *sweep) holdsDial(ask visit) bool {
 func (s *sweep) hurriesToFew() bool { return s.progress.hurried() && s.visitsFew() }
 
 func (s *sweep) visitsFew() bool {
-	const few = 3
 	visited := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.state == unvisited })
 	return len(visited) <= few
 }
@@ -421,9 +433,9 @@ func (s *sweep) askGap() time.Duration {
 	}
 	heard := func(p *links.Path) bool { return s.env.Now() < p.HeardAt()+timers.ThinKeepAlive+timers.LongestTrip }
 	if !s.trusted() || slices.ContainsFunc(s.links.Ranked(), heard) {
-		return pace.Transfer(probeBytes, pace.LeastRate)
+		return pace.Transfer(s.askBytes, pace.LeastRate)
 	}
-	return pace.Transfer(probeBytes, max(budget.SweepRate()/2, pace.LeastRate))
+	return pace.Transfer(s.askBytes, max(budget.SweepRate()/2, pace.LeastRate))
 }
 
 func (s *sweep) dialGap() time.Duration {

@@ -131,10 +131,15 @@ const (
 	DialDue = 55 * time.Second
 	// RushEnd is when a silent link's last visits must have brought the roster, if no packet is lost.
 	RushEnd = 57500 * time.Millisecond
+	// LatestRush leaves them the three round trips of a link that has grown long meanwhile, and one lost packet.
+	LatestRush = 52 * time.Second
 	// SlowestReprobe is for a relay that keeps claiming a roster that it does not supply.
 	SlowestReprobe = 6 * time.Hour
 	// SweepPause is what the home relays and the roll need, beyond a handshake, after a sleep or a change of network.
 	SweepPause = 6 * time.Second
+
+	// AfterBlackout is what a knock, a handshake and the roll need on a quick link.
+	AfterBlackout = 3 * time.Second
 
 	ProbeGap  = 20 * time.Millisecond  // between datagrams
 	RushGap   = 100 * time.Millisecond // between dials; less, if they would not all fit into FirstPass

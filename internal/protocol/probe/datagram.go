@@ -78,8 +78,11 @@ func Question(relay roster.Key, rank uint64) []byte {
 // returns what a holder of the rank lacks, or nil. No answer is longer than its request, so a forged
 // source address gains a flooder nothing.
 func Answerer(relay roster.Key, update func(rank uint64) []byte, random func([]byte)) func(request []byte) []byte {
-	s := newSealer(relay)
+	s, short := newSealer(relay), newShortSealer(relay)
 	return func(request []byte) []byte {
+		if len(request) == shortSize {
+			return short.answer(request, update)
+		}
 		var p wire.Probe
 		room := len(request) - saltSize - tagSize
 		if room < leastAnswer || !s.open(request, nil, &p) {

@@ -62,7 +62,7 @@ func FuzzProbe(f *testing.F) {
 func newSearch(h host.Host, rate int) *Search {
 	return &Search{Config: Config{
 		Host: h, Rank: func() uint64 { return 47 }, Rate: func() int { return rate },
-		Asked: func(roster.Relay) {}, Timed: func(roster.Relay, time.Duration) {}, Learnt: func(roster.Relay, Outcome, time.Duration) {},
+		Asked: func(roster.Relay, int) {}, Timed: func(roster.Relay, time.Duration) {}, Learnt: func(roster.Relay, Outcome, time.Duration) {},
 	}}
 }
 

@@ -17,6 +17,7 @@ const (
 
 	// A larger update is left to TLS, which does not pay for each byte twice.
 	largestUpdate = 16 << 10
+	shortTries    = 2
 	fetchRounds   = 3
 	leastRound    = 3 * time.Second
 
@@ -50,8 +51,10 @@ type Config struct {
 	Removed func(roster.Key) bool
 	// Take verifies and stores an update, and reports whether it was newer.
 	Take func(update []byte) bool
-	// Asked is called as each question leaves.
-	Asked func(roster.Relay)
+	// Short, if set, reports whether a relay is known to answer short questions.
+	Short func(roster.Key) bool
+	// Asked is called as each question leaves, with what it takes on the link.
+	Asked func(relay roster.Relay, bytes int)
 	// Timed is given the time in which each question was answered.
 	Timed func(roster.Relay, time.Duration)
 	// Learnt is given the time of the question. It is not called for a relay that stays silent.
@@ -221,8 +224,10 @@ func (s *Search) drop(c *claim) {
 
 func (s *Search) askForSize(q question) {
 	rank, askedAt := s.Rank(), s.Host.Now()
-	s.Asked(q.relay)
-	s.send(q, wire.Probe{Rank: rank}, 0, func(answer wire.ProbeAnswer) {
+	// Later tries are long, in case the relay has since gone back to an older release.
+	short := q.try < shortTries && rank <= largestShortNumber && s.Short != nil && s.Short(q.relay.Key)
+	s.Asked(q.relay, QuestionBytes(short))
+	s.send(q, s.seal(q, wire.Probe{Rank: rank}, 0, short), func(answer wire.ProbeAnswer) {
 		s.Timed(q.relay, s.Host.Now()-askedAt)
 		// On a full link answers are late, and a repeat may be waiting for its turn already.
 		s.questions = slices.DeleteFunc(s.questions, func(repeat question) bool { return repeat.relay.Key == q.relay.Key })
@@ -248,7 +253,7 @@ func (s *Search) askForPiece(c *claim) {
 	number, offset := c.next, c.next*c.piece
 	size := min(c.piece, c.size-offset)
 	rushed := s.rushes()
-	s.send(c.question, wire.Probe{Rank: c.rank, Offset: offset}, size, func(answer wire.ProbeAnswer) {
+	s.send(c.question, s.seal(c.question, wire.Probe{Rank: c.rank, Offset: offset}, size, false), func(answer wire.ProbeAnswer) {
 		if rushed {
 			s.awaitRush()
 		}
@@ -294,9 +299,27 @@ func (s *Search) takeIfWhole(c *claim) {
 	s.flush()
 }
 
-func (s *Search) send(q question, p wire.Probe, piece int, answered func(wire.ProbeAnswer)) {
+// An exchange is a request, and what opens its answer.
+type exchange struct {
+	request []byte
+	open    func(datagram []byte, answer *wire.ProbeAnswer) bool
+}
+
+func (s *Search) seal(q question, p wire.Probe, piece int, short bool) exchange {
+	if short {
+		request, read := newShortSealer(q.relay.Key).question(p.Rank, s.Host.Random)
+		return exchange{request, func(datagram []byte, answer *wire.ProbeAnswer) (ok bool) {
+			answer.Size, ok = read(datagram)
+			return ok
+		}}
+	}
 	sealer := newSealer(q.relay.Key)
 	request := sealer.request(p, piece, s.Host.Random)
+	return exchange{request, func(datagram []byte, answer *wire.ProbeAnswer) bool { return sealer.open(datagram, request, answer) }}
+}
+
+func (s *Search) send(q question, e exchange, answered func(wire.ProbeAnswer)) {
+	request := e.request
 	s.freeAt = s.Host.Now() + time.Duration(packetHeaders+len(request))*time.Second/time.Duration(max(s.Rate(), 1))
 	if len(s.waiting) == mostWaiting {
 		s.waiting[0].Stop()
@@ -305,7 +328,7 @@ func (s *Search) send(q question, p wire.Probe, piece int, answered func(wire.Pr
 	probe := &sent{at: s.Host.Now()}
 	probe.Timer = s.Host.Probe(address(q), request, func(datagram []byte) {
 		var answer wire.ProbeAnswer
-		if sealer.open(datagram, request, &answer) {
+		if e.open(datagram, &answer) {
 			probe.Stop()
 			s.waiting = slices.DeleteFunc(s.waiting, func(other *sent) bool { return other == probe })
 			copy(s.trips[1:], s.trips[:])

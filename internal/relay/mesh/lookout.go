@@ -27,7 +27,7 @@ func (m *Mesh) postLookout() {
 		Rate:    func() int { return lookoutRate },
 		Removed: func(key roster.Key) bool { _, _, seated := keeper.Newest().Roster.Find(key); return !seated },
 		Take:    func(update []byte) bool { return keeper.Take(update) == nil },
-		Asked:   func(roster.Relay) {},
+		Asked:   func(roster.Relay, int) {},
 		Timed:   func(r roster.Relay, _ time.Duration) { m.noteAlive(r.Key) },
 		Learnt:  func(roster.Relay, probe.Outcome, time.Duration) {},
 	}

@@ -33,3 +33,25 @@ func TestALiarsMadeUpDevicesTakeOnlyItsOwnShare(t *testing.T) {
 	r.Expect(given > 30_000 && given < 36_000, "the liar got %d tags in four seconds", given)
 	r.Expect(tags(honest, 1) == 1, "an honest relay got none")
 }
+
+// P3 and P4. The simulation checks this only of answers to other relays, and knows nothing of catching up.
+func TestARosterIsCalledCurrentOnlyByARelayThatHasCaughtUpAndHoldsItUnexpired(t *testing.T) {
+	r, ready := envtest.New(t, 2), true
+	w := newWitness(node.New(node.Services{Host: r.Host, Store: r.Store, Keeper: r.Keeper}), r.Identity.Key, func() bool { return ready })
+	current := func(version uint64, proving int) (current bool) {
+		call := &wire.RollQuery{Version: version, Proving: proving, Askers: make([]wire.Asker, 1)}
+		w.answer(r.Roster().Cells[0].Relays[0].Key, call, func(answer *wire.RollAnswer) { current = answer.Current })
+		r.Run(time.Second)
+		return current
+	}
+	held := r.Roster().Version
+	r.Expect(current(held, 1), "its own roster was not current")
+	r.Expect(!current(held, 0), "it answered what release 4 did not ask")
+	r.Expect(!current(held+1, 1), "a roster that it lacks was current")
+	r.Expect(!current(held-1, 1), "an older roster was current")
+	ready = false
+	r.Expect(!current(held, 1), "it vouched while it was catching up")
+	ready = true
+	r.Run(r.Roster().Expires.Sub(r.Host.Clock().Wall) + time.Minute)
+	r.Expect(!current(held, 1), "an expired roster was current")
+}
