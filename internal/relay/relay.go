@@ -168,7 +168,7 @@ func New(config Config) (*Relay, error) {
 		OfferLetter: r.replicator.OfferAgain, Leeway: r.replicator.Leeway, HasTakenLetters: r.replicator.HasTakenLetters,
 	})
 	r.replicator.Include(r.claims)
-	r.claims.Blobs().FollowTakeover(r.replicator.AwaitsFiles)
+	r.claims.Blobs().Follow(r.replicator)
 	r.pouches = pouches.New(pouches.Config{Node: r.node, Mesh: r.mesh, Ingress: r.ingress, Owner: r.owner, Mail: r.mail, Claims: r.claims, Key: config.Key})
 	r.adopt()
 	r.housekeepLater()

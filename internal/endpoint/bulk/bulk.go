@@ -48,6 +48,7 @@ type port struct {
 	answered bool
 	askedAt  time.Duration // for the answer that it owes, or last gave
 	have     int           // as the relay last said
+	sure     bool          // likewise: it has lost nothing
 	mending  bool          // likewise: it may yet get the rest from its disk, or from another relay
 	claimed  bool          // likewise: it awaits the upload
 	holding  Holding       // of a download

@@ -190,9 +190,10 @@ func holdingOf(p *port, b wire.Blob) Holding {
 	return Lacking
 }
 
-// Mender returns an owner that expects the rest of a blob from its disk or from another relay.
+// Mender returns an owner that expects the rest of a blob from its disk or from another relay. It is not believed if the other two are
+// sure that they never had it. Then it was not saved, or two of the three have failed.
 func (x *Downloader) Mender(b wire.Blob) (owner roster.Key, found bool) {
-	if d := x.downloads[b]; d != nil {
+	if d := x.downloads[b]; d != nil && len(slices.DeleteFunc(d.dryPorts(), func(p *port) bool { return p.mending || !p.sure })) < 2 {
 		if p := lists.Find(d.ports, func(p *port) bool { return p.mending }); p != nil {
 			return p.path.Relay().Key, true
 		}
@@ -347,7 +348,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		p.have = min(f.Have, d.Blob.Chunks())
 	}
 	p.answered, p.got = true, max(p.got, min(end, p.until))
-	p.busyUntil, p.mending, p.claimed = now+f.Wait, f.Mending, f.Claimed
+	p.busyUntil, p.mending, p.claimed, p.sure = now+f.Wait, f.Mending, f.Claimed, f.Sure
 	p.holding = holdingOf(p, d.Blob)
 	if p == d.former && len(f.Data) > 0 {
 		d.former, d.stall.mistakes = nil, d.stall.mistakes+1

@@ -113,6 +113,7 @@ type Chunks struct {
 	Waited  bool          // it was granted before its sender had it, so its delay says nothing of the link
 	Mending bool          // its sender may yet have the rest: it is mending a file that it had, or is still being handed files
 	Claimed bool          // its sender has admitted a claim on the blob, whose writer may yet upload the rest
+	Sure    bool          // its sender has lost nothing that it was given, and no burned cellmate can have more
 	Wait    time.Duration // the relay is overloaded, and asks for no more grants for this long
 }
 
@@ -120,7 +121,7 @@ func (f *Chunks) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	Int(c, &f.First, maxChunks)
 	Int(c, &f.Have, maxChunks)
-	c.Flags(&f.Waited, &f.Mending, &f.Claimed)
+	c.Flags(&f.Waited, &f.Mending, &f.Claimed, &f.Sure)
 	c.Bytes(&f.Data)
 	c.Require(len(f.Data) <= MaxRun*ChunkSize)
 	if len(f.Data) > 0 {

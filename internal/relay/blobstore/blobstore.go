@@ -39,12 +39,12 @@ type Observer interface {
 
 // A Store is all of a relay's copies.
 type Store struct {
-	node        *node.Node
-	mesh        *mesh.Mesh
-	files       host.Files
-	observer    Observer
-	reserve     int64       // of the disk, for letters
-	awaitsFiles func() bool // see prospects.go
+	node     *node.Node
+	mesh     *mesh.Mesh
+	files    host.Files
+	observer Observer
+	reserve  int64   // of the disk, for letters
+	custody  Custody // see prospects.go
 
 	copies     map[wire.Blob]*Copy
 	bytes      int64               // in their files

@@ -126,8 +126,8 @@ func (s *Store) serve(r *reader) {
 	if min(r.until, have) > r.next {
 		s.joinLine(r)
 	} else if !r.answered || have > r.next && r.toldOf <= r.next {
-		r.answered, r.toldOf, r.told = true, have, s.prospectsOf(r.blob, s.awaitsFiles())
-		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Mending: r.told.mending, Claimed: r.told.claimed, Wait: wait})
+		r.answered, r.toldOf, r.told = true, have, s.prospectsOf(r.blob, s.outlook())
+		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Mending: r.told.mending, Claimed: r.told.claimed, Sure: r.told.sure, Wait: wait})
 	}
 }
 
@@ -143,11 +143,11 @@ func (s *Store) read(r *reader, done func()) {
 		if err != nil && c.era == era {
 			c.doubt(err)
 		}
-		ahead := s.prospectsOf(r.blob, s.awaitsFiles())
+		ahead := s.prospectsOf(r.blob, s.outlook())
 		for err == nil && !r.stopped && r.next < min(until, r.until) {
 			f := run.Frame(r.handle, r.next, min(r.next+r.run, until, r.until))
 			f.Have, f.Waited = max(c.written, until), r.next < r.waitedUntil
-			f.Mending, f.Claimed, r.told = ahead.mending, ahead.claimed, ahead
+			f.Mending, f.Claimed, f.Sure, r.told = ahead.mending, ahead.claimed, ahead.sure, ahead
 			r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
 			if r.link.contact.Session() != nil {
 				f.Wait = s.charge(blob.Count(f.Data))

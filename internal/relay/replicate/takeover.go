@@ -130,6 +130,11 @@ func (r *Replicator) Lost() bool { return r.stamps.Lost() }
 // AwaitsFiles reports whether it expects to be handed more files.
 func (r *Replicator) AwaitsFiles() bool { return r.takeoverOf(files, anyName).UnderWay }
 
+// MayLackFiles reports whether saved files may be missing here through some fault.
+func (r *Replicator) MayLackFiles() bool {
+	return r.takeoverOf(files, anyName).Incomplete || r.Lost() || r.AwaitsBurned()
+}
+
 // anyName stands for all of a relay's mailboxes.
 const anyName = ""
 

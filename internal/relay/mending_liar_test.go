@@ -5,7 +5,6 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -33,7 +32,4 @@ func mailBehindAnUnsavedBody(t *testing.T, liarMends bool) {
 
 func TestSavedMailPassesABodyThatNobodyHas(t *testing.T) { mailBehindAnUnsavedBody(t, false) }
 
-func TestKnownSavedMailPassesABodyThatOnlyALiarIsMending(t *testing.T) {
-	known.Bug(t, "A liar can hold mail up for minutes after a restore", "in vain for .* to be received")
-	mailBehindAnUnsavedBody(t, true)
-}
+func TestSavedMailPassesABodyThatOnlyALiarIsMending(t *testing.T) { mailBehindAnUnsavedBody(t, true) }
