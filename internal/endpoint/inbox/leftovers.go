@@ -12,6 +12,8 @@ import (
 type Leftover struct {
 	in *Inbox
 	h  *held
+
+	givenUp bool // as a phone between the two was told
 }
 
 // A Taking is how far a Leftover has come.
@@ -46,7 +48,7 @@ func (in *Inbox) OpenLeftover(way Way, f *wire.Deliver, keys *grants.FormerKeys)
 	h.readKeyMark()
 	h.message.MayRepeat = f.Acked || h.keyMark.resent // a recovery does not ask for the former phone's key marks
 	in.readNotice(h)
-	return &Leftover{in, h}
+	return &Leftover{in, h, f.GivenUp}
 }
 
 // Take puts the message into the inbox, and acknowledges it under the device's own key, if it can.
@@ -77,6 +79,9 @@ func (o *Leftover) Take() Taking {
 		if h.formerAcked {
 			in.files.AnsweredByFormer(b, h.ref.ID)
 		}
+	}
+	if o.givenUp {
+		in.files.StopAwaiting(h.from.Key, h.ref.ID)
 	}
 	from := in.ledger.correspondent(name)
 	from.lastTicked, from.protected = false, false // the backup still has its key

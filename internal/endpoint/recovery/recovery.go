@@ -231,6 +231,7 @@ func (r *Run) decideNext() bool {
 		r.miss(unconfirmed)
 	default:
 		first.Acked = r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at && l.letters[0].Acked }) > 0
+		first.GivenUp = r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at && l.letters[0].GivenUp }) >= 2
 		if r.taking = r.inbox.OpenLeftover(first.by, first.Deliver, r.keys); r.taking == nil {
 			r.miss(unopened)
 		} else if before := (message{r.subject.from, first.Letter.After.ID}); !r.had(before) {

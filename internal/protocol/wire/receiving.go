@@ -12,12 +12,14 @@ type Deliver struct {
 	Card   []byte   // the sender's, with the first letter of a box on this link, and with any that was wanted
 	Ends   [][]byte // with the card, if its key has lost the name: the records that say so
 	Acked  bool     // a former phone has acknowledged the message, too late for that to count
+	// GivenUp says, in Leftovers, that one of the name's phones has had its sender's word that no more of the message will come.
+	GivenUp bool
 }
 
 func (f *Deliver) Code(c *Coder) {
 	f.Letter.Code(c)
 	hasCard, hasEnds := len(f.Card) > 0, len(f.Ends) > 0
-	c.Flags(&f.Behind, &hasCard, &hasEnds, &f.Acked)
+	c.Flags(&f.Behind, &hasCard, &hasEnds, &f.Acked, &f.GivenUp)
 	if hasCard {
 		c.Bytes(&f.Card)
 	}

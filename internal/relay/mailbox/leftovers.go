@@ -1,6 +1,9 @@
 package mailbox
 
-import "tideline.example/driftwood/internal/protocol/wire"
+import (
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
 
 // Leftovers fills in a page of the letters that are kept for a name's former phone, and that none of its phones has
 // acknowledged, or whose files none has. It is for the phone that has the name now. A page is short, since it may have to cross a thin link.
@@ -35,6 +38,7 @@ func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 
 func (s *Store) addLeftover(page *wire.Leftovers, l *wire.Letter, e Entry, acked bool) (size int) {
 	item := wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e), Acked: acked}
+	item.GivenUp, _ = s.acksOf(l.To, l.From, letter.GivenUpMark(l.FromKey, l.ID))
 	page.Letters = append(page.Letters, item)
 	return len(wire.Marshal(nil, &item))
 }

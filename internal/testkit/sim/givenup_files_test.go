@@ -39,6 +39,38 @@ func TestAFileOfATextThatWasGivenUpIsSoonShownAsLost(t *testing.T) {
 	}
 }
 
+// The text waits for her first phone, its notice goes with her second, and her third has the backup of the first.
+func TestAFileOfARecoveredTextIsSoonShownAsLostIfAnEarlierPhoneHeardThatItWasGivenUp(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	AwaitDelivered(n, from.Send(to, 100))
+	backup := to.Backup()
+	from.Unwatched, from.Rate = true, 20_000
+	to.Kill()
+	away := to.Home()[1:]
+	for _, r := range away {
+		r.Kill()
+	}
+	m := from.send(to, 50_000, []*File{{Size: 20 << 20, name: "film"}})
+	n.Run(2 * minute)
+	m.GiveUp()
+	for _, r := range away {
+		r.Start()
+	}
+	last := to
+	for range 2 {
+		n.Run(2 * minute)
+		last.Destroy()
+		last = last.Replace()
+		last.Unwatched = true
+		n.PublishCards(last.Card)
+	}
+	n.Run(minute)
+	if found, err := last.Recover(to, backup); found.Taken != 1 || err != nil {
+		t.Fatal(found, err)
+	}
+	n.Await("the file to show as lost", minute, func() bool { return last.Endpoint.Inbox(0, 1)[0].Attachments[0].State == report.Lost })
+}
+
 // Release 4.0.0 stores the notice, and leaves the rows of the awaited files as they were.
 func TestAFileOfATextThatWasGivenUpBeforeAnUpgradeIsSoonShownAsLost(t *testing.T) {
 	n, from, to := Script(t, Config{Cells: 2})
