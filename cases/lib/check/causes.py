@@ -152,7 +152,15 @@ class Traced(Findings):
             q = self.requests[key[0]]
             for n in range(len(q["files"])) if arrivals and "saved" in self.shown[key] and "delivered" not in self.shown[key] and key not in dropped and "expires_in" not in q["query"] else []:
                 if (*key, n) not in self.declined and not self.had_file(key, n):
-                    self.broken["ATT-2 a saved file reached no phone"].append((key, n, q["life"], self.shown[key], [a[:3] for a in arrivals]))
+                    case = key, n, q["life"], self.shown[key], [a[:3] for a in arrivals]
+                    self.judge(self.went_with_a_restore(key, arrivals), "a saved file is lost: its text fell in a restored phone's gap", "ATT-2 a saved file reached no phone", case)
+
+    def went_with_a_restore(self, key, arrivals):
+        """Each folder that took the text went back to before it, and the folder that followed has named a gap from its sender."""
+        def has_gap(life, sender):
+            return any(g["from"] == sender for e in self.of["gaps"] + self.of["final"] if life in self.line(e["life"]) for g in e["gaps"])
+        return all(any(e.get("parent") == life and e["how"] != "copy" and not any(o["tag"] == key[0] for o in e["inbox"]) and has_gap(e["life"], m["from"]) for e in self.changed(key[1], "restored"))
+                   for life, _, _, m in arrivals)
 
     def marks(self):
         for key, arrivals in self.got.items():

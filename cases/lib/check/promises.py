@@ -14,6 +14,7 @@ LIMITS = {
     "saved mail is lost: its recipient was replaced and its sender is gone": REACHES,
     "saved mail is lost: its recipient was replaced and its sender was restored": REACHES,
     "saved mail is lost: its recipient's store was damaged and its sender is gone": REACHES,
+    "a saved file is lost: its text fell in a restored phone's gap": REACHES,
     "mail came again to a later folder; the ack may not have left": ONCE,
     "mail came again to a replacement; the old phone lacked a file of it": ONCE,
     "mail came to both running copies": ONCE,
