@@ -15,3 +15,5 @@ That was not enough, as seed 950108 showed: owners that have the file's claim go
 
 **After an upgrade.** Release 4.0.0 stored the notice and went on waiting, and so did the upgraded phone (seeds 970311 and 1010206). Each start now holds the awaited files against the stored notices
 (`TestAFileOfATextThatWasGivenUpBeforeAnUpgradeIsSoonShownAsLost`).
+
+**After two new phones.** In seed 1010108 the second phone took the notice, and the third recovered the text. The owners have the second's mark, so `Leftovers` now says that such a letter was given up.

@@ -43,3 +43,6 @@ The new phone is then told of a gap, as before. The letter also stays on the rel
 
 **Tests.** `TestASavedFileOutlivesThePhoneThatTookItsText`, `TestAFileIsRecoveredWithoutTheLongTextThatTheLostPhoneHad`, and
 `TestTheOwnersKeepAnAcknowledgedLetterOnlyUntilItsFilesAreAnswered`. In every simulation, a saved file's letter must be on an honest disk that is to stay.
+
+**Not built: the same for a restore.** A phone that goes back to before a text gives up that text's files, though it never fetched them (seed 1010208). It names the gap, and a living sender shows the file as lost.
+The owners now have the letter, so a `ClaimNotice` could bring it, and the phone could show it again as a possible repeat. That changes what a restored phone may repeat, which many checks rest on.
