@@ -23,12 +23,18 @@ import (
 	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/lab/run/proc"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 	"tideline.example/driftwood/roster"
 )
 
-var asked = flag.Int("asked", 4000, "the people of BenchmarkRollCall")
+var (
+	asked = flag.Int("asked", 4000, "the people of BenchmarkRollCall")
+	each  = flag.Int("each", 1, "the devices that each of them has; she answers on one")
+	seats = flag.Int("seats", 1, "the devices of the caller's duty address, which share its table")
+)
 
 const (
 	packSize  = 2000 // devices in one process, which has only so many descriptors
@@ -44,13 +50,14 @@ func BenchmarkRollCall(b *testing.B) {
 		runPack(b)
 	}
 	cores := dt.Must(proc.Cores())
-	cells := max(2, *asked/10_000)
+	cells := max(2, *asked**each/10_000)
 	n := newNetwork(b, cells, cells)
 	forCaller := max(len(cores)/8, 1) // the other devices share the rest with the relays
 	dt.Check(proc.Confine(cores[forCaller:]))
 	packs := startPacks(n, *asked, true)
 	dt.Check(proc.Confine(cores[:forCaller]))
-	caller := openCaller(n)
+	callers := openCallers(n)
+	caller := callers[0]
 	calls, names := caller.RollCalls(), make([]string, *asked)
 	for i := range names {
 		names[i] = personName(i)
@@ -63,7 +70,7 @@ func BenchmarkRollCall(b *testing.B) {
 	var pages []time.Duration
 	await := func(figure string, done func(library.RollCall) bool) {
 		for call := dt.Must(calls.Find(id)); !done(call); call = dt.Must(calls.Find(id)) {
-			if time.Since(began) > 3*time.Minute {
+			if time.Since(began) > 5*time.Minute {
 				b.Fatalf("waiting for %s, the counts are %v", figure, call.Counts)
 			}
 			opened := time.Now()
@@ -80,11 +87,23 @@ func BenchmarkRollCall(b *testing.B) {
 	}
 	await("reached-s", func(call library.RollCall) bool { return call.Counts[library.Reached] == *asked })
 
+	started := began
 	began = time.Now().Add(answering)
 	for _, pack := range packs {
 		dt.Check(json.NewEncoder(pack).Encode(id))
 	}
 	await("exact-s-later", func(call library.RollCall) bool { return call.Counts[library.Safe]+call.Counts[library.Help] == *asked })
+
+	b.ReportMetric(time.Since(started).Seconds(), "exact-s")
+	for _, seat := range callers[1:] {
+		for copied, _ := seat.RollCalls().Find(id); copied.Counts != dt.Must(calls.Find(id)).Counts; copied, _ = seat.RollCalls().Find(id) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		b.ReportMetric(time.Since(started).Seconds(), "shared-s")
+	}
+	for _, seat := range callers[1:] {
+		checkTable(b, dt.Must(seat.RollCalls().People(id, library.Selection{})))
+	}
 
 	began = time.Now()
 	table := dt.Must(calls.People(id, library.Selection{}))
@@ -113,19 +132,31 @@ func answerOf(name string) library.Answer {
 	return library.Answer{State: library.Safe}
 }
 
-// openCaller gives the caller a name whose home is the cell that burn strikes.
-func openCaller(n *network) *library.Device {
-	dir, name := filepath.Join(n.dir, "caller"), "desk"
-	for i := 0; n.bundle.Roster.Home(name) != 0; i++ {
-		name = fmt.Sprint("desk", i)
+// openCallers gives the first a name whose home is the cell that burn strikes.
+func openCallers(n *network) (callers []*library.Device) {
+	of := "desk"
+	for i := 0; n.bundle.Roster.Home(of) != 0; i++ {
+		of = fmt.Sprint("desk", i)
 	}
-	request := dt.Must(card.ParseRequest(dt.Must(library.Init(dir, name))))
-	pass := card.Pass{Card: card.Issue(n.bundle.Roster.Network, n.enroller, request, 1), Bundle: n.bundle}
-	n.publish([]*card.Card{pass.Card})
-	dt.Check(library.Join(dir, pass.Bytes(), n.bundle.Fingerprint()))
-	caller := dt.Open(n.b, dir, library.Options{})
-	awaitConnections(n.b, caller)
-	return caller
+	for slot := 1; slot <= *seats; slot++ {
+		name, role := address.Name(of, slot), card.Role{Duty: *seats > 1}
+		if slot > 1 {
+			role = holder.Further(true)
+		}
+		dir := filepath.Join(n.dir, name)
+		pass := card.Pass{Card: n.cardWith(dt.Must(card.ParseRequest(dt.Must(library.Init(dir, name)))), role), Bundle: n.bundle}
+		n.publish([]*card.Card{pass.Card})
+		dt.Check(library.Join(dir, pass.Bytes(), n.bundle.Fingerprint()))
+		callers = append(callers, dt.Open(n.b, dir, library.Options{}))
+		awaitConnections(n.b, callers[slot-1])
+	}
+	return callers
+}
+
+func (n *network) cardWith(request *card.Request, role card.Role) *card.Card {
+	r := n.bundle.Roster
+	drafts := dt.Must(holder.Read(request.Name, nil, r).Enrol(request, holder.Leave{Role: role}, time.Now()))
+	return card.Reissue(r.Network, n.enroller, drafts[0], drafts[0].Serial)
 }
 
 func awaitConnections(b testing.TB, d *library.Device) {
@@ -137,19 +168,20 @@ type packOrder struct {
 	Roster       []byte
 	Enroller     ed25519.PrivateKey
 	First, Count int
+	Each         int  // devices of a person
 	Sees         bool // each tells the caller that its user has seen the question, before it answers
 }
 
 // startPacks returns each process's input, once all their devices are connected.
-func startPacks(n *network, devices int, sees bool) (inputs []io.Writer) {
+func startPacks(n *network, people int, sees bool) (inputs []io.Writer) {
 	var ready sync.WaitGroup
-	for first := 0; first < devices; first += packSize {
+	for first := 0; first < people; first += packSize / *each {
 		pack := exec.CommandContext(n.b.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkRollCall$", "-test.benchtime=1x")
 		pack.Env, pack.Stderr = append(os.Environ(), asPack+"=1", "GOMAXPROCS=2"), os.Stderr
 		input, output := dt.Must(pack.StdinPipe()), dt.Must(pack.StdoutPipe())
 		dt.Check(pack.Start())
 		n.b.Cleanup(func() { pack.Wait() })
-		dt.Check(json.NewEncoder(input).Encode(packOrder{n.bundle.Bytes(), n.enroller, first, min(packSize, devices-first), sees}))
+		dt.Check(json.NewEncoder(input).Encode(packOrder{n.bundle.Bytes(), n.enroller, first, min(packSize / *each, people-first), *each, sees}))
 		inputs = append(inputs, input)
 		ready.Go(func() {
 			for lines := bufio.NewReader(output); dt.Must(lines.ReadString('\n')) != "ready\n"; {
@@ -167,23 +199,35 @@ func runPack(b *testing.B) {
 	dt.Check(input.Decode(&order))
 	n := &network{b: b, enroller: order.Enroller, bundle: dt.Must(roster.Parse(order.Roster))}
 	n.relays = make([]*proc.Process, 3*len(n.bundle.Roster.Cells))
-	identities, cards, devices := make([]*card.Identity, order.Count), make([]*card.Card, order.Count), make([]*library.Device, order.Count)
-	inParallel(order.Count, func(i int) { identities[i], cards[i] = n.enrol(personName(order.First + i)) })
+	count := order.Count * order.Each
+	identities, cards, devices := make([]*card.Identity, count), make([]*card.Card, count), make([]*library.Device, count)
+	inParallel(count, func(i int) {
+		slot := i%order.Each + 1
+		if identities[i], cards[i] = n.enrol(address.Name(personName(order.First+i/order.Each), slot)); slot > 1 {
+			cards[i] = n.cardWith(identities[i].Public(), holder.Further(false))
+		}
+	})
 	n.publish(cards)
 	sockets := new(net.Dialer).DialContext // or each would watch the machine's routes, which jams the kernel
-	inParallel(order.Count, func(i int) {
+	inParallel(count, func(i int) {
 		parts := dt.Must(diskless.Parts(identities[i], &card.Pass{Card: cards[i], Bundle: n.bundle}, live.SystemClock()))
 		devices[i] = dt.Must(library.OpenWith("", library.Options{}, seam.Seams{Parts: parts, Sockets: sockets}))
 		awaitConnections(b, devices[i])
 	})
 	fmt.Println("ready")
 	for id := ""; input.Decode(&id) == nil; {
-		for i, d := range devices {
-			wait := rand.N(answering)
-			if order.Sees {
-				time.AfterFunc(wait/2, func() { dt.Must(d.RollCalls().See(b.Context(), id)) })
-			}
-			time.AfterFunc(wait, func() { dt.Must(d.RollCalls().Answer(b.Context(), id, answerOf(cards[i].Name))) })
+		for i := range order.Count {
+			calls, wait := devices[i*order.Each+rand.N(order.Each)].RollCalls(), rand.N(answering)
+			time.AfterFunc(wait/2, func() {
+				for _, err := calls.Find(id); err != nil; _, err = calls.Find(id) { // only one of her devices need have it yet
+					time.Sleep(time.Second)
+				}
+				if order.Sees {
+					dt.Must(calls.See(b.Context(), id))
+				}
+				time.Sleep(wait / 2)
+				dt.Must(calls.Answer(b.Context(), id, answerOf(personName(order.First+i))))
+			})
 		}
 	}
 	os.Exit(0)
