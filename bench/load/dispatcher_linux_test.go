@@ -25,6 +25,7 @@ import (
 var (
 	kbit     = flag.Float64("kbit", 256, "the dispatcher's link, each way, with a round trip of 300 ms; 0 is loopback")
 	cardless = flag.Bool("cardless", false, "the dispatcher has yet to fetch its recipients' cards")
+	burned   = flag.Bool("burned", false, "a relay of the dispatcher's cell, the one that carried its questions, is lost before the answers")
 	singly   = flag.Bool("singly", false, "the roster does not allow letters to many")
 )
 
@@ -78,6 +79,14 @@ func BenchmarkDispatchersRollCall(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds(), "asked-s")
 		d.await(func() bool { return count(library.Reached) == *asked })
 	})
+	if *burned {
+		lead := dt.Must(d.Status()).Connected[0]
+		for i, relay := range n.bundle.Roster.Cells[n.bundle.Roster.Home("desk")].Relays {
+			if relay.Name == lead {
+				n.relays[3*n.bundle.Roster.Home("desk")+i].Kill()
+			}
+		}
+	}
 	d.measure("answered", func() {
 		for _, pack := range packs {
 			dt.Check(json.NewEncoder(pack).Encode(id))

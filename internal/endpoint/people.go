@@ -63,7 +63,7 @@ func (e *Endpoint) withDevices(contact report.Contact) report.Contact {
 
 // taking comes before a new message enters the inbox.
 func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
-	e.people.Take(m, by)
+	e.people.Take(m, by, e.rollCalls.IsAnswer(m))
 	e.duty.Take(m, by)
 	e.rollCalls.Take(m, by)
 	e.screen.Take(m, func() report.RollCallMark { return e.rollCalls.Mark(m, false) })

@@ -21,6 +21,7 @@ type RollCalls interface {
 	Take(m *rows.Message, by wire.KeyID) // a message that is new, before it enters the inbox
 	Ended(pos uint64, m *rows.Message)   // a sent one that is delivered or cancelled
 	Mark(m *rows.Message, sent bool) report.RollCallMark
+	IsAnswer(m *rows.Message) bool // to a caller, which is one device
 	Gap(from string)
 	WentBack()
 	CardChanged(name string)
@@ -110,6 +111,7 @@ func (noRollCalls) Open(Mail)                                    {}
 func (noRollCalls) Take(*rows.Message, wire.KeyID)               {}
 func (noRollCalls) Ended(uint64, *rows.Message)                  {}
 func (noRollCalls) Mark(*rows.Message, bool) report.RollCallMark { return report.RollCallMark{} }
+func (noRollCalls) IsAnswer(*rows.Message) bool                  { return false }
 func (noRollCalls) Gap(string)                                   {}
 func (noRollCalls) WentBack()                                    {}
 func (noRollCalls) CardChanged(string)                           {}

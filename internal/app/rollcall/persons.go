@@ -171,7 +171,7 @@ func (s *Set) Joined(of, name string) {
 		case c.mine && (s.phase(c) == Open || c.recovered || c.restored):
 			if first := s.peer(c, of); first.stored && !first.unasked && !first.withdrawn {
 				hasLostStore := c.recovered || c.restored
-				s.enlistDevices(c, of, peer{unsure: hasLostStore, inherited: hasLostStore}, aloudIf(s.phase(c) == Open))
+				s.enlistDevices(c, of, peer{unsure: hasLostStore, inherited: hasLostStore, opens: !hasLostStore}, aloudIf(s.phase(c) == Open))
 			}
 		}
 	}

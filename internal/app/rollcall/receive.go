@@ -45,6 +45,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		news = s.takeFromCaller(m, n)
 	default:
 		news, isRepeat = s.takeFromAnswerer(m, n, by)
+		s.pacing.answerBytes += answerBytes + len(m.Body)
 	}
 	if news && field.Kind == label.RollCallNote { // it says again what a lost store may have shown, and later mail may be ahead of it
 		m.MayRepeat, m.OrderUnknown = true, !m.Late
@@ -58,6 +59,12 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		c.alert()
 		s.save(c)
 	}
+}
+
+// IsAnswer implements endpoint.RollCalls.
+func (s *Set) IsAnswer(m *rows.Message) bool {
+	n, _ := noteOf(m)
+	return n != nil && (n.kind == answerNote || n.kind == silenceNote)
 }
 
 // mayBeStale needs no proof, unlike the inbox's mark. A needless doubt costs one more question, and a stale "safe" may cost a life.

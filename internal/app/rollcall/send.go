@@ -60,6 +60,7 @@ type sending struct {
 	turn      uint64 // the highest of theirs
 	line      []duty // in which they are done; some may be done already
 	busy      bool   // a batch is being written
+	gathered  bool   // the next batch has had its time to fill
 	alarm     host.Alarm
 	untimed   int                              // tries for which the device was connected, and lacked the relays' time
 	restating map[string]bool                  // the names that are about to be told again what they have lost
@@ -69,6 +70,7 @@ type sending struct {
 const (
 	batchSize   = 512
 	mostUnsaved = 4 << 20 // bytes of a commit that waits in memory
+	gatherFor   = 500 * time.Millisecond
 	retryAfter  = 500 * time.Millisecond
 	whileQueued = 2 * time.Second // between looks at an answer whose copy is owed
 	mostUntimed = 20              // after that, a guess at the time is better than no call
@@ -173,7 +175,13 @@ func (s *Set) work() {
 		}
 		names = append(names, d.name)
 	}
-	if !s.ready(s.byID[callID], len(names)) {
+	// People's further devices are found one by one, and their questions can go up once only if they are written together.
+	if c := s.byID[callID]; c != nil && c.mine && c.further > 0 && c.asked >= leastForBrief && len(s.line) < batchSize/4 && !s.gathered {
+		s.gathered, s.busy = true, true
+		s.Env.Host.After(gatherFor, func() { s.busy = false; s.work() })
+		return
+	}
+	if s.gathered = false; !s.ready(s.byID[callID], len(names)) {
 		s.Env.After(&s.alarm, retryAfter, s.work)
 		return
 	}
@@ -362,6 +370,9 @@ func (s *Set) tell(c *call, p *peer, n *note, body string, v voice) {
 		n.brief = s.invitesBrief(c, n)
 	} else {
 		s.abridge(c, p, n, v)
+	}
+	if n.brief && !c.mine {
+		body = "" // nobody reads it
 	}
 	p.pos, p.delivered, p.cancelled = s.send(p.name, n, body, v), false, false
 }

@@ -29,6 +29,33 @@ type watch struct {
 type pacing struct {
 	width    int           // how many are looked up at once; zero until a batch has been timed
 	restsEnd time.Duration // of those that follow the latest batches
+
+	answerBytes int // that have come since a time
+	countedFrom time.Duration
+	yieldsUntil time.Duration // at the latest; zero while answers leave room
+}
+
+const (
+	answerBytes  = 250 // about what a short one takes of the link
+	yieldFor     = 2 * time.Second
+	longestYield = 30 * time.Second
+)
+
+// yields reports whether answers fill the link. Some are calls for help, and look-ups would hold them all up by a tenth.
+func (p *pacing) yields(now time.Duration, rate int) bool {
+	if now >= p.countedFrom+yieldFor {
+		if pace.Transfer(p.answerBytes, rate) < (now-p.countedFrom)/2 || p.answerBytes < 16*answerBytes {
+			p.yieldsUntil = 0
+		} else if p.yieldsUntil == 0 {
+			p.yieldsUntil = now + longestYield
+		}
+		p.answerBytes, p.countedFrom = 0, now
+	}
+	if p.yieldsUntil != 0 && now >= p.yieldsUntil {
+		p.yieldsUntil = now + longestYield
+		return false
+	}
+	return p.yieldsUntil != 0
 }
 
 // adapt follows a batch's time, so that the next one holds up mail for no longer than longestQueue.
@@ -160,6 +187,9 @@ func (s *Set) lookUp(c *call) {
 		return
 	case !s.Links.Connected():
 		s.lookUpAfter(c, shortestPause)
+		return
+	case c.mine && s.pacing.yields(s.Env.Now(), s.Links.Budget().DownRate()):
+		s.lookUpAfter(c, yieldFor)
 		return
 	}
 	askedMs, _ := s.nowMs()

@@ -34,8 +34,8 @@ func (s *Set) correspondent(name string) (v correspondent) {
 	return v
 }
 
-// Take follows a new message, from a device with some key.
-func (s *Set) Take(m *rows.Message, by wire.KeyID) {
+// Take follows a new message, from a device with some key. One that is only for this device has left out none of its siblings.
+func (s *Set) Take(m *rows.Message, by wire.KeyID, onlyForThis bool) {
 	hint, hinted := m.Fields.Hint()
 	if (!hinted && !s.anyRow && m.Address == "") || m.Peer == s.self() || s.Cards.View(m.Peer).Excludes(by) {
 		return
@@ -66,7 +66,9 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	} else if hinted && m.Peer == from {
 		s.looks.vouch(from, hint.Own)
 	}
-	if from != s.Own() {
+	// A dispatcher would otherwise write to each of thousands who have only answered a roll call, or told of their own devices.
+	isOnlyHint := hinted && hint.Yours == 0 && m.Fields.Has(label.Unread) && s.Cards.IsSeat(s.self())
+	if from != s.Own() && !onlyForThis && !isOnlyHint {
 		s.answer(m, by, hint)
 	}
 }

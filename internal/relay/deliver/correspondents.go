@@ -33,3 +33,12 @@ func (all *Feeds) hasCardFor(l *wire.Letter) bool {
 	at, wrote := all.written.Get([2]wire.KeyID{l.ToKey, l.FromKey})
 	return wrote && all.node.Host.Now() < at+timers.RepliesToMany
 }
+
+// mostWanted is how many letters a device may ask for again before it is taken to lack its senders' cards.
+const mostWanted = 8
+
+// presumesCards is for a relay that did not carry the bundles, and has since become the lead. A throng of senders is
+// most likely replying. If they are not, the device soon shows that, at the cost of one window's letters.
+func (f *Feed) presumesCards(l *wire.Letter) bool {
+	return l.Form != wire.Converted && f.wanted < mostWanted && f.turns.Len() >= throng && f.isSlow()
+}

@@ -21,6 +21,7 @@ type pusher struct {
 	mostAtOnce int // flights, since their map was made
 	boxes      *recent.Map[box, struct{}]
 	granted    int // large letters that a standby may still push, since the device last asked
+	wanted     int // how often it has asked, up to mostWanted
 	postponed  int // letters, in all streams
 
 	backlog int64 // bytes that waited when the feed started, less those pushed since
@@ -64,9 +65,12 @@ func (f *Feed) pump() {
 // isThronged reports whether many senders' letters wait for a slow link that is full, as a roll call's answers do. If each ack let
 // one more go, each would have a packet and a TLS record of its own, which are a quarter of a short letter.
 func (f *Feed) isThronged() bool {
-	const throng = 32
-	return len(f.flights) >= throng && f.turns.Len() >= throng && !f.window.Open() && pace.Transfer(wire.MaxPart, f.rate()) > timers.PushTogether/4
+	return len(f.flights) >= throng && f.turns.Len() >= throng && !f.window.Open() && f.isSlow()
 }
+
+const throng = 32
+
+func (f *Feed) isSlow() bool { return pace.Transfer(wire.MaxPart, f.rate()) > timers.PushTogether/4 }
 
 func (f *Feed) pumpNow() {
 	if f.hasBacklog() {
@@ -258,7 +262,7 @@ func (f *Feed) Want(from string, refs []wire.Ref) (absent []wire.Ref) {
 		resumed = f.unpostpone(st, ref) || resumed
 		st.ask(ref)
 	}
-	f.granted, st.wanted = largeForAWant, true
+	f.granted, st.wanted, f.wanted = largeForAWant, true, min(f.wanted+1, mostWanted)
 	if resumed {
 		f.rewind(st, wire.Ref{})
 	}
