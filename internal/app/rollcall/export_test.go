@@ -3,6 +3,9 @@ package rollcall
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/address"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -61,4 +64,16 @@ func (s *Set) PostOf(typed, text string) proof.MessageID {
 func (s *Set) AnswersInFull(typed, name string) bool {
 	c, _ := s.find(typed)
 	return answersInFull(c.salt, name)
+}
+
+// TakeAnswer does as if a device of a person had sent its first answer.
+func (s *Set) TakeAnswer(typed, of string, slot int, help bool) {
+	c, _ := s.find(typed)
+	n := &note{kind: answerNote, header: c.header, current: true, answer: answer{help: help, timed: true, atMs: c.startMs}}
+	s.Env.Host.Random(n.answer.id[:])
+	m := &rows.Message{Peer: address.Name(of, slot), Fields: label.Fields{{Kind: label.RollCallNote, Value: wire.Marshal(nil, n)}}}
+	if slot > 1 {
+		m.Address = of
+	}
+	s.Take(m, wire.KeyID{})
 }

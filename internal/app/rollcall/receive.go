@@ -45,7 +45,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		news = s.takeFromCaller(m, n)
 	default:
 		news, isRepeat = s.takeFromAnswerer(m, n, by)
-		s.pacing.answerBytes += answerBytes + len(m.Body)
+		s.pacing.answers++
 	}
 	if news && field.Kind == label.RollCallNote { // it says again what a lost store may have shown, and later mail may be ahead of it
 		m.MayRepeat, m.OrderUnknown = true, !m.Late

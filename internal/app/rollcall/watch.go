@@ -30,26 +30,27 @@ type pacing struct {
 	width    int           // how many are looked up at once; zero until a batch has been timed
 	restsEnd time.Duration // of those that follow the latest batches
 
-	answerBytes int // that have come since a time
+	answers     int // that have come since a time
 	countedFrom time.Duration
 	yieldsUntil time.Duration // at the latest; zero while answers leave room
 }
 
 const (
-	answerBytes  = 250 // about what a short one takes of the link
+	flood        = 20 // answers a second, which fill 48 kbit/s
 	yieldFor     = 2 * time.Second
 	longestYield = 30 * time.Second
 )
 
-// yields reports whether answers fill the link. Some are calls for help, and look-ups would hold them all up by a tenth.
-func (p *pacing) yields(now time.Duration, rate int) bool {
+// yields reports whether answers are flooding in. Some are calls for help, and look-ups would hold them all up by a tenth.
+// The link's rate has no say, since a full link makes that a poor guess.
+func (p *pacing) yields(now time.Duration) bool {
 	if now >= p.countedFrom+yieldFor {
-		if pace.Transfer(p.answerBytes, rate) < (now-p.countedFrom)/2 || p.answerBytes < 16*answerBytes {
+		if float64(p.answers) < flood*(now-p.countedFrom).Seconds() {
 			p.yieldsUntil = 0
 		} else if p.yieldsUntil == 0 {
 			p.yieldsUntil = now + longestYield
 		}
-		p.answerBytes, p.countedFrom = 0, now
+		p.answers, p.countedFrom = 0, now
 	}
 	if p.yieldsUntil != 0 && now >= p.yieldsUntil {
 		p.yieldsUntil = now + longestYield
@@ -188,7 +189,7 @@ func (s *Set) lookUp(c *call) {
 	case !s.Links.Connected():
 		s.lookUpAfter(c, shortestPause)
 		return
-	case c.mine && s.pacing.yields(s.Env.Now(), s.Links.Budget().DownRate()):
+	case c.mine && s.pacing.yields(s.Env.Now()):
 		s.lookUpAfter(c, yieldFor)
 		return
 	}

@@ -34,11 +34,23 @@ func (all *Feeds) hasCardFor(l *wire.Letter) bool {
 	return wrote && all.node.Host.Now() < at+timers.RepliesToMany
 }
 
-// mostWanted is how many letters a device may ask for again before it is taken to lack its senders' cards.
-const mostWanted = 8
+// A presumption is for a relay that did not carry the bundles, and has since become the lead. A throng of senders on a slow link is most
+// likely replying. So a few letters go without cards, and all do once the device has had those and has not asked for them again.
+type presumption struct {
+	tried, ended int // letters that went without; and any that have been answered or recalled since the last of those
+	wanted       int // how often the device has asked for letters
+}
 
-// presumesCards is for a relay that did not carry the bundles, and has since become the lead. A throng of senders is
-// most likely replying. If they are not, the device soon shows that, at the cost of one window's letters.
+const trialLetters = 16
+
 func (f *Feed) presumesCards(l *wire.Letter) bool {
-	return l.Form != wire.Converted && f.wanted < mostWanted && f.turns.Len() >= throng && f.isSlow()
+	p := &f.presumption
+	if l.Form == wire.Converted || p.wanted >= trialLetters/2 || f.turns.Len() < throng || !f.isSlow() {
+		return false
+	}
+	if p.tried < trialLetters {
+		p.tried, p.ended = p.tried+1, -len(f.flights)
+		return true
+	}
+	return p.ended > 0
 }

@@ -21,8 +21,9 @@ type pusher struct {
 	mostAtOnce int // flights, since their map was made
 	boxes      *recent.Map[box, struct{}]
 	granted    int // large letters that a standby may still push, since the device last asked
-	wanted     int // how often it has asked, up to mostWanted
 	postponed  int // letters, in all streams
+
+	presumption presumption
 
 	backlog int64 // bytes that waited when the feed started, less those pushed since
 	inLine  bool  // among the backlogs
@@ -231,6 +232,7 @@ func (f *Feed) dropIfAnswered(st *stream, e mailbox.Entry) bool {
 func (f *Feed) endFlight(st *stream, ref wire.Ref) {
 	delete(f.flights, ref)
 	st.flying--
+	f.presumption.ended++
 	if len(f.flights) == 0 && f.mostAtOnce > 8 { // maps never shrink
 		f.flights, f.mostAtOnce = nil, 0
 	}
@@ -262,7 +264,8 @@ func (f *Feed) Want(from string, refs []wire.Ref) (absent []wire.Ref) {
 		resumed = f.unpostpone(st, ref) || resumed
 		st.ask(ref)
 	}
-	f.granted, st.wanted, f.wanted = largeForAWant, true, min(f.wanted+1, mostWanted)
+	f.granted, st.wanted = largeForAWant, true
+	f.presumption.wanted++
 	if resumed {
 		f.rewind(st, wire.Ref{})
 	}
