@@ -10,6 +10,8 @@ import (
 type listed struct {
 	name      string
 	state     State
+	shown     State // of the person, if this is her first row and the call has its folds
+	doubted   bool  // as in a standing
 	further   bool
 	alarmedMs int64
 	change    uint64 // the number of its last; in a mirror, the epoch of that
@@ -60,7 +62,7 @@ func (l *listing) all() []listed {
 }
 
 func (p *peer) listed() listed {
-	return listed{p.name, p.state, p.address != "", p.alarmedMs, p.change}
+	return listed{p.name, p.state, p.state, !p.revoked && p.doubt() != NoDoubt, p.address != "", p.alarmedMs, p.change}
 }
 
 // listingOf reads a call's rows when they are first needed.

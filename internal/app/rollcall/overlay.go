@@ -21,11 +21,12 @@ type table struct {
 
 func (s *Set) ownTable(c *call) *table {
 	hindrance := s.hindranceOf(c)
+	s.foldsOf(c)
 	t := &table{id: c.id, rows: s.listingOf(c), knownMs: lastMs}
 	if s.phase(c) != Open {
 		t.endMs = cmp.Or(c.closedMs, c.untilMs)
 	}
-	t.state = func(row listed) State { return s.stateOf(c, row.name, row.state).despite(hindrance) }
+	t.state = func(row listed) State { return row.shown.despite(hindrance) }
 	t.alarmedMs = func(row listed) int64 { return s.alarmedMs(c, row.name) }
 	t.person = func(name string) Person {
 		row := s.person(c, name)

@@ -17,9 +17,7 @@ type standing struct {
 	doubted bool // it has not been revoked, and may have given an answer that the caller lacks
 }
 
-func (p *peer) standing() standing {
-	return standing{p.name, p.state, !p.revoked && p.doubt() != NoDoubt}
-}
+func (l listed) standing() standing { return standing{l.name, l.state, l.doubted} }
 
 // A fold is the rows of a person who has several.
 type fold []standing
@@ -68,13 +66,13 @@ func (all *folds) count(f fold, by int) {
 	}
 }
 
-// foldsOf reads them when they are first needed.
+// foldsOf works them out when they are first needed.
 func (s *Set) foldsOf(c *call) *folds {
 	if c.folds == nil {
 		c.folds = &folds{byAddress: make(map[string]fold)}
 		if c.further > 0 {
-			for _, p := range slices.Collect(s.peers(c, "")) {
-				s.refold(c, p)
+			for _, row := range s.listing(c) {
+				s.refold(c, row)
 			}
 		}
 	}
@@ -82,20 +80,18 @@ func (s *Set) foldsOf(c *call) *folds {
 }
 
 // refold follows a change to a row.
-func (s *Set) refold(c *call, p *peer) {
-	switch all := c.folds; {
-	case all == nil:
-	case p.address == "":
-		if all.byAddress[p.name] != nil {
-			all.put(p.name, p.standing())
-		}
-	default:
-		if all.byAddress[p.address] == nil {
-			if first := s.peer(c, p.address); first.stored {
-				all.put(p.address, first.standing())
-			}
-		}
-		all.put(p.address, p.standing())
+func (s *Set) refold(c *call, row listed) {
+	all, of := c.folds, s.personOf(row)
+	if all == nil || (!row.further && all.byAddress[of] == nil) {
+		return
+	}
+	first, found := s.listingOf(c).find(of)
+	if found && all.byAddress[of] == nil {
+		all.put(of, first.standing())
+	}
+	if all.put(of, row.standing()); found {
+		first.shown = all.byAddress[of].state()
+		c.listing.put(first)
 	}
 }
 

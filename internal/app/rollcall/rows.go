@@ -315,7 +315,7 @@ func (s *Set) savePeer(c *call, p *peer) {
 		c.listing.put(p.listed())
 	}
 	record.Put(s.Env.Store, peerKey(c.id, p.name), p)
-	s.refold(c, p)
+	s.refold(c, p.listed())
 	s.feedRow(c, p, before)
 	s.save(c)
 }
