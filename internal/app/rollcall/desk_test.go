@@ -291,3 +291,22 @@ func TestAReportOutlivesTheSeatThatOnlyPassedItOn(t *testing.T) {
 	d.Await("the revocation", time.Minute, func() bool { return d.at(added).Revoked })
 	d.awaitRows(rollcall.ReportedSafe, added, d.seats[2])
 }
+
+func TestARestoredPhonesCallEndsTheSafeThatItHasForgotten(t *testing.T) {
+	d := newDesk(t)
+	d.caller = d.AddDuty("other", 1)[0]
+	d.Run(time.Minute)
+	d.start(0)
+	d.awaitOwed()
+	d.answer(rollcall.Help)
+	d.awaitRow(rollcall.Help, rollcall.NoDoubt)
+	backup := d.her.Backup()
+	d.closeCall(d.seats[0])
+	d.answer(rollcall.Safe)
+	d.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	d.ByCommand = true
+	d.her.Restore(backup)
+	d.Run(time.Minute)
+	d.callForHelp(d.her, "")
+	d.awaitRows(rollcall.Help, d.caller)
+}

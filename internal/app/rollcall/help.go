@@ -46,7 +46,7 @@ func (s *Set) followHelp() {
 
 func (s *Set) answerByCall(c *call, open report.HelpCall) {
 	p, isOwn := s.peer(c, c.caller), open.Device == s.Env.Identity.Name
-	if needsHelp(c, p) && p.byCall && (!isOwn || p.answers[len(p.answers)-1].says(open)) {
+	if needsHelp(c, p) && p.byCall && !p.unsure && (!isOwn || p.answers[len(p.answers)-1].says(open)) {
 		return
 	}
 	if _, hasAnswered := s.elsewhere(c); !isOwn && hasAnswered {

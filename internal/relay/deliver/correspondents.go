@@ -1,6 +1,7 @@
 package deliver
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/platform/recent"
@@ -37,8 +38,9 @@ func (all *Feeds) hasCardFor(l *wire.Letter) bool {
 // A presumption is for a relay that did not carry the bundles, and has since become the lead. A throng of senders on a slow link is most
 // likely replying. So a few letters go without cards, and all do once the device has had those and has not asked for them again.
 type presumption struct {
-	tried, ended int // letters that went without; and any that have been answered or recalled since the last of those
-	wanted       int // how often the device has asked for letters
+	trial  []wire.ID // the first letters that went without
+	passed int       // how many of those have been answered as they came
+	wanted int       // how often the device has asked for letters
 }
 
 const trialLetters = 16
@@ -48,9 +50,18 @@ func (f *Feed) presumesCards(l *wire.Letter) bool {
 	if l.Form == wire.Converted || p.wanted >= trialLetters/2 || f.turns.Len() < throng || !f.isSlow() {
 		return false
 	}
-	if p.tried < trialLetters {
-		p.tried, p.ended = p.tried+1, -len(f.flights)
+	if len(p.trial) < trialLetters {
+		p.trial = append(p.trial, l.ID)
 		return true
 	}
-	return p.ended > 0
+	return p.passed >= trialLetters/2
+}
+
+// end follows a letter that has left the window.
+func (p *presumption) end(id wire.ID, answered bool) {
+	if at := slices.Index(p.trial, id); at >= 0 {
+		if p.trial[at] = (wire.ID{}); answered {
+			p.passed++
+		}
+	}
 }

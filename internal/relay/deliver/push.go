@@ -232,7 +232,7 @@ func (f *Feed) dropIfAnswered(st *stream, e mailbox.Entry) bool {
 func (f *Feed) endFlight(st *stream, ref wire.Ref) {
 	delete(f.flights, ref)
 	st.flying--
-	f.presumption.ended++
+	f.presumption.end(ref.ID, true)
 	if len(f.flights) == 0 && f.mostAtOnce > 8 { // maps never shrink
 		f.flights, f.mostAtOnce = nil, 0
 	}
@@ -243,6 +243,7 @@ func (f *Feed) recall(st *stream, ref wire.Ref) bool {
 	flight, flying := f.flights[ref]
 	if flying {
 		f.window.Abandon(flight)
+		f.presumption.end(ref.ID, false)
 		f.endFlight(st, ref)
 	}
 	return flying

@@ -117,6 +117,9 @@ func (m *musters) unshared() error {
 			own, _ := d.RollCalls.Find(m.call)
 			_, isCalling := d.Endpoint.Duty().Calling()
 			saysHelp := len(own.Answers) > 0 && own.Answers[len(own.Answers)-1].State == rollcall.Help
+			if saysHelp && d.Restored && row.Answer != nil && row.Answer.Time.After(own.Answers[len(own.Answers)-1].Time) {
+				saysHelp = row.Answer.State == rollcall.Help // she has answered since, and her phone has forgotten that
+			}
 			if (isCalling && row.State != rollcall.Help) || (saysHelp && (row.State == rollcall.Safe || (row.State != rollcall.Help && !call.Stale))) {
 				return fmt.Errorf("%s shows %+v, and her phone has %+v", seat, row, own)
 			}
