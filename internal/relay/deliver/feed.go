@@ -240,7 +240,7 @@ const rememberedBoxes = 32
 
 // opensBox reports whether a letter is the first of its box on this link, and its recipient may lack the card.
 func (f *Feed) opensBox(l *wire.Letter, senderEnded bool) bool {
-	if !senderEnded && (f.all.hasCardFor(l) || f.presumesCards(l)) {
+	if !senderEnded && f.all.hasCardFor(l) {
 		return false
 	}
 	if f.boxes == nil {

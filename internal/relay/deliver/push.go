@@ -23,8 +23,6 @@ type pusher struct {
 	granted    int // large letters that a standby may still push, since the device last asked
 	postponed  int // letters, in all streams
 
-	presumption presumption
-
 	backlog int64 // bytes that waited when the feed started, less those pushed since
 	inLine  bool  // among the backlogs
 }
@@ -66,12 +64,9 @@ func (f *Feed) pump() {
 // isThronged reports whether many senders' letters wait for a slow link that is full, as a roll call's answers do. If each ack let
 // one more go, each would have a packet and a TLS record of its own, which are a quarter of a short letter.
 func (f *Feed) isThronged() bool {
-	return len(f.flights) >= throng && f.turns.Len() >= throng && !f.window.Open() && f.isSlow()
+	const throng = 32
+	return len(f.flights) >= throng && f.turns.Len() >= throng && !f.window.Open() && pace.Transfer(wire.MaxPart, f.rate()) > timers.PushTogether/4
 }
-
-const throng = 32
-
-func (f *Feed) isSlow() bool { return pace.Transfer(wire.MaxPart, f.rate()) > timers.PushTogether/4 }
 
 func (f *Feed) pumpNow() {
 	if f.hasBacklog() {
@@ -232,7 +227,6 @@ func (f *Feed) dropIfAnswered(st *stream, e mailbox.Entry) bool {
 func (f *Feed) endFlight(st *stream, ref wire.Ref) {
 	delete(f.flights, ref)
 	st.flying--
-	f.presumption.end(ref.ID, true)
 	if len(f.flights) == 0 && f.mostAtOnce > 8 { // maps never shrink
 		f.flights, f.mostAtOnce = nil, 0
 	}
@@ -243,7 +237,6 @@ func (f *Feed) recall(st *stream, ref wire.Ref) bool {
 	flight, flying := f.flights[ref]
 	if flying {
 		f.window.Abandon(flight)
-		f.presumption.end(ref.ID, false)
 		f.endFlight(st, ref)
 	}
 	return flying
@@ -266,7 +259,6 @@ func (f *Feed) Want(from string, refs []wire.Ref) (absent []wire.Ref) {
 		st.ask(ref)
 	}
 	f.granted, st.wanted = largeForAWant, true
-	f.presumption.wanted++
 	if resumed {
 		f.rewind(st, wire.Ref{})
 	}
