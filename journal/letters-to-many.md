@@ -104,3 +104,31 @@ Without the cards, the owners are asked about keys in small lots, as the cards c
 It found [an old release](bugs/old-release-met-letters-to-many.md), [forgeries](bugs/forgeries-held-up-every-bundle.md), [unpacking](bugs/bundles-were-unpacked-only-to-be-refused.md)
 and [second devices](bugs/second-devices-broke-up-a-list.md). The check of P4 had spared a list if a roster came while it was entered. It now asks at the moment when each row is written.
 The tests that use form 7 in place of 5 for an unknown one, and the signer's test that turns the line off, are as strict as before.
+
+## A third look at the answers
+
+`BenchmarkDispatchersRollCall` with 10,000 real devices, at 256 kbit/s. The machine was too busy for its times to count, so these are bytes down for each answer.
+
+| Change | Before | After |
+| --- | --: | --: |
+| The caller's look-ups of revoked phones took a tenth of the full link. While 20 answers come a second, it now makes one batch in 30 s. A brief "safe" also has no body, which gave 4 of these bytes. | 305 | 279 |
+| The first try at that went by the link's measured rate. The look-ups went on as before, most likely because a full link's rate is guessed too high. | 305 | 310 |
+
+An answer is now 268 bytes in its frame. Of those, 64 are her signature, 32 her box, 28 the salt and tag, 35 the route, and 22 the date and id.
+
+**A dispatcher with colleagues wrote a letter to everyone who answered.** An answer names no seats, so the seat took it for mail that had left its siblings out, and sent a hint.
+No benchmark had a caller with two seats. With 3,000 people of two devices, its outbox had 10,705 letters for 6,000 questions. Answers and bare hints now get none.
+
+**Lost: a relay that guesses that the caller has the cards.** Only the relay that unpacked the bundles knows, so an answer costs about 155 bytes more once another leads. Any lead could leave cards out
+when 32 senders wait for a slow link. The commits are "Let a dispatcher's slow link carry less" and the two after it, and "Remove the relay's guess" takes them out.
+
+| In the simulation, at 64 kbit/s: letters; cards | The device has the cards | It lacks them |
+| --- | --: | --: |
+| No guess, 300 senders | 310; 310 | 310; 310 |
+| Guess until eight are wanted, 160 senders | 160; 0 | 336; 207 |
+| Try 16, and go on once a window has ended, 300 senders | 310; 92 | 360 to 415; 328 to 383 |
+| Try 16, and go on once eight of those are answered | 310; 294 | the same |
+
+With real devices and the entry relay killed (`-burned`), the first form kept an answer at 270 bytes. But a desk that is flooded with strangers' calls for help is the case that lacks the cards, and
+32 letters without them cost it 50 to 105 more. Why so many is not traced, nor why the last form gained so little. That may also be what slowed the run above to ten answers a second, which did not recur in three runs.
+The owners would have to be told for certain, by the entry relay or by the device, and only for the keys that it wrote to.
