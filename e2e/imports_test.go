@@ -15,6 +15,7 @@ var core = [][]string{
 	{"internal/protocol/host", "internal/protocol/card", "internal/protocol/blob", "internal/protocol/firstboot", "internal/protocol/pace", "internal/protocol/pasted"},
 	{"internal/protocol/address", "internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe", "internal/protocol/legacy", "internal/protocol/camp", "internal/protocol/keytree", "internal/protocol/deal"},
 	{"internal/protocol/label", "internal/protocol/stamp", "internal/protocol/letter", "internal/protocol/nameplate", "internal/protocol/pouch"},
+	{"internal/protocol/listing"},
 	{"internal/relay", "internal/endpoint"},
 }
 

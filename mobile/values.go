@@ -124,6 +124,7 @@ type Status struct {
 	Address                  string      // that others write to; it differs from Name on a further device
 	Duty                     string      // the addresses that her calls for help go to, with spaces between them; show a help button if there are any
 	OnDuty                   bool        // this device is a dispatcher's
+	Directory                string      // the address that FindColleagues asks; offer that only if there is one
 	Devices                  *DeviceList // the user's
 	Version, Expires         int64
 	CanSend, Expired, CutOff bool
@@ -146,7 +147,7 @@ func status(s device.Status, err error) (*Status, error) {
 		return nil, err
 	}
 	return &Status{
-		Name: s.Name, Address: s.Address, Devices: deviceList(s.Devices), Duty: strings.Join(s.Duty, " "), OnDuty: s.Seat,
+		Name: s.Name, Address: s.Address, Devices: deviceList(s.Devices), Duty: strings.Join(s.Duty, " "), OnDuty: s.Seat, Directory: s.Directory,
 		Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
 		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, HomeDown: s.HomeDown, Connected: strings.Join(s.Connected, " "),
 		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked, BridgesCautious: s.Ways.Cautious,

@@ -78,10 +78,14 @@ func (c *dutyCommand) set(ctx context.Context, e *enroller) error {
 	if err != nil {
 		return err
 	}
-	told := slices.DeleteFunc(slices.Clone(outcomes), func(o desk.Outcome) bool { return o.Card == nil || o.Err != nil })
-	cli.Remarkf("Signed a change for %s, of %d. Each hears of it when it next connects.", count(len(told), "device"), len(outcomes))
+	remarkTold(outcomes)
 	if len(c.Addresses) == 1 {
 		cli.Remarkf("Warning: with no second duty address, nothing else rings if %s does not take a call.", c.Addresses[0])
 	}
 	return desk.Failures(outcomes)
+}
+
+func remarkTold(outcomes []desk.Outcome) {
+	told := slices.DeleteFunc(slices.Clone(outcomes), func(o desk.Outcome) bool { return o.Card == nil || o.Err != nil })
+	cli.Remarkf("Signed a change for %s, of %d. Each hears of it when it next connects.", count(len(told), "device"), len(outcomes))
 }

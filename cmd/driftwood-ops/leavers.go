@@ -137,6 +137,9 @@ func everyone(register *desk.Register, invited []*desk.Invited) map[string]bool 
 	for _, name := range register.Duty { // no staff list has those
 		present[name] = false
 	}
+	if register.Directory != "" {
+		present[register.Directory] = false
+	}
 	return present
 }
 

@@ -34,6 +34,7 @@ type commands struct {
 	Redeem      redeemCommand      `cmd:"" group:"Enrolment" help:"Stay online and enrol the devices that present an invitation."`
 	AddDevice   addDeviceCommand   `cmd:"" group:"Enrolment" help:"Invite another device for a person who has one."`
 	Duty        dutyCommand        `cmd:"" group:"Enrolment" help:"Set or print the duty addresses that people's calls for help go to."`
+	Directory   directoryCommand   `cmd:"" group:"Enrolment" help:"Set or print the name whose devices find colleagues for everyone."`
 	Invitations invitationsCommand `cmd:"" group:"Enrolment" help:"Show which invitations have been used."`
 	Names       namesCommand       `cmd:"" group:"Enrolment" help:"Sign the display names in a staff list, or change them."`
 	Revoke      revokeCommand      `cmd:"" group:"Enrolment" help:"Cut off a lost device, and withdraw its name's invitations."`

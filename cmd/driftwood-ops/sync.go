@@ -13,7 +13,6 @@ import (
 	"tideline.example/driftwood/internal/operator/hrsync"
 	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/text"
 )
 
@@ -101,7 +100,7 @@ func (c *syncCommand) Run(ctx context.Context) error {
 	if err := confirmRevoking(summary.Counts[hrsync.Revoke], c.Count, true); err != nil {
 		return err
 	}
-	if err := errors.Join(c.apply(ctx, e, export, plan), unconfirmed(register)); err != nil {
+	if err := errors.Join(c.apply(ctx, e, export, plan), e.writeDirectory(c.Out, register), unconfirmed(register)); err != nil {
 		return fmt.Errorf("%w\nThe sync is NOT complete. A new preview shows what is left", err)
 	}
 	summary.Applied = true
@@ -143,7 +142,7 @@ func (c *syncCommand) network(ctx context.Context, e *enroller, register *desk.R
 	for name := range register.Further {
 		n.Reserved[name] = true
 	}
-	for _, name := range register.Duty {
+	for _, name := range append([]string{register.Directory}, register.Duty...) {
 		n.Reserved[name] = true
 	}
 	for _, name := range register.Holders {
@@ -253,11 +252,5 @@ func (c *syncCommand) writePeople(plan *hrsync.Plan) error {
 			people = append(people, staff.Employee{Person: staff.Person{Name: e.Name, ID: e.ID}, DisplayName: e.DisplayName, Job: e.Job, Station: e.Station, Teams: e.Teams})
 		}
 	}
-	if err := durable.MkdirAll(c.Out); err != nil {
-		return err
-	}
-	if old, err := cli.ReadFile(c.peoplePath(), staff.MaxSize); err == nil && !staff.IsPeople(old) {
-		return fmt.Errorf("%s is not a list that sync wrote, so it is not overwritten: move it away", c.peoplePath())
-	}
-	return durable.WriteFile(c.peoplePath(), staff.WritePeople(people), 0o600)
+	return replaceOwn(c.peoplePath(), staff.WritePeople(people), staff.IsPeople)
 }

@@ -27,6 +27,7 @@ type commands struct {
 	Outbox   outboxCommand   `cmd:"" help:"Print how far each sent message has come."`
 	Cancel   cancelCommand   `cmd:"" help:"Take back a message that has not left this device."`
 	Contacts contactsCommand `cmd:"" help:"Print the names that this device knows, and whose key has changed."`
+	Find     findCommand     `cmd:"" help:"Find a colleague in the staff directory, by name, job or station."`
 	Status   statusCommand   `cmd:"" help:"Print the device's roster and connections."`
 	Doctor   doctorCommand   `cmd:"" help:"Find out why messages do not move, and what to do."`
 	Bridge   bridgeCommand   `cmd:"" help:"Print or replace the bridges that get this device past a block."`
@@ -46,6 +47,7 @@ type commands struct {
 	Block         blockCommand         `cmd:"" help:"Hide a person's mail, or print who is blocked."`
 	Timer         timerCommand         `cmd:"" help:"Set or print after how long a conversation's messages disappear."`
 
+	Directory  directoryCommand  `cmd:"" help:"On a device of the staff directory, load the list that it answers from."`
 	Passphrase passphraseCommand `cmd:"" help:"Set or change what locks this device's folder."`
 	Backup     backupCommand     `cmd:"" help:"Write this device to one file, even while it runs."`
 	Restore    restoreCommand    `cmd:"" help:"Make a device from its backup."`

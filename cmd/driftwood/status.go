@@ -67,6 +67,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	} else if s.OnDuty {
 		fmt.Printf("on duty    for %s\n", s.Address)
 	}
+	if s.Directory != "" {
+		fmt.Printf("directory  %s\n", s.Directory)
+	}
 	printLending(s.Lending)
 	if s.Bridges > 0 {
 		fmt.Printf("bridges    %s\n", describeBridges(s.Ways))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline.example/driftwood/internal/endpoint/finder"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/text"
 )
@@ -22,6 +23,9 @@ func (e *Endpoint) MatchContacts(query text.Query, after string, limit int) (fou
 	}
 	return found, last
 }
+
+// Finder searches the staff directory.
+func (e *Endpoint) Finder() *finder.Set { return &e.finder }
 
 // ConfirmKey clears a contact's KeyChanged if key is its present one, and calls done once that is on disk.
 func (e *Endpoint) ConfirmKey(name, key string, done func(error)) {

@@ -39,6 +39,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/duty"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
+	"tideline.example/driftwood/internal/endpoint/finder"
 	"tideline.example/driftwood/internal/endpoint/fresh"
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/inbox"
@@ -125,6 +126,7 @@ type Endpoint struct {
 	waking     *waking.Wish
 	duty       *duty.Set
 	screen     screen.Screen
+	finder     finder.Set
 	rollCalls  RollCalls
 }
 
@@ -168,6 +170,7 @@ func New(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e.assemble(config, counts)
+	e.finder = finder.Set{Env: e.env, Links: e.links, Cards: e.cards, Outbox: e.outbox, Persons: &e.people}
 	e.screen = screen.Screen{Env: e.env, Cards: e.cards, Index: e.index, Teams: e.teams, Persons: &e.people, Duty: e.duty}
 	e.rollCalls.Open(e.mail())
 	if salvaged {
@@ -307,7 +310,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		Deal:         e.ways.TakeMessage,
 		Annotate:     e.teams.Annotate,
 		Timer:        e.heedTimer,
-		Taking:       e.taking,
+		Taking:       func(m *rows.Message, by wire.KeyID) { e.taking(m, by); e.finder.Take(m, by) },
 		Gap: func(from string) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {

@@ -50,8 +50,10 @@ type Status struct {
 	Devices []report.PersonsDevice // the user's, if she has had several
 	Duty    []string               // the addresses that her calls for help go to
 	Seat    bool                   // this device is one of a duty address
-	Camp    report.Camp
-	Pouches report.Pouches
+	// Directory is the address that finds colleagues, if there is one.
+	Directory string
+	Camp      report.Camp
+	Pouches   report.Pouches
 
 	// These describe the device's folder, which an endpoint does not know.
 	Protection string // none, passphrase or key
@@ -75,6 +77,7 @@ func (e *Endpoint) Status() Status {
 		Devices:          e.people.Describe(e.people.Own()),
 		Duty:             e.duty.Addresses(),
 		Seat:             e.duty.IsSeat(),
+		Directory:        e.cards.StaffDirectory(),
 		Key:              card.FormatKeyID(e.env.Identity.KeyID()),
 		Network:          e.env.Roster().Network,
 		Cell:             e.env.Home().Name,

@@ -142,6 +142,7 @@ type Status struct {
 	Devices       []PersonsDevice `json:"devices,omitempty"`
 	Duty          []string        `json:"duty,omitempty"`
 	OnDuty        bool            `json:"on_duty,omitempty"`
+	Directory     string          `json:"directory,omitempty"`
 	Key           string          `json:"key"`
 	Network       string          `json:"network"`
 	Version       uint64          `json:"version"`
@@ -205,7 +206,7 @@ func expired(e device.Event) Expired {
 // StatusOf is the JSON form of a device's status.
 func StatusOf(s device.Status) Status {
 	return Status{
-		Name: s.Name, Address: s.Address, Devices: mapped(s.Devices, personsDevice), Duty: s.Duty, OnDuty: s.Seat,
+		Name: s.Name, Address: s.Address, Devices: mapped(s.Devices, personsDevice), Duty: s.Duty, OnDuty: s.Seat, Directory: s.Directory,
 		Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
 		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff, Ways: waysOf(s.Ways),
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,

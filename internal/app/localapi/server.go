@@ -38,6 +38,7 @@ func Handler(d *device.Device) http.Handler {
 	s.routeTeams(mux)
 	s.routeRollCalls(mux)
 	s.routeHelp(mux)
+	s.routeDirectory(mux)
 	s.routeAttachments(mux)
 	s.routeCamp(mux)
 	mux.Handle("GET /v1/status", route(s.status))

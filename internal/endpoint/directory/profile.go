@@ -22,10 +22,34 @@ func (p *heldProfile) Code(c *wire.Coder) { p.Profile.Code(c); c.Fixed(p.signer[
 
 func (d *Directory) heldProfile() (held heldProfile) {
 	record.Get(d.env.Store, []byte{rows.ProfileTable}, &held)
-	if r := d.env.Roster(); !slices.Contains(r.Enrollers, held.signer) && !slices.Contains(r.RetiredEnrollers, held.signer) {
+	if !d.isListed(held.signer) {
 		return heldProfile{}
 	}
 	return held
+}
+
+func (d *Directory) isListed(enroller roster.Key) bool {
+	r := d.env.Roster()
+	return slices.Contains(r.Enrollers, enroller) || slices.Contains(r.RetiredEnrollers, enroller)
+}
+
+// heldDirectory is the row of the address that finds colleagues. Another desk may have signed the profile.
+type heldDirectory struct {
+	address string
+	signer  roster.Key
+}
+
+var directoryKey = []byte{rows.ProfileTable, 'd'}
+
+func (h *heldDirectory) Code(c *wire.Coder) { c.Name(&h.address); c.Fixed(h.signer[:]) }
+
+// StaffDirectory is that address. It is empty if the device has none, or the roster has dropped its enroller.
+func (d *Directory) StaffDirectory() string {
+	var held heldDirectory
+	if record.Get(d.env.Store, directoryKey, &held); !d.isListed(held.signer) {
+		return ""
+	}
+	return held.address
 }
 
 // Profile is zero if the device has none, or the roster has dropped its enroller.
@@ -51,7 +75,10 @@ func (d *Directory) takeProfile(encoded []byte) {
 		held.signer = signer
 	}
 	record.Put(d.env.Store, []byte{rows.ProfileTable}, &held)
-	if contents.HasProfile {
+	if contents.HasDirectory {
+		record.Put(d.env.Store, directoryKey, &heldDirectory{contents.Directory, signer})
+	}
+	if contents.HasProfile || contents.HasDirectory {
 		d.ProfileChanged()
 	}
 }

@@ -25,7 +25,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
 		in.addUnreadable(m)
-	case isReport && (m.Fields.Has(label.Timer) || m.Fields.Has(label.Devices) || m.Fields.Has(label.Duty)):
+	case isReport && (m.Fields.Has(label.Timer) || m.Fields.Has(label.Devices) || m.Fields.Has(label.Duty) || m.Fields.Has(label.Finder)):
 	case isReport:
 		var r label.Report
 		record.Read(value, &r)

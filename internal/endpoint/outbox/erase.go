@@ -57,7 +57,7 @@ func isSpent(row *rows.Message) bool { return isTransient(row) || row.Erased && 
 
 // isTransient reports whether a message is the program's own, and of no interest once it is delivered.
 func isTransient(row *rows.Message) bool {
-	return isTimerNotice(row) || isHintNote(row) || row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
+	return isTimerNotice(row) || isHintNote(row) || row.Fields.Has(label.Finder) || row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
 }
 
 func (o *Outbox) remove(pos uint64, row *rows.Message) {

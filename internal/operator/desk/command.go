@@ -23,6 +23,7 @@ type command struct {
 	names    []string                     // those whose owners have answered
 	entries  map[string]*entry            // as of the last transaction
 	profiles map[string]nameplate.Profile // likewise
+	common   nameplate.Contents           // likewise: what every device is told of the directory
 	results  map[string]*Outcome          // of every name that was asked about
 	last     *sight
 	signed   []*card.Card // and not yet spread
@@ -83,6 +84,7 @@ func (c *command) transact(work func(*ledger) error) error {
 			l.putRoster(b)
 		}
 		c.profiles = l.profiles()
+		c.common.Directory, c.common.HasDirectory = l.directory()
 		l.expect(len(c.names))
 		for _, name := range c.names {
 			c.entries[name] = l.entry(name)

@@ -51,16 +51,13 @@ func (d *Desk) Duty(b *roster.Bundle) (profiles map[string]nameplate.Profile, er
 // SetDuty notes where some people's calls for help go, or Everyone's, and tells the devices that have those addresses. It is also for
 // those that this desk enrols later. The outcome of a device that is told anything new has a Card.
 func (d *Desk) SetDuty(ctx context.Context, b *roster.Bundle, duty, people []string, r *Register) ([]Outcome, error) {
-	isWorking := func(of string) bool {
-		return slices.ContainsFunc(r.Holders, func(name string) bool { return name == of || r.Further[name] == of })
-	}
 	for _, of := range duty {
-		if !slices.Contains(r.Duty, of) || !isWorking(of) {
+		if !slices.Contains(r.Duty, of) || !r.isWorking(of) {
 			return nil, fmt.Errorf("%s is no duty address with a working device: give it one with driftwood-ops add-device --duty", of)
 		}
 	}
 	for _, of := range people {
-		if of != Everyone && (r.Further[of] != "" || slices.Contains(r.Duty, of) || (!isWorking(of) && !slices.Contains(r.Unsure, of))) {
+		if of != Everyone && (r.Further[of] != "" || slices.Contains(r.Duty, of) || (!r.isWorking(of) && !slices.Contains(r.Unsure, of))) {
 			return nil, fmt.Errorf("%s is no person who has a device or an invitation", of)
 		}
 	}
@@ -80,12 +77,19 @@ func (d *Desk) SetDuty(ctx context.Context, b *roster.Bundle, duty, people []str
 		}
 		return slices.Contains(r.Duty, of) || !(slices.Contains(people, Everyone) || slices.Contains(people, of))
 	})
-	return d.signNameplates(ctx, b, names, func(c *command, e *entry) error {
-		if e.wasRenamedElsewhere(c.roster) { // a new plate would withdraw a display name that this desk cannot read
-			return errNamedElsewhere
-		}
-		return nil
-	})
+	return d.signNameplates(ctx, b, names, keepDisplayName)
+}
+
+// keepDisplayName refuses a new plate that would withdraw a display name which this desk cannot read.
+func keepDisplayName(c *command, e *entry) error {
+	if e.wasRenamedElsewhere(c.roster) {
+		return errNamedElsewhere
+	}
+	return nil
+}
+
+func (r *Register) isWorking(of string) bool {
+	return slices.ContainsFunc(r.Holders, func(name string) bool { return name == of || r.Further[name] == of })
 }
 
 // DutyVacancy is Vacancy for a duty address, which may be a new one.

@@ -20,6 +20,7 @@ const (
 	formatKey        = "format"
 	networkKey       = "network"     // the fingerprint of the one network that the desk serves
 	enrollerKey      = "enroller"    // the desk's public key
+	directoryKey     = "directory"   // the address that finds colleagues
 	entryPrefix      = "name/"       // name: its entry
 	openPrefix       = "open/"       // name: there is work left in its entry
 	endPrefix        = "end/"        // name: its entry has a record that ends something

@@ -103,7 +103,7 @@ func (d *Desk) signNameplates(ctx context.Context, b *roster.Bundle, names []str
 
 // nameplate drafts the record that gives a device its display name and its profile, unless the name has never had either.
 func (c *command) nameplate(e *entry, device *card.Card) []*card.Card {
-	if _, hasProfile := c.profileOf(device); !hasProfile && e.displayName == "" && e.lastNaming(c.roster).IsZero() {
+	if _, hasProfile := c.profileOf(device); !hasProfile && !c.common.HasDirectory && e.displayName == "" && e.lastNaming(c.roster).IsZero() {
 		return nil
 	}
 	at := e.nextNaming(c.roster, c.Now())
@@ -117,7 +117,8 @@ func (c *command) nameplate(e *entry, device *card.Card) []*card.Card {
 
 // sealNameplate gives the same bytes at every copy of the desk, so that each can tell what another has signed.
 func (c *command) sealNameplate(e *entry, device *card.Card, at time.Time) (*card.Card, error) {
-	contents, to := nameplate.Contents{Plate: nameplate.Sign(c.roster.Network, c.key, e.name, e.displayName, at)}, device.KeyID()
+	contents, to := c.common, device.KeyID()
+	contents.Plate = nameplate.Sign(c.roster.Network, c.key, e.name, e.displayName, at)
 	contents.Profile, contents.HasProfile = c.profileOf(device)
 	return contents.Record(device, c.derive("driftwood nameplate seal 1", append(to[:], contents.Bytes()...)))
 }

@@ -21,6 +21,8 @@ type Register struct {
 	Further map[string]string    // the address of each name that is a further device, or is invited to be one
 	Joined  map[string]time.Time // when each further device that works got its card
 	Duty    []string             // the duty addresses
+	// Directory is the address that finds colleagues, as far as this desk has named one.
+	Directory string
 	// Unconfirmed has the revoked names, by each owner that has not shown their end and so may serve them.
 	Unconfirmed map[string][]string
 }
@@ -97,7 +99,10 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 		}
 	}
 	// The ledger keeps each end that it is shown, for the day when the relays have lost theirs.
-	return register, c.transact(func(*ledger) error { return nil })
+	return register, c.transact(func(l *ledger) error {
+		register.Directory, _ = l.directory()
+		return nil
+	})
 }
 
 func endings(void, live []*card.Card, wide *roster.Roster) (list []Ending) {

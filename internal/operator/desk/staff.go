@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -19,6 +20,8 @@ type Employee struct {
 	Synced       bool // otherwise only her id is known
 	Left         bool
 	Told         bool // an invitation has been written out for her, or she needed none
+
+	namedAt time.Time // the date of her display name
 }
 
 // Code lists the fields of her row.
@@ -35,7 +38,8 @@ func Employees(folder Folder, b *roster.Bundle) (all []Employee, err error) {
 		names := l.names(staffPrefix)
 		l.expect(len(names))
 		for _, name := range names {
-			e := Employee{Name: name, ID: string(l.get(staffPrefix + name)), DisplayName: l.entry(name).displayName}
+			entry := l.entry(name)
+			e := Employee{Name: name, ID: string(l.get(staffPrefix + name)), DisplayName: entry.displayName, namedAt: entry.namedAt}
 			l.decode(employeePrefix+name, &e)
 			all = append(all, e)
 		}

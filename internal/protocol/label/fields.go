@@ -60,9 +60,11 @@ const (
 	Devices Kind = 36
 	// Duty holds a note of package endpoint/duty. In a message that no person wrote, an empty Unread stands beside it.
 	Duty Kind = 38
+	// Finder holds a search of the staff directory, or its answer; see package endpoint/finder. An empty Unread stands beside it.
+	Finder Kind = 44
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices, Duty}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices, Duty, Finder}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

@@ -73,19 +73,25 @@ type Contents struct {
 	Plate
 	Profile    Profile
 	HasProfile bool // otherwise the device keeps the one that it has
+
+	Directory    string // the address that finds colleagues, if there is one
+	HasDirectory bool   // as HasProfile, and apart from it, since a desk may have been told only one
 }
 
 // Code lists the fields.
 func (p *Contents) Code(c *wire.Coder) {
 	if p.Plate.Code(c); c.More() {
-		c.Flags(&p.HasProfile)
+		c.Flags(&p.HasProfile, &p.HasDirectory)
 		p.Profile.Code(c)
+	}
+	if p.HasDirectory {
+		c.Name(&p.Directory)
 	}
 }
 
 // Bytes are only the plate's if there is no profile, so that a desk knows what its last release has sealed.
 func (p *Contents) Bytes() []byte {
-	if !p.HasProfile {
+	if !p.HasProfile && !p.HasDirectory {
 		return wire.Marshal(nil, &p.Plate)
 	}
 	return wire.Marshal(nil, p)
@@ -102,7 +108,9 @@ func sealInfo(name string) []byte { return []byte("driftwood sealed nameplate 1\
 // Record returns the draft of the record that carries them to a device. The ephemeral key must be secret, and serve for no other plate or device.
 func (p *Contents) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error) {
 	padded := make([]byte, paddedSize)
-	if p.HasProfile {
+	if p.HasDirectory {
+		padded = make([]byte, paddedSize+paddedProfile+1+roster.MaxName)
+	} else if p.HasProfile {
 		padded = make([]byte, paddedSize+paddedProfile)
 	}
 	copy(padded, append(p.Bytes(), 1)) // the 1 marks where the padding starts

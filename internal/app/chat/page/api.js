@@ -34,7 +34,7 @@ import { host } from "./host.js";
  *   read: number, key_changed: boolean, request?: boolean, blocked?: boolean, draft?: Draft, unsent?: number, timer?: string, timer_by?: string, last?: Message,
  *   protected: {sending: boolean, receiving: boolean, asked?: boolean, not_before?: string, unchecked?: boolean}}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
- * @typedef {{name: string, address: string, devices?: PersonsDevice[], duty?: string[], on_duty?: boolean, key: string, network: string, version: number, expires: string, connected: string[],
+ * @typedef {{name: string, address: string, devices?: PersonsDevice[], duty?: string[], on_duty?: boolean, directory?: string, key: string, network: string, version: number, expires: string, connected: string[],
  *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean, bridges_cautious?: boolean,
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
  *   lending?: {cap: number, used: number, borrowers?: {name: string, used: number}[]},
@@ -53,6 +53,7 @@ import { host } from "./host.js";
  *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, quiet?: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {{id: string, from: string, device: string, desk_name?: string, mine: boolean, revoked?: boolean, to: string[], text?: string, location?: Place,
  *   since: string, state: "not_sent" | "saved" | "delivered" | "taken" | "closed", ringing?: boolean, by?: string, by_name?: string, reply?: string}} HelpCall
+ * @typedef {{colleagues: {name: string, desk_name: string, job?: string, station?: string}[], more: boolean}} Found
  * @typedef {Record<string, string | number | undefined>} Query
  */
 

@@ -1,6 +1,7 @@
 // Finds contacts and teams by what the user types.
 
 import { address, call } from "./api.js";
+import { offerDirectory } from "./directory.js";
 import { box, element, setChildren, text } from "./dom.js";
 import { fill, headcount } from "./format.js";
 import { avatar, who } from "./names.js";
@@ -76,7 +77,8 @@ export function picker(label, pick) {
     const { signal } = (search = new AbortController());
     try {
       const found = input.value.trim() ? await findPeople(input.value, signal, false) : [];
-      if (!signal.aborted) setChildren(results, ...found.map((person) => personRow(person, () => choose(person))));
+      const row = (/** @type {Person} */ person) => personRow(person, () => choose(person));
+      if (!signal.aborted) setChildren(results, ...found.map(row), offerDirectory(input.value, row));
     } catch (error) {
       if (!signal.aborted) setChildren(results, explain(error));
     }

@@ -2,6 +2,7 @@
 
 import { address, call, mailOf, maxBody } from "./api.js";
 import { seek } from "./content.js";
+import { offerDirectory } from "./directory.js";
 import { box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
 import { boundary, briefly, fill, firstLine, gist, inOwnWords, timeOf } from "./format.js";
 import { avatar, nameOf, who } from "./names.js";
@@ -13,6 +14,7 @@ import { attempt } from "./sheet.js";
 import { explain, words } from "./words.js";
 
 /** @import {Conversation, Message} from "./api.js" */
+/** @import {Person} from "./people.js" */
 
 const pageSize = 30;
 /** A search reads all of the mail, so it waits for a pause in the typing. */
@@ -101,8 +103,9 @@ export class Search {
   async #findPeople(typed, signal) {
     const found = await findPeople(typed, signal, true);
     signal.throwIfAborted();
-    setChildren(this.#people, found.length > 0 && element("h3", {}, words.people), ...found.map((person) => personRow(person, () => this.#open(person.id))),
-      found.every(({ isNew }) => isNew) && element("p", { className: "hint" }, words.strangerNote));
+    const row = (/** @type {Person} */ person) => personRow(person, () => this.#open(person.id));
+    setChildren(this.#people, found.length > 0 && element("h3", {}, words.people), ...found.map(row),
+      offerDirectory(typed, row) || (found.every(({ isNew }) => isNew) && element("p", { className: "hint" }, words.strangerNote)));
   }
 
   /**

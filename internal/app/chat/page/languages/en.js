@@ -157,6 +157,10 @@ export default {
   nothingFound: "No message has these words.",
   people: "People and teams",
   messages: "Messages",
+  directory: "Staff directory",
+  askDirectory: "Search the staff directory",
+  moreInDirectory: "Others match too. Add a word of the name, the job or the station.",
+  nobodyInDirectory: "The directory has nobody like that who has a device.",
   strangerNote: "To write to someone new, type the exact name of their device. They see it above their conversations.",
   useName: "Use the name {name}",
   draft: "Draft",
@@ -431,6 +435,10 @@ export default {
 
   /** @type {Record<string, string>} by the local API's error code */
   errors: {
+    no_directory: "There is no staff directory. Your operator can set one up.",
+    searches_spent: "You have used today's searches of the directory. Try again tomorrow.",
+    no_staff_list: "The directory has no valid list of staff. Tell your operator.",
+    directory_silent: "The directory has not answered. Check your connection, and try again.",
     bad_camp_code: "That is not a camp's code, or part of it is mistyped or missing.",
     expired: "The roster has expired.",
     has_place: "This photo or video may tell where it was taken. To send it anyway, attach it as a file with its metadata.",

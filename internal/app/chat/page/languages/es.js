@@ -168,6 +168,10 @@ export default {
   nothingFound: "Ningún mensaje tiene estas palabras.",
   people: "Personas y equipos",
   messages: "Mensajes",
+  directory: "Directorio del personal",
+  askDirectory: "Buscar en el directorio del personal",
+  moreInDirectory: "Hay más coincidencias. Añada una palabra del nombre, del puesto o del lugar de destino.",
+  nobodyInDirectory: "En el directorio no hay nadie así que tenga un dispositivo.",
   strangerNote: "Para escribir a alguien nuevo, escriba el nombre exacto de su dispositivo. Lo ve encima de sus conversaciones.",
   useName: "Usar el nombre {name}",
   draft: "Borrador",
@@ -440,6 +444,10 @@ export default {
   },
 
   errors: {
+    no_directory: "No hay directorio del personal. Su operador puede crear uno.",
+    searches_spent: "Ha agotado las búsquedas de hoy en el directorio. Inténtelo de nuevo mañana.",
+    no_staff_list: "El directorio no tiene una lista válida del personal. Avise a su operador.",
+    directory_silent: "El directorio no ha respondido. Compruebe su conexión e inténtelo de nuevo.",
     bad_camp_code: "Eso no es el código de un campamento, o una parte está mal escrita o falta.",
     bad_link: "Eso no es un enlace de puentes, o una parte está mal o falta. Cópielo entero.",
     foreign_link: "Este enlace de puentes no es para este dispositivo. Pida el suyo a su operador.",

@@ -164,6 +164,10 @@ export default {
   nothingFound: "Aucun message ne contient ces mots.",
   people: "Personnes et équipes",
   messages: "Messages",
+  directory: "Annuaire du personnel",
+  askDirectory: "Chercher dans l'annuaire du personnel",
+  moreInDirectory: "D'autres personnes correspondent aussi. Ajoutez un mot du nom, du poste ou du lieu d'affectation.",
+  nobodyInDirectory: "L'annuaire n'a personne qui corresponde et qui ait un appareil.",
   strangerNote: "Pour écrire à une nouvelle personne, saisissez le nom exact de son appareil. Elle le voit au-dessus de ses conversations.",
   useName: "Utiliser le nom {name}",
   draft: "Brouillon",
@@ -436,6 +440,10 @@ export default {
   },
 
   errors: {
+    no_directory: "Il n'y a pas d'annuaire du personnel. Votre opérateur peut en créer un.",
+    searches_spent: "Vous avez épuisé vos recherches du jour dans l'annuaire. Réessayez demain.",
+    no_staff_list: "L'annuaire n'a pas de liste valide du personnel. Prévenez votre opérateur.",
+    directory_silent: "L'annuaire n'a pas répondu. Vérifiez votre connexion, puis réessayez.",
     bad_camp_code: "Ce n'est pas le code d'un camp, ou une partie est mal saisie ou manque.",
     bad_link: "Ce n'est pas un lien de passerelles, ou une partie est fausse ou manque. Copiez-le en entier.",
     foreign_link: "Ce lien de passerelles n'est pas pour cet appareil. Demandez le vôtre à votre opérateur.",
