@@ -38,8 +38,22 @@ Four things had added up, since until a relay answers, a long link looks like a 
 ## What went wrong
 
 - We first let the gap between the two SYN-ACKs set the second handshake's delay on every link. Jitter passes for a low rate there, and mail took 4.8 round trips in the simulation. The gap now counts only on a link that was narrow, or is long and new.
-- Sending a queued text with `Hello` would save a round trip, but any text from an earlier run may have been cancelled in a copy of the store. It must wait for an owner's word.
 - `TestKeyMarksDoNotKeepThePaceOfALinkThatIsNoLongerThin` had passed at one seed only because the handshakes overrated its link six times. The refund that it guards counted the round trip as the time of the bytes, and no longer does.
+
+## The first letter in a datagram
+
+A letter proves itself, so it needs no link. Three designs were weighed.
+
+| | The text arrives after | |
+| --- | ---: | --- |
+| The letter leaves blindly at the start | 0.6 round trips; 3.8 s at 2 kbit/s | Tried on 4.0.0. A phone with no coverage could no longer cancel what it had queued, and a folder that was put back sent what had been cancelled. |
+| The same, with a greeting in it that the relay checks first | the same | Not built. It has the first fault too, and puts a cancelled letter into a relay's hands. |
+| The greeting goes first, and the letter follows its answer | 1.7; 6.8 s | Chosen. The letter waits for the same word of one owner as on a link. |
+
+So the targets of one round trip and 5 s are missed, and cannot be met while queued mail can be cancelled. Without UDP the least is 3.5 round trips, for the same reason, and it takes 4.0.
+The answer also lets other mail leave with `Hello`, so the sender hears of two receipts after 3.4 round trips, and not 4.5.
+
+At 2 kbit/s, two letters and their uploads with `Hello` put waiting mail off from 17.7 s to 24. A narrow link therefore gets one letter, and its uploads wait for `Welcome`. That costs 0.7 s.
 
 ## While the cell is down
 

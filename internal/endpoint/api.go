@@ -120,6 +120,7 @@ func (e *Endpoint) NetworkChanged() {
 	}
 	e.ways.NetworkChanged()
 	e.reconnect()
+	e.early.Begin()
 	e.neighbours.Redial()
 	e.members.CloseAll()
 }

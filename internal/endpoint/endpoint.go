@@ -24,6 +24,7 @@
 //	nearbymail  passes mail over those
 //	pouches     passes it to and from the relays by courier or stick
 //	standin     passes it through another cell while its recipient's is down
+//	early       sends the first letters of a start in datagrams
 //	versions    notes that the relays are too old or too new
 //
 // Each part owns its state. It may call the parts that it imports, and reaches the others only
@@ -37,6 +38,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/duty"
+	"tideline.example/driftwood/internal/endpoint/early"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
 	"tideline.example/driftwood/internal/endpoint/finder"
@@ -119,6 +121,7 @@ type Endpoint struct {
 	pouches    *pouches.Service
 	nearby     *nearbymail.Exchange
 	standIn    *standin.Service
+	early      *early.Sender
 	index      *index.Index
 	teams      *teams.Set
 	people     people.Set
@@ -194,6 +197,7 @@ func New(config Config) (*Endpoint, error) {
 		e.fresh.Start(config.Brief)
 		e.ways.Start(config.Brief)
 		e.links.Start()
+		e.early.Begin()
 		e.teams.Start()
 		e.people.Start()
 		e.duty.Start()
@@ -275,7 +279,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		MakeWay:      e.rollCalls.MakeWay,
 		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },
 		GaveUp:       func(name string) { e.nearby.StartAfresh(name); e.standIn.StartAfresh(name) },
-		Moved:        e.mailMoved,
+		Moved:        func(name string) { e.mailMoved(name); e.early.FollowMail(name) },
 		LacksHome:    func(name string) bool { return e.standIn.LacksHome(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
 		InCamp:       func() bool { return !e.Camp().IsZero() },
@@ -325,6 +329,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	e.waking = waking.New(e.env, e.links, e.AppKey)
 	e.assembleCamp()
 	e.assembleStandIn()
+	e.assembleEarly()
 	e.assemblePouches()
 }
 

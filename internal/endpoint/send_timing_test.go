@@ -295,6 +295,7 @@ func TestMailThatARestartInterruptedGoesAsAFirstTry(t *testing.T) {
 		s.Run(minute)
 		cut.Heal()
 		firstTries := count(s, s.from, func(f *wire.Upload) bool { return !f.All })
+		s.from.NoDatagrams = true // or the letter would need no upload
 		s.from.Start()
 		s.AwaitReceived(minute, m)
 		if *firstTries == 0 {

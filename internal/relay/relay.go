@@ -172,7 +172,13 @@ func New(config Config) (*Relay, error) {
 	r.pouches = pouches.New(pouches.Config{Node: r.node, Mesh: r.mesh, Ingress: r.ingress, Owner: r.owner, Mail: r.mail, Claims: r.claims, Key: config.Key})
 	r.adopt()
 	r.housekeepLater()
-	config.Host.AnswerProbes(probe.Answerer(roster.KeyOf(config.Key), keeper.UpdateFrom, config.Host.Random))
+	answerProbe, early := probe.Answerer(roster.KeyOf(config.Key), keeper.UpdateFrom, config.Host.Random), r.ingress.EarlyDoor(config.Key)
+	config.Host.AnswerProbes(func(datagram []byte) []byte {
+		if answer := answerProbe(datagram); answer != nil {
+			return answer
+		}
+		return early.Take(datagram)
+	})
 	return r, nil
 }
 

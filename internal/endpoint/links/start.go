@@ -55,6 +55,9 @@ func (l *Set) ExpectedTrip() time.Duration {
 	return l.last.trip
 }
 
+// Narrow reports whether the link, as it was last seen, has no room for more than a start's handshakes.
+func (l *Set) Narrow() bool { return l.last.narrow }
+
 // rememberLink follows a relay's first Welcome.
 func (l *Set) rememberLink() {
 	now, store := lastLink{l.budget.RoundTrip(), l.budget.BestRate() < narrowRate}, l.env.Store

@@ -45,6 +45,7 @@ type markSearch struct {
 
 	unwelcomed []*message // see takeWelcome
 	ownersLate host.Alarm
+	clearUntil time.Duration // see TakeClearance
 }
 
 // quickestStandby is less time than it takes to back a device up, restore it elsewhere, and cancel a message there.
@@ -56,6 +57,9 @@ func (o *Outbox) mayBeInACopy(m *message) bool {
 
 // Connected follows the first link to a relay, after a time without one. A standby may have run meanwhile.
 func (o *Outbox) Connected() {
+	if o.env.Now() < o.marks.clearUntil {
+		return
+	}
 	for _, s := range o.active {
 		for _, m := range s.queue {
 			if o.mayBeInACopy(m) {

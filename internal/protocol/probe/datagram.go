@@ -35,8 +35,12 @@ type sealer struct{ aead cipher.AEAD }
 
 func newSealer(relay roster.Key) sealer {
 	key := sha256.Sum256(append([]byte(keyLabel), relay[:]...))
+	return sealerUnder(key[:16])
+}
+
+func sealerUnder(key []byte) sealer {
 	// Neither call fails for these sizes.
-	block, _ := aes.NewCipher(key[:16])
+	block, _ := aes.NewCipher(key)
 	aead, _ := cipher.NewGCMWithTagSize(block, tagSize)
 	return sealer{aead}
 }

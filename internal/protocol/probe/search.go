@@ -326,7 +326,7 @@ func (s *Search) send(q question, e exchange, answered func(wire.ProbeAnswer)) {
 		s.waiting = s.waiting[1:]
 	}
 	probe := &sent{at: s.Host.Now()}
-	probe.Timer = s.Host.Probe(address(q), request, func(datagram []byte) {
+	probe.Timer = s.Host.Probe(Address(q.relay, q.try), request, func(datagram []byte) {
 		var answer wire.ProbeAnswer
 		if e.open(datagram, &answer) {
 			probe.Stop()
@@ -342,15 +342,15 @@ func (s *Search) send(q question, e exchange, answered func(wire.ProbeAnswer)) {
 	}
 }
 
-// address starts with those that need no name server, whose answer would cost more than the probe.
-func address(q question) string {
+// Address is where a relay is sent a datagram. It starts with those that need no name server, whose answer would cost more than the probe.
+func Address(relay roster.Relay, try int) string {
 	var numeric, named []string
-	for _, address := range q.relay.Addresses {
+	for _, address := range relay.Addresses {
 		if _, err := netip.ParseAddrPort(address); err == nil {
 			numeric = append(numeric, address)
 		} else {
 			named = append(named, address)
 		}
 	}
-	return append(numeric, named...)[q.try%len(q.relay.Addresses)]
+	return append(numeric, named...)[try%len(relay.Addresses)]
 }

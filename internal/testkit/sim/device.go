@@ -29,6 +29,7 @@ type Device struct {
 	Neighbours []*Device // given to it at each start
 	Camp       *Camp     // or nil
 	carrying
+	earlyWatch
 	Layer     host.Layer         // a script's own
 	Hear      func(report.Event) // if set, gets every event
 	Unwatched bool               // a script makes up its mail, so what it shows is not checked
@@ -131,6 +132,7 @@ func (d *Device) Start() {
 	n.Logf("%s starts", d)
 	d.Node.Start(func(p *world.Process) host.Machine {
 		d.watchLives(p)
+		d.boot = p.Clock().Boot
 		d.beginUnmarkedLives()
 		d.noteSealed()
 		d.greetedBy, d.greeters, d.listing = nil, nil, listing{}
@@ -316,6 +318,7 @@ func (d *Device) PutBack(b Backup) {
 	d.noteLost(b)
 	d.toldOfRestore = d.Net.ByCommand && len(disk.Table()) > 0
 	if d.toldOfRestore {
+		d.heardIn = ""
 		disk.Table()[string(rows.Restored.Key())] = []byte{1}
 	}
 	d.Disk, d.memory, d.pending, d.Restored = disk, b.memory.clone(), nil, true

@@ -17,6 +17,7 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 	if _, tellsTime := f.(*wire.Welcome); tellsTime {
 		d.noteWelcome(d.Net.ByKey[link.Peer()])
 	}
+	d.heardIn = d.boot
 	if d.isGreetedBy(link, f) && !slices.Contains(d.greetedBy, link.Peer()) {
 		d.greeters = append(d.greeters, link.Peer())
 	}

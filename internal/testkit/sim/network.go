@@ -88,6 +88,7 @@ func New(t *testing.T, config Config) *Network {
 		Signed: make(map[[32]byte]bool), ByKey: make(map[roster.Key]*Relay),
 	}
 	n.Trace, n.Frames, n.Blocked, n.Watch = config.Trace, config.Frames, n.blocked, n.watch
+	n.WatchDatagram = n.watchDatagram
 	n.Root, n.Enroller = rostertest.New(n, NetworkName, recoveryURL), rostertest.NewKey(n)
 	n.Mirror, n.Recovery = n.Add("mirror", roster.Key{}), n.Add("recovery", roster.Key{})
 	n.Operator = newOperator(n)

@@ -19,6 +19,9 @@ func (p *Process) AnswerProbes(answer func([]byte) []byte) { p.answerProbe = ans
 func (p *Process) Probe(address string, datagram []byte, answered func([]byte)) host.Timer {
 	asked, far := new(probe), p.world.find(address)
 	p.world.Called(p.node, far)
+	if p.world.WatchDatagram != nil && far != nil {
+		p.world.WatchDatagram(p.node, far, datagram)
+	}
 	p.world.carry(p.node, far, len(datagram), func() {
 		far.Do(func() {
 			if far.process.answerProbe == nil {
@@ -61,4 +64,9 @@ func (w *World) carry(from, to *Node, size int, arrive func()) {
 	if !lost {
 		w.After(at-w.now+from.Delay+to.Delay, arrive)
 	}
+}
+
+// SendDatagram sends one that a script has recorded or made. The answer, which may be nil, takes no time.
+func (n *Node) SendDatagram(to *Node, datagram []byte, answered func([]byte)) {
+	n.world.carry(n, to, len(datagram), func() { to.Do(func() { answered(to.process.answerProbe(datagram)) }) })
 }

@@ -32,6 +32,8 @@ type World struct {
 	DatagramsPassBlocks bool
 	// Watch sees each frame as a machine hands it to its host.
 	Watch func(from, to *Node, f wire.Frame)
+	// WatchDatagram, if set, sees each request to a node as it leaves.
+	WatchDatagram func(from, to *Node, datagram []byte)
 	// Called sees each dial, fetch and datagram as it begins, with the node that it goes to first, which may be nil.
 	Called func(from, to *Node)
 	// Handshake, if set, is how long a call from a node keeps the caller behind it waiting.
