@@ -21,7 +21,6 @@ type guests struct {
 
 	sought   int           // dials since the device last had a way in
 	soughtAt time.Duration // of the last
-	timed    bool          // the home relays have been sent datagrams since then
 	inVain   int           // guests since then that let it in, and were of no use
 }
 
@@ -127,7 +126,7 @@ func (g *guests) needed() *links.Path {
 func (g *guests) seek() {
 	foreign := len(g.sweep.targets) - 3
 	if !g.wanted() || foreign == 0 {
-		g.sought, g.inVain, g.timed = 0, 0, false
+		g.sought, g.inVain = 0, 0
 		return
 	}
 	now, at := g.env.Now(), g.soughtAt+g.gap(foreign)
@@ -136,10 +135,6 @@ func (g *guests) seek() {
 	}
 	if _, since := g.links.Short(); g.monitor.failures < 2 && g.links.HomeUntried() {
 		at = max(at, since+2*time.Second+g.links.DialGrace())
-	}
-	if at <= now && !g.timed && g.monitor.adrift() && g.links.RestUntil() > now { // or the sweep would dial without waiting for datagrams
-		g.timed = true
-		g.sweep.timeLink()
 	}
 	at = max(at, g.links.RestUntil())
 	if g.sweep.spares() && g.sweep.answeredAt < now-timers.KeepAlive/2 { // until a relay has shown that it is in reach

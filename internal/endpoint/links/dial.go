@@ -104,8 +104,6 @@ func (l *Set) routeFor(p *Path, route host.Route) host.Route {
 	}
 	if p.patient {
 		route.PutOff = func(wait time.Duration) { l.putOff(p, wait) }
-	} else if p.AtHome() && p.direct() {
-		route.Booked = func(wait time.Duration) { l.book(p, wait) }
 	}
 	return route
 }
@@ -129,9 +127,6 @@ func (l *Set) Tend() {
 		at = max(at, a.retryAt, l.comeBackAt(a))
 		if !a.insisting && (a.dropped || a.putOffUntil != 0) {
 			at = max(at, l.restEnd(way))
-		}
-		if !a.insisting {
-			at = max(at, l.awaitBooking(a))
 		}
 		if a.path == nil && at > now {
 			l.tending.NoLater(l.env.Host, at, l.Tend)
@@ -197,7 +192,7 @@ func (l *Set) Reset() {
 	l.redial(func(*Path) bool { return true })
 	l.stopKnocking()
 	l.turns.startAfresh()
-	l.turnedAway, l.booking = turnedAway{}, booking{}
+	l.turnedAway = turnedAway{}
 	l.budget.Forget()
 }
 

@@ -59,7 +59,6 @@ type Set struct {
 	answered bool     // some dial of this run has connected
 
 	turnedAway turnedAway
-	booking    booking
 	knocker    knocker
 	newest     struct{ dialledAt, trip time.Duration } // of the dials that have connected
 

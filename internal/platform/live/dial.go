@@ -70,8 +70,8 @@ func (h *Host) dial(l *link, route host.Route, over func()) {
 		h.Do(func() {
 			l.cancelDial = nil
 			opened = err == nil && !l.ended
-			if busy, ok := errors.AsType[busyError](err); ok && !l.ended {
-				route.TellBusy(time.Duration(busy))
+			if busy, ok := errors.AsType[busyError](err); ok && route.PutOff != nil && !l.ended {
+				route.PutOff(time.Duration(busy))
 			}
 			if opened && route.Queued != nil && s.queued > 0 {
 				route.Queued(s.queued)

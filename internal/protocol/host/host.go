@@ -103,8 +103,6 @@ type Route struct {
 	// PutOff, if set, marks a dial that can wait, which a busy relay may turn away. It then runs on the
 	// loop before Closed, with the time until the relay expects room. With Via, only the carrier may.
 	PutOff func(wait time.Duration)
-	// Booked, if set, is the same for a dial that cannot wait, if the relay's line is full all the same.
-	Booked func(wait time.Duration)
 	// Queued, if set, runs on the loop before Opened if the relay says that it kept the handshake
 	// waiting. That time says nothing of the link.
 	Queued func(time.Duration)

@@ -46,11 +46,7 @@ func (p *Process) queue(dialler *link, patient bool, answer func(queued time.Dur
 	case patient && d.work > host.PatientQueue:
 		d.refuse(w, c, busyError(d.book.Book(w.now, d.work, c.cost, w.Float64())))
 	case d.work > host.LongestQueue:
-		err := errRefused
-		if wait, ok := d.book.BookUrgent(w.now, d.work, c.cost); ok {
-			err = busyError(wait)
-		}
-		d.refuse(w, c, err)
+		d.refuse(w, c, errRefused)
 	default:
 		d.calls, d.work = append(d.calls, c), d.work+c.cost
 		if !d.busy {

@@ -29,7 +29,7 @@ func (p *Process) shakeHands(dialler *link, far *Process, n *Node, hooks host.Ro
 			exchange(hello, serverHelloBytes, func() {
 				p.node.occupy(finishedBytes, true)
 				if busy, ok := err.(busyError); ok && !dialler.closed {
-					hooks.TellBusy(time.Duration(busy))
+					hooks.PutOff(time.Duration(busy))
 				}
 				if queued > 0 && hooks.Queued != nil && !dialler.closed {
 					hooks.Queued(queued)
