@@ -50,10 +50,11 @@ func TestATextToManyGoesUpOnceAndItsAnswersComeBackTogether(t *testing.T) {
 	n, from, to := crowded(t, 100)
 	awaitEachDelivered(n, from.SendToAll(to, 20)) // for their cards
 	sim.Radio(from, 256, 300*time.Millisecond)
+	n.Run(2 * minute) // or the timeouts of its former link would have up to five letters sent again
 	up, down := bytesOf(n, from)
 	alert := from.SendToAll(to, 1000)
 	awaitEachDelivered(n, alert)
-	if countShared(alert) != len(to) || *up > 150*len(to) || *down > 110*len(to) {
+	if countShared(alert) != len(to) || *up > 120*len(to) || *down > 110*len(to) {
 		t.Errorf("%d letters were shared, and each took %d bytes up and %d down", countShared(alert), *up/len(to), *down/len(to))
 	}
 }

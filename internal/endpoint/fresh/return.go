@@ -38,9 +38,9 @@ func (s *sweep) lookForReturn() {
 	}
 }
 
-// heldUntil is the earliest time for any visit.
+// heldUntil is the earliest time for any visit. A search in a hurry calls the roll itself, and a short wake has no time for more.
 func (s *sweep) heldUntil() time.Duration {
-	if s.returnedAt == 0 {
+	if s.returnedAt == 0 || s.progress.hurried() {
 		return s.pausedUntil
 	}
 	return max(s.pausedUntil, s.returnedAt+timers.AfterBlackout)
