@@ -63,5 +63,14 @@ by arithmetic. A photo after a rest takes about one more round trip. On a crampe
 - Among forgers at 30 kbit/s, the true roster's pieces were dropped behind whole forged ones that guests sent, and one run never got it. A slow link's dials now wait while claims are being fetched, for up to 48 s after the last roll.
   Eight runs then took 14 to 36 s, and 16 to 41 s before. So the gain shows only in the two runs that had failed.
 - Asking again for as long as no other cell had answered gained nothing: 1 of 100 photos was late with it and without. Nor did discounting the datagrams that had left at a quick link's pace. Neither was kept.
-- A long post is still late in 13 to 16 runs of 100. Traces show two or three letters of 3.3 kB leaving before anything has shown the fall, since a letter may leave while less than 4 KiB is unanswered, whatever its own size.
-  With the chat's acks that is a queue of over 40 s. Counting the letter's own bytes is the next thing to try.
+- A long post is still late in 13 to 16 runs of 100. Two or three letters of 3.3 kB leave before anything has shown the fall, since a lone letter may pass those that have timed out. With the chat's acks that is a queue of over 40 s.
+  Stopping that while 3 KiB are unanswered, and letting only one long letter leave unanswered, gave 10 of 100. It would cost every long post a round trip, and was not kept.
+
+## On the real programs
+
+Each is one run on a busy machine.
+
+- **Real packets, 64 devices and 60 relays, of which ten froze and forged rosters.** Groups of eight restarted every 9 s, woke for 5 s in 15, were restored, or sat out a blackout. Others fell to 2 kbit/s as they fetched a photo of 130 kB, sent a long post,
+  or lost all relays but one. A burn reached the last in 41 s, and the checker passed. Home relays did not withhold it, but for the liars. The fleet's phone that took 70 s behind a photo was not reproduced. In the simulation 1 such run in 100 is late, by 3 s.
+- **Six devices of this release on twelve relays of 4.0.0,** and then with two of each three upgraded. None said that it was cut off, though one restarted every few seconds. With all relays but one stopped, and only UDP to that one, a renewal
+  took up to 38 s from an upgraded relay and 40 s from an old one. The old one was sent no short question.

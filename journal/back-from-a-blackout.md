@@ -7,7 +7,7 @@ dialling until its next roll. A million devices do that in the same second.
 ## What changed
 
 - **The first sign of the network holds all visits for 3 s,** and has the roll called through the first home link. Dials that are still open wait for that link before they shake hands, and the roll's answer then closes them.
-  A sign is a frame or a datagram's answer. This is allowed once a minute, and not on a slow link, so a liar that falls silent and speaks gains 3 s.
+  A sign is a frame or a datagram's answer. This is allowed once a minute, and not on a slow link, so a liar that falls silent and speaks gains 3 s. A search that mail waits for is not held: that kept wakes of 10 s from ever showing `saved`.
 - **Among more than 160 relays, the first dials leave at 39 s, and not at 31.** Their pass still ends by 50 s. So a roll may be 13 s late before any relay is dialled, and each has had two datagrams by then.
   A device that has no UDP, a slow link or bridges dials as before, and so does one whose mail waits for the search.
 

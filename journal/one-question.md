@@ -86,4 +86,5 @@ So without a filter that start still collapses, which the prototype's did not. T
 - A keep-alive waited for the last one's answer, while the roll kept a timer of its own. Under long delays both then called the roll, and one path starved. Keep-alives now leave on time, whatever is still unanswered.
 - Repeats of the roll used up the budget, and the one pick that would have shown a newer roster never left.
 
-**Tests.** `internal/endpoint/question_test.go`, `fresh/roll_test.go`, `links/third_test.go` and `internal/relay/roll/keys_test.go`. The simulation checks every honest relay that calls a roster current.
+**Tests.** `internal/endpoint/question_test.go`, `fresh/roll_test.go`, `links/third_test.go` and `internal/relay/roll/keys_test.go`. The simulation checks every honest relay that calls a roster current to another.
+A review found that this check excuses nothing, but sees neither an entry relay's own tag nor whether a relay has caught up. `internal/relay/roll/witness_test.go` holds all three conditions, and fails if any is taken out.

@@ -48,3 +48,20 @@ A device gets the roster without a link, by datagram or from a mirror: `TestARos
 
 With two doors and the third dial held back, the last first link took 115 s in a cell of 25,000, and 305 s in one of 50,000, in one seed. A cell of 10,000 needs under 5 s. The simulation has no doors. In the first 16 s the larger
 cell's devices call seven times each, since a refusal comes at once, and those refusals alone cost its relays over a minute. So a fix must keep a device without a link to about two calls.
+
+### Booking the first link
+
+The test's largest cell needs 44 s for its first handshakes, and 22 s for the two refusals that each device's first two dials meet. That leaves 10 s of 76, if the three relays' shares are even, and they differ by a sixth.
+A trace showed where the rest goes. A device calls a full relay five times in 4 s, since the others' put-offs do not count as being turned away. Devices that have a link call the other two every 10 s.
+
+We had a full relay book even the callers that cannot wait. A device that two relays had turned away then made only that call, and left the rest for over a minute. The commit "Try booking the first link of a device
+that a full relay turns away" has it, and the next takes it out. These are the seconds until all have one link, and all three, in one seed.
+
+| Devices in a cell | As it is | Booked | Only a rest of twice the put-off |
+| --- | --- | --- | --- |
+| 12,500 | 22, 47 | 21, 101 | 22, 47 |
+| 25,000 | 126, over 146 | 60, over 146 | 106, 126 |
+| 50,000 | over 146 | over 146 | 266 |
+
+Early appointments fall while refusals still take all the relay's time, so they are booked again and the book overflows. Visitors would fill it too, since a relay cannot tell them from a first link.
+What would fit is one refusal for each device: a start that dials one relay, or a line that holds callers in the kernel for a minute.
