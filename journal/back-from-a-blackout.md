@@ -31,3 +31,6 @@ The datagrams still begin 5 s after a late roll, since four passes over 300 rela
 - The wait first shared a field with the pause after a start, during which mail does not yield to the search. A link that falls to 2 kbit/s seems silent for a moment, and 5 of 100 such phones then had no roster after three minutes.
 
 **Test.** `TestADeviceInALargeNetworkComesBackFromABlackoutWithFewHandshakes`.
+
+`TestAnOverloadedFleetRecovers` counted each datagram as a dial, and priced it as one. A link whose answers are 2 s late seems silent, and sends a few. So the test failed at one seed in four before these changes, and
+ran away at 2 of 26 after them, since short questions leave 18% faster. It now prices a datagram at a quarter of a handshake, and bounds datagrams and dials apart. Sixteen seeds had 24 to 94 datagrams, and no dial.
