@@ -43,6 +43,5 @@ func TestAPassphraseThatCannotBeCheckedIsNotCalledWrong(t *testing.T) {
 	p.phone.Type("#unlocking #passphrase", webtest.Passphrase)
 	p.phone.Tap("#unlocking .solid", "")
 	p.eventually("the screen that says so", func() bool { return webtest.Get[bool](p.phone, `!!find("#failed")`) })
-	p.phone.Reload()
-	p.phone.Unlock()
+	p.restart()
 }
