@@ -82,18 +82,10 @@ func timeStart(net *webtest.Network, browser *webtest.Browser, times int, until 
 	return phone, s
 }
 
-// BenchmarkStart leaves the app open for a while before each kill, as a user does. Only then has the browser stored the code that it
-// has compiled, and the app's own notes.
-func BenchmarkStart(b *testing.B) { timeStarts(b, 7*time.Second) }
-
-// BenchmarkHastyStart kills it as soon as it has connected, from its join on.
-func BenchmarkHastyStart(b *testing.B) { timeStarts(b, 0) }
-
-func timeStarts(b *testing.B, open time.Duration) {
+func BenchmarkStart(b *testing.B) {
 	atBothSpeeds(b, func(b *testing.B, net *webtest.Network, phone *webtest.Tab, _ *device.Device, times int) {
 		var starts []start
 		for range 5 {
-			time.Sleep(open)
 			_, s := timeStart(net, phone.Browser, times, (*webtest.Tab).Connected)
 			starts = append(starts, s)
 		}
