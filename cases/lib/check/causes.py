@@ -71,7 +71,7 @@ class Traced(Findings):
         if self.recovered_by(life, pos):
             return "`recover` brought it"
         if "cancelled" in states:
-            return "its backup was from before the cancel" if self.upset(sender.__eq__, states["cancelled"][0], self.buried.get(sender, NEVER)) else None
+            return "its backup was from before the cancel" if self.upset(sender.__eq__, states["cancelled"][0], self.buried.get(sender, NEVER)) else self.cancel_never_left((key, states))
         if any(sender in (e["life"], e["parent"]) for e in self.changed(self.name(sender), "copy")):
             return "two copies of its sender wrote at once"
         if sender in self.buried and states.get("saved", (0, None))[1] != sender:
