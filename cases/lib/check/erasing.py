@@ -88,7 +88,8 @@ class Erasing(Strict):
 
     def is_file_of_given_up_text(self, case):
         why, states = case[4], case[6]
-        return why == "lost" and "saved" not in states and self.was_given_up(case[2])
+        was_erased = "abandoned" in states and self.was_erased(states["abandoned"][1], self.place[case[2]])
+        return why == "lost" and "saved" not in states and (self.was_given_up(case[2]) or was_erased)
 
     def erased_texts(self):
         for e in [e for e in self.of["delete"] if e["box"] == "outbox" and (e["life"], e["pos"]) in self.slot]:
