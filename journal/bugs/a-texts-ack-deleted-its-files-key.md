@@ -28,6 +28,8 @@ the message declines its files, so the letter still goes then.
 has the letter to keep. The sender therefore adds it to a first offer that follows the ack, which costs the letter's size once for each such file.
 An owner that has only the ack gives no receipt, and asks for the letter at once.
 
+The first build also took the cover of a message that the backup had, and so fetched a file that its user had declined. The backup's own copy now goes first.
+
 A long text's body is gone by then. Its files come all the same, in a message that shows as `incomplete`.
 
 **Not chosen.**

@@ -51,9 +51,10 @@ type Run struct {
 	finished func(from string, id wire.ID) bool // by the former phone, before its backup
 
 	awaited     []*inquiry
-	cramped     error         // set if one of those did not fit
-	listers     [3]lister     // by seat
-	listAgainAt time.Duration // or zero; see listAgainLater
+	inBackup    map[wire.ID]bool // the ids of those, decided or not
+	cramped     error            // set if one of those did not fit
+	listers     [3]lister        // by seat
+	listAgainAt time.Duration    // or zero; see listAgainLater
 	decided     wire.Bookmark
 	taking      *inbox.Leftover // the letter there, while its body comes
 	subject     message         // of that letter
@@ -87,8 +88,9 @@ const mostMissed, mostBodiless = 1 << 16, 1 << 10
 // Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
 func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, backup *Backup, done func(report.Recovered, error)) *Run {
 	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, finished: backup.finished, done: done, took: backup.Took, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
+	r.inBackup = make(map[wire.ID]bool)
 	for _, a := range backup.awaited {
-		r.awaited = append(r.awaited, &inquiry{Awaited: a})
+		r.awaited, r.inBackup[a.ID()] = append(r.awaited, &inquiry{Awaited: a}), true
 	}
 	r.advance()
 	return r
@@ -106,7 +108,7 @@ func (r *Run) Stop(cause error) {
 	result.Unsure = cause == nil && r.count(func(l *lister) bool { return l.last && !l.unsure }) < 2
 	for m, why := range r.missed {
 		switch {
-		case r.had(m), r.bodiless[m] != nil && r.bodiless[m].WasGivenUp():
+		case r.had(m), why == unconfirmed && r.inBackup[m.id], r.bodiless[m] != nil && r.bodiless[m].WasGivenUp():
 		case why == incomplete:
 			result.Incomplete++
 		case why == unopened:
@@ -129,6 +131,8 @@ func (r *Run) TakePage(p *links.Path, f *wire.Leftovers) {
 	for i := range r.listers {
 		if l := &r.listers[i]; l.asked == p && l.takePage(f) {
 			p.Account(f, links.Needed)
+			// The backup's own copy of a message also says which of its files were declined.
+			l.letters = slices.DeleteFunc(l.letters, func(g *given) bool { return g.Acked && r.inBackup[g.at.Ref.ID] })
 			r.noteFinished(l.letters)
 			if l.last || r.secondFurthest() != before {
 				r.movedAt = r.env.Now()
