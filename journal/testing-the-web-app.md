@@ -50,3 +50,13 @@ Options that lost:
 All of `./web` passed at a load of 200 to 380. Three tests looked for a toast that goes after 6 s, which a stalled machine could miss, so the page now notes it for them.
 The test of the durable join moves the clock that cannot be set, where it moved the date, and the test of a restore that is cut short repeats it only when the app would offer to.
 Both are stricter than before.
+
+## A third look
+
+The app was driven in Chromium and Firefox, with screenshots: joining, photos, a new team, a roll call, the padlock and a second
+phone. With all three home relays killed, it wrote, called for help, got mail and started again. Each message came once, and no word was false. The tests of an update and a kill in mid-send, the site
+being down, the padlock and a new passphrase passed in Firefox too. `BROWSERS=1 cases/load` kept every promise on seeds 70311 and 70422, with burns, power cuts and moves.
+
+- Just after the cell went down, a text waited for some seconds as "Sending…", and a later call for help overtook it.
+- One join failed with "The object can not be modified in this way", at about the time that the machine's disk was full. It confirmed nothing, and did not recur.
+- One of five runs of the memory benchmark failed, and its message was not kept.

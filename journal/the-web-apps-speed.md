@@ -66,26 +66,57 @@ Three runs of each, in turn, on a quiet machine: 0947d683, and 850d5abc, which h
 The start's gain is within the noise, since the compiler had run on other cores. The app now asks for the passphrase while its program
 loads, which hides about two seconds behind the typing. The benchmark types in no time, and so gains nothing by that.
 
+## The second try
+
+These are of one start, from `perf` in steps of 100 ms, unslowed on a very busy machine. The limit is the reading and checking of 45 MB, beside
+Argon2 at the speed of native code, and then the device's own work.
+
+| Step | ms | Of that |
+| --- | ---: | --- |
+| The service worker and the page, until the worker runs | 300 | 75 scripts came ahead of the program |
+| Reading and checking the program | 400 | |
+| Its data, and Go's own start | 450 | Mostly compiling each function as it first runs |
+| Argon2 | 830 | 260 in native code |
+| Opening the store, and three handshakes | 950 | Half is such compiling: 3,600 functions in all, and none stands out |
+| In all | 2,900 | The limit is about 1,100 |
+
+| Memory of its own after a start | Before, MB | After |
+| --- | ---: | ---: |
+| Go's, with 16 of data | 60 | 27 |
+| The program's bytes, which the browser keeps | 28 | 28 |
+| Compiled code | 24 | 22 |
+| The browser's heaps, and its compiler's | 62 | 55 |
+
+| Change | Gain by itself |
+| --- | --- |
+| Argon2 runs in a second worker, which then ends | 33 MB in use. Checking the padlock's passphrase no longer stops the device. |
+| That worker has hash-wasm's Argon2id | 830 to about 550 ms, for 12 kB |
+| It starts when she taps, with the salt that the device last asked for | The rest of Argon2 leaves the start's path. A wrong guess costs only time. |
+| The chat page's scripts are fetched once the program runs | 30 fewer ahead of it. Not timed alone. |
+| The program imports its memory, which is filled while it compiles | Not timed alone |
+| A phone's conversation opens with 20 messages, in place of 40 | Not timed alone. A text had taken 95 ms in an empty conversation, and 140 in a full one. |
+
+| Tried, and left out | Why |
+| --- | --- |
+| The npm package `argon2id`, which has vector instructions | 480 to 600 ms, against 510 to 690 for hash-wasm once both were warm, and no faster at the first call. It has had no release for years. |
+| Go's Argon2 in a second program | 0.47 MB more to download, and no faster. |
+| Chromium's cache of compiled code (24f99c51, removed in 660f36f7) | On the quiet machine, starts that could use it took 3.9 to 4.2 s, and those that came too soon after a join for it 3.9 to 4.3. It also has the browser run stored machine code that no signature covers. |
+| Compiling as a stream, which that cache needs | 147 MB in use against 138, and a peak of 310 against 273 |
+| A larger first stack for each call, stacks that never shrink, and a quarter as many collections | A text's median was 116 to 144 ms, against 128 to 137. |
+
+`web/relink` was also checked against other code. The tests of `protocol/letter` and `platform/volume` passed in Node once relinked, and 1,500 random SQL
+steps gave the same digest natively, as Go links them, and in pieces of 4,000 and of 30 instructions. By reading, it would have taken a branch to a loop at a
+function's end for a return. Go writes no such function, and it now leaves one alone.
+
 ## What stands in the way
 
-**The start.** One that was traced, unslowed on a busy machine, took 1,680 ms:
+**The start.** What is left is mostly the browser compiling each function as it first runs, on the one thread. Only less code would shorten that, and SQLite is nearly half of it.
 
-| Step | ms |
-| --- | ---: |
-| The page, and reading and checking the program | 270 |
-| Its data, and Go's own start | 200 |
-| Argon2, over 32 MiB six times | 650 |
-| Opening the store, in code that is compiled as it first runs | 430 |
-| Three handshakes | 130 |
+**The peak of memory.** A page with an empty worker peaks at 182 MB by this measure, which leaves 68. The program's bytes, its data and its compiled code take 66 before the
+device has a heap. Go's table for finding a function by its address is 7.7 MB of the data. So 250 MB needs a store without SQLite.
 
-Argon2 alone is about 3 s when slowed. Go's WebAssembly has no vector instructions, and a version with them should take about a quarter of that. It would be a binary from outside Go,
-or a primitive written here, so it was left. A cheaper Argon2 would help whoever seizes a phone. Even with none, the rest comes to about 4.5 s.
+**A text.** The page reads all the messages that it shows again at each change, on the device's thread. Reading only what has changed needs the device to say exactly what that is.
 
-**A text.** Of 25 ms in a trace, 10 were the page reading its 41 messages again, on the one thread, while the receipts waited. Reading only what has changed needs
-the device to say exactly what that is.
-
-**Memory.** A page with an empty worker peaks at 182 MB by this measure, which leaves 68. The program's code is 27 MB, its data 16, and Argon2 needs 32.
-WebAssembly's memory never shrinks, so those 32 stay in use. Checking the passphrase in a second worker, which then ends, would reach 150 MB in use, for a slower start
-and a higher peak. Go's table for finding a function by its address is 7.7 MB of the data, since each function has 65,536 addresses.
-
-**The roster.** When the other relays are in reach, the device learns of the one at its next keep-alive, as a laptop does. That wait is probably most of the time, but was not traced.
+**The roster.** Six more rounds on a busy machine took 18 to 45 s. A device does not visit a relay until 36 to 42 s after it last heard of it (`timers.LateRoll`, `SweepDue`),
+and a browser's visit is a handshake of some seconds. So a roster that comes just after a roll misses 40 s, though not the minute. That wait is there so that a late roll does not make a
+whole fleet dial its overloaded relays, and most devices will be browsers. It was left as it is.
