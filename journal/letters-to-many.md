@@ -130,5 +130,20 @@ when 32 senders wait for a slow link. The commits are "Let a dispatcher's slow l
 | Try 16, and go on once eight of those are answered | 310; 294 | the same |
 
 With real devices and the entry relay killed (`-burned`), the first form kept an answer at 270 bytes. But a desk that is flooded with strangers' calls for help is the case that lacks the cards, and
-32 letters without them cost it 50 to 105 more. Why so many is not traced, nor why the last form gained so little. That may also be what slowed the run above to ten answers a second, which did not recur in three runs.
+32 letters without them cost it 50 to 105 more. Why so many is not traced, nor why the last form gained so little. That may also be what slowed the run above to ten answers a second, which did not recur in five runs.
 The owners would have to be told for certain, by the entry relay or by the device, and only for the keys that it wrote to.
+
+### Where the targets stand
+
+Each is one run on a machine whose load was 70 to 400. A roll call's times are those of 10,000 real devices, times four.
+
+| From 256 kbit/s, 40,000 people | With the cards | The link's limit for those bytes | Without the cards | Its limit | Target |
+| --- | --: | --: | --: | --: | --: |
+| An alert, all saved | 86.5 s | 84 s | 373 s | 234 s | 90 s |
+| A roll call, all asked | 118 s | 104 s | 9.1 min | 8.1 min | 2 min |
+| Its table exact | 10.5 min | 10.3 min | 15 min | 14 min | 8 min |
+
+Nothing here changed the alert. Its first figure of 94 s came before the earlier changes above. Why the run without cards missed its limit by so much is not traced.
+
+**What stands in the way of 8 min** is the card. In the run with the cards, letters grew by the size of one although no relay failed, and an answer cost 396 bytes. In the other run
+they did not, and the answers took 89 s at 274 bytes. With that the table would be exact in 7.9 min, but no single run has shown it.
