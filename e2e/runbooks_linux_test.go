@@ -196,6 +196,9 @@ func rehearse(t *testing.T, in installation) {
 	if people := r.on("desk", "cat invitations/people.csv"); !strings.Contains(people, "amina,1,Amina,Nurse") || !strings.Contains(people, ",3,علي حسن,Driver") {
 		t.Errorf("the export has given:\n%s", people)
 	}
+	r.awaitOutput("driftwood status --dir "+folder("security"), "directory  directory")
+	r.awaitOutput("driftwood status --dir "+folder("directory"), "directory  directory")
+	r.awaitOutput("driftwood find nurse --dir "+folder("security"), "amina [Amina], Nurse")
 
 	for heading := range r.runbooks {
 		t.Errorf("no test plays the runbook %q", heading)

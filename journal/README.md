@@ -60,6 +60,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 
 - [revocation](revocation.md): A record names the keys that it ends, and an end beats any card.
 - [witnesses](witnesses.md): A new store serves only once two relays of one cell have given it their revocations.
+- [finding-a-colleague](finding-a-colleague.md): The staff list stays at headquarters, which answers five signed entries at a time.
 - [hr-sync](hr-sync.md): `sync` goes by employee id, draws names from the enroller's key, and takes a missing row for nothing.
 - [invitations](invitations.md): An invitation holds a secret that the enroller redeems through any relay.
 - [cards-at-scale](cards-at-scale.md): Three cells keep a first card, and every relay keeps every revocation.

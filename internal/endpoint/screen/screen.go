@@ -18,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/teams"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/roster"
 )
 
@@ -34,13 +35,14 @@ type Screen struct {
 	Duty    *duty.Set
 }
 
-// A choice is the user's, about an address. It is that one's row.
+// A choice is the user's, about an address. It is that one's row. A team has one too, which follows from its posts.
 type choice byte
 
 const (
 	undecided choice = iota
 	accepted
 	blocked
+	unasked // a team that she has never been seen to accept, in which a stranger or a blocked person has posted
 )
 
 func (s *Screen) choiceOn(address string) choice {
@@ -59,9 +61,13 @@ func (s *Screen) Choose(address string, blocks bool) error {
 	if blocks {
 		chosen = blocked
 	}
-	s.Env.Store.Put(record.Key(rows.ChoiceTable, address), []byte{byte(chosen)})
+	s.note(address, chosen)
 	s.Index.Changed(address)
 	return nil
+}
+
+func (s *Screen) note(id string, chosen choice) {
+	s.Env.Store.Put(record.Key(rows.ChoiceTable, id), []byte{byte(chosen)})
 }
 
 // IsBlocked reports whether the user has blocked an address.
@@ -89,21 +95,37 @@ func (s *Screen) HasAuthority(name string) bool {
 	return s.Cards.IsSeat(name) || !s.enforces() || s.Teams.IsManager(s.Cards.AddressOf(name))
 }
 
-// Trusts reports whether a manager's new team needs no accepting. With authority, an answer to a stranger must not give him that.
-func (s *Screen) Trusts(manager string) bool {
-	if s.enforces() {
-		return s.isDutyAddress(manager)
+// Trusts reports whether someone's new team needs no accepting, given whether she manages an accepted one. With authority, an
+// answer to a stranger must not give him that.
+func (s *Screen) Trusts(manager string, managesAnother bool) bool {
+	switch {
+	case s.enforces() && s.isDutyAddress(manager):
+		return true
+	case s.IsBlocked(manager):
+		return false
 	}
-	return s.Index.Wrote(manager) && !s.IsBlocked(manager)
+	return managesAnother || !s.enforces() && s.Index.Wrote(manager)
 }
 
 func (s *Screen) isDutyAddress(of string) bool {
 	return slices.ContainsFunc(s.Persons.Devices(of), s.Cards.IsSeat)
 }
 
+// isStranger is true only on a device that has requests. A dispatcher's has none, since anyone may need it.
+func (s *Screen) isStranger(of string) bool {
+	return len(s.Duty.Addresses()) > 0 && of != s.Persons.Own() && s.choiceOn(of) != accepted &&
+		!s.Index.Wrote(of) && s.Teams.Person(of).Teams == nil && !s.isDutyAddress(of)
+}
+
 // Take marks a new message if it is blocked. The mark is what it is to a roll call.
 func (s *Screen) Take(m *rows.Message, mark func() report.RollCallMark) {
-	if m.Fields.Automatic() || m.Fields.Has(label.Post) || !s.IsBlocked(m.Person()) {
+	s.followDevice(m)
+	if m.Fields.Automatic() {
+		timer, setsOne := m.Fields.Timer()
+		m.Blocked = setsOne && timer.Team == "" && s.IsBlocked(m.Person())
+		return
+	}
+	if ref, isPost := m.Fields.Team(label.Post); isPost && s.takePost(m, ref.ID) || !s.IsBlocked(m.Person()) {
 		return
 	}
 	part := mark()
@@ -113,15 +135,41 @@ func (s *Screen) Take(m *rows.Message, mark func() report.RollCallMark) {
 	}
 }
 
-// Annotate says whether a conversation is blocked, or a request. A dispatcher's device has no requests, since anyone may need it.
+// followDevice moves a block from a further device's name, given before its card was known, to its person.
+func (s *Screen) followDevice(m *rows.Message) {
+	if m.Peer != m.Person() && m.Person() != s.Persons.Own() && s.IsBlocked(m.Peer) {
+		s.Env.Store.Delete(record.Key(rows.ChoiceTable, m.Peer))
+		s.note(m.Person(), blocked)
+	}
+}
+
+// takePost reports whether a block spares a post. Anyone can found a team, or name one, so that takes a team which the user has accepted
+// and in which the sender may post.
+func (s *Screen) takePost(m *rows.Message, id team.ID) (isSpared bool) {
+	from := m.Person()
+	if len(s.Duty.Addresses()) == 0 && !s.IsBlocked(from) {
+		return true
+	}
+	id = s.Teams.Spelled(id)
+	isAccepted, mayPost := s.Teams.Admits(id, from)
+	switch chosen := s.choiceOn(id.String()); {
+	case isAccepted && chosen != accepted:
+		s.note(id.String(), accepted) // so that its last posts are no request, once it has ended
+	case chosen == undecided && (s.IsBlocked(from) || s.isStranger(from)):
+		s.note(id.String(), unasked)
+	}
+	return isAccepted && mayPost
+}
+
+// Annotate says whether a conversation is blocked, or a request.
 func (s *Screen) Annotate(c *report.Conversation) {
 	switch chosen := s.choiceOn(c.ID); {
 	case chosen == blocked:
 		c.Blocked, c.Unread = true, 0
-	case chosen == accepted || c.Order == 0 || len(s.Duty.Addresses()) == 0:
+	case c.Order == 0:
 	case c.Team.ID != "":
-		c.Request = c.Team.State == report.Invited
+		c.Request = c.Team.State != report.Accepted && chosen == unasked || c.Team.State == report.Invited && len(s.Duty.Addresses()) > 0
 	default:
-		c.Request = c.ID != s.Persons.Own() && !s.Index.Wrote(c.ID) && s.Teams.Person(c.ID).Teams == nil && !s.isDutyAddress(c.ID)
+		c.Request = s.isStranger(c.ID)
 	}
 }

@@ -204,14 +204,20 @@ func (h *held) isKnownTo(list *team.List, self string) bool {
 // trusts reports whether a new team needs no accepting: the user already deals with a manager of it, and it
 // can't be taken for another.
 func (s *Set) trusts(id team.ID, manager string) bool {
-	known := manager == s.self() || s.hooks.Trusts(manager)
+	manages := false
 	for other, h := range s.load() {
 		if h.state != report.Invited && other.Name == id.Name && other != id {
 			return false
 		}
-		known = known || (h.state == report.Accepted && h.list.Manages(manager))
+		manages = manages || (h.state == report.Accepted && h.list.Manages(manager))
 	}
-	return known
+	return manager == s.self() || s.hooks.Trusts(manager, manages)
+}
+
+// Admits reports whether the user has accepted a team, and whether its list lets someone post.
+func (s *Set) Admits(id team.ID, from string) (isAccepted, mayPost bool) {
+	h := s.get(id)
+	return h.state == report.Accepted, h.letsPost(from)
 }
 
 // merge acts on changes to a list that is held, whose signatures are good.

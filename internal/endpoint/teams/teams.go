@@ -24,8 +24,8 @@ import (
 
 // Hooks connect a Set to the user's conversations.
 type Hooks struct {
-	Trusts  func(manager string) bool // her new team needs no accepting
-	Joined  func(conversation string) // the device is new to a team
+	Trusts  func(manager string, managesAnother bool) bool // her new team needs no accepting
+	Joined  func(conversation string)                      // the device is new to a team
 	Inbox   func() Inbox
 	Devices func(address string) []string // that get its mail, but for this one
 }

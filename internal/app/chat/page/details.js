@@ -43,7 +43,7 @@ export function notice(conversation, eraseDraft) {
   if (team?.state === "invited") {
     return box("notice", fill(words.invited, { name: team.added_by ?? team.manager }), box("buttons", button(words.accept, accept), button(words.leave, () => leave(id))));
   }
-  if (conversation.request) {
+  if (conversation.request && !team) {
     return box("notice", fill(words.requestNote, { name }), box("buttons", button(words.accept, () => choose(id, "accept")), button(words.block, () => choose(id, "block"))));
   }
   if (team?.doubts) return doubtNotice(team, team.doubts[0]);

@@ -1,0 +1,53 @@
+//go:build long
+
+package e2e
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestDutyScreensDevicesOfTheLastReleaseAndBeginsOnUpgrading(t *testing.T) {
+	t.Parallel()
+	last := buildRelease(t, lastRelease)
+	n, _ := startDuty(t)
+	for _, name := range []string{"bilal", "chen", "mallory"} {
+		n.run("%s/driftwood init --dir %s --name %[2]s --out %[2]s.req; driftwood-ops enrol --out passes %[2]s.req"+atDesk, last, name)
+		n.run("%s/driftwood join --dir %s passes/%[2]s.pass --root %s", last, name, n.fingerprint)
+	}
+	n.start("%s/driftwood run --dir bilal", last)
+	n.start("%s/driftwood run --dir mallory", last)
+	old := n.start("%s/driftwood run --dir chen", last)
+	n.run("%s/driftwood team set --dir bilal north amina chen; printf 'amina\nchen\n' >names", last)
+	n.acceptTeam("amina", "north")
+	n.eventually("chen is in the team", func() bool { return n.try(last+"/driftwood team accept --dir chen north").status == 0 })
+	for _, caller := range []string{"bilal", "mallory"} {
+		n.run("%s/driftwood rollcall start --dir %s --to-file names 'from %[2]s' --wait delivered", last, caller)
+	}
+	old.stop()
+	n.start("driftwood run --dir chen")
+	n.awaitOutput("driftwood status --dir chen", "help from")
+	for _, device := range []string{"amina", "chen"} {
+		if !n.owes(device, "from bilal") || n.owes(device, "from mallory") || !n.conversation(device, "mallory").Request {
+			t.Errorf("%s takes her manager for a stranger, or the reverse", device)
+		}
+	}
+	n.run("driftwood block --dir amina mallory; %[1]s/driftwood send --dir mallory amina again --wait delivered", last)
+	n.run("%[1]s/driftwood team set --dir mallory pest amina; %[1]s/driftwood send --dir mallory --team pest again --wait delivered", last)
+	n.expectBodies("amina", "from bilal", "from mallory")
+}
+
+// owes reports whether a roll call, which must have come, is put before a device's user.
+func (s *site) owes(device, question string) (owed bool) {
+	s.Helper()
+	type call struct {
+		Text string
+		Owed bool
+	}
+	s.eventually(device+" has "+question, func() bool {
+		calls := objects[call](s, "driftwood rollcall list --json --dir %s", device)
+		owed = slices.Contains(calls, call{question, true})
+		return owed || slices.Contains(calls, call{question, false})
+	})
+	return owed
+}
