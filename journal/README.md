@@ -196,6 +196,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [audit-checker](audit-checker.md): The audit keeps a checker of its own, so that one mistake cannot pass both.
 - [nats-peer](nats-peer.md): NATS JetStream is measured by the same lab, with every fair advantage.
 - [quick-ci](quick-ci.md): Simulations stay out of the race detector, to keep CI quick.
+- [flaky-tests-and-slow-ci](flaky-tests-and-slow-ci.md): Tests that failed on a busy machine, a quicker release stage, and a run of the earlier scripts.
 
 ## Designs that were replaced
 
