@@ -12,7 +12,6 @@ Independent tests left these. Those that were only read may be no bugs.
 | Lead | Evidence |
 | --- | --- |
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
-| A restored sender repeats a keyed long text just as its recipient's folder is copied, and that folder is later destroyed. The repeat still showed `saved` after 200 s. The text itself had arrived. | `UPGRADE_FROM` with `FAULTS=all cases/load`, seed 950205, once. It may be the day's wait for a copy's files: the copy would have acknowledged the letter and not its body. The record is gone, and 460 timings of that script in the simulation all ended `delivered`. |
 | A relay's link to a cellmate stayed silent for 70 s after that one's line was no longer throttled, while the link the other way worked. `status --check` warned, rightly, and no mail was late. | `FAULTS=all cases/load`, seed 1010102, once. A silent link is kept for three minutes if its peer shows that it runs. Whether TCP or the relay held it up is not known, so the rig now keeps each relay's sockets when this happens. |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
 | A restored phone that gets a pouch reports a gap, and marks that sender's next message `late`, with nothing later in its inbox. | `Harsh` 7210413, once in 1,000, on a build just before 4dd23fac. The seed draws another run now. The mark is needless, and nothing is lost. |

@@ -18,7 +18,7 @@ The checker [was mended](changed-scripts.md#the-loads-checker-follows-erasing) a
 | 950125, likewise | failed | The checker knew no cause for the true gap of an erased message. The record passes now. |
 | Upgrades from 4.0.0: 950201, 950202, 950203 | failed | The first timed out in its set-up. The second upgraded no device under load, and a 4.0.0 `inbox --follow` ended with other words after a wipe. In the third the rig failed. |
 | Upgrade 950204 | failed | [An unread count with no message](bugs/an-upgrade-left-an-unread-count-with-no-message.md). |
-| Upgrade 950205 | failed | Two files waited for a copy of a phone that had been destroyed, as the manual says. And [one repeat stayed `saved`](open-without-a-test.md), which is not traced. **So no upgrade under all faults had passed.** [Later ones have](loads-under-all-faults.md). |
+| Upgrade 950205 | failed | Two files waited for a copy of a phone that had been destroyed, as the manual says. And [one repeat stayed `saved`](bugs/a-delivered-long-text-stayed-saved.md). **So no upgrade under all faults had passed.** [Later ones have](loads-under-all-faults.md). |
 
 The older checker, that of `load-and-check-3`, judged the same records. It knows neither orders, nor texts that are given up or erased, and fails every run for those. Apart from them it found only what is listed here.
 Its own rig ran once, as 950401, and failed only on the old rules about erasing. `check/promises.py` is that checker word for word, and the other changes that came with `cases/load` are as strict as before.

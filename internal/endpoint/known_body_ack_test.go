@@ -1,0 +1,33 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// A copy of her folder takes a long text, and is destroyed between the letter's ack and the body's. The other copy gives no
+// answer for that body for a day.
+func TestKnownALongTextIsDeliveredOnceItsLetterIsAcknowledged(t *testing.T) {
+	known.Bug(t, "A long text that has arrived can show as saved for a day", "in vain for its sender to show it as delivered")
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	twin := to.Copy(sim.BackUpAndRestart(to))
+	from.Unwatched = true
+	n.Run(minute)
+	to.Kill()
+	sim.Tally(n, func(source, _ *world.Node, f wire.Frame) int {
+		if ack, is := f.(*wire.Acknowledge); is && source == twin.Node && ack.Answer.Kind == wire.FileCame {
+			ack.Answer.To = "nobody"
+		}
+		return 0
+	})
+	from.Send(to, 3*wire.MaxPart)
+	n.Await("the text", 5*minute, func() bool { return len(twin.Endpoint.Inbox(0, 1)) == 1 })
+	n.Run(second)
+	twin.Destroy()
+	to.Start()
+	n.Await("its sender to show it as delivered", 200*second, func() bool { return from.Status().Undelivered == 0 })
+}
