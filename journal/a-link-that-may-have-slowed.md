@@ -63,6 +63,7 @@ by arithmetic. A photo after a rest takes about one more round trip. On a crampe
 - Among forgers at 30 kbit/s, the true roster's pieces were dropped behind whole forged ones that guests sent, and one run never got it. A slow link's dials now wait while claims are being fetched, for up to 48 s after the last roll.
   Eight runs then took 14 to 36 s, and 16 to 41 s before. So the gain shows only in the two runs that had failed.
 - Asking again for as long as no other cell had answered gained nothing: 1 of 100 photos was late with it and without. Nor did discounting the datagrams that had left at a quick link's pace. Neither was kept.
+- A link that falls just after a roll gained nothing. With a liar in each cell, 13 of 120 runs were late before and 14 after. Without UDP, 2 and 4 were.
 - A long post is still late in 13 to 16 runs of 100. Two or three letters of 3.3 kB leave before anything has shown the fall, since a lone letter may pass those that have timed out. With the chat's acks that is a queue of over 40 s.
   Stopping that while 3 KiB are unanswered, and letting only one long letter leave unanswered, gave 10 of 100. It would cost every long post a round trip, and was not kept.
 

@@ -74,7 +74,7 @@ func TestDevicesWithoutDatagramsLetEachOthersFirstLinksGoFirstAfterABlackout(t *
 // justFallen are the rows of that table that leave the least room. The home relays still answer.
 var justFallen = []plight{{liarsInCell: 1, fallsTo: link{2 * second, 4}}, {noDatagrams: true, fallsTo: link{2 * second, 30}}}
 
-// About one run in 25 is late, when jitter makes the new link seem much quicker or thinner than it is.
+// About one run in 14 is late, when jitter makes the new link seem much quicker or thinner than it is.
 func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll(t *testing.T) {
 	known.Bug(t, "A link that has just slowed can miss the minute", "in vain for the burn")
 	for run := range uint64(250) {

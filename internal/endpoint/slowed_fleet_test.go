@@ -27,7 +27,7 @@ func TestABurnReachesAPhoneThatChatsOnALinkThatHasFallen(t *testing.T) {
 	}
 }
 
-// About one run in ten is late.
+// About one run in seven is late.
 func TestKnownABurnReachesAPhoneThatPostsToStrangersOnALinkThatHasFallen(t *testing.T) {
 	known.Bug(t, "Mail sent just after a link slows can delay a burn", "in vain for the burn")
 	for run := range uint64(100) {
