@@ -55,6 +55,13 @@ The answer also lets other mail leave with `Hello`, so the sender hears of two r
 
 At 2 kbit/s, two letters and their uploads with `Hello` put waiting mail off from 17.7 s to 24. A narrow link therefore gets one letter, and its uploads wait for `Welcome`. That costs 0.7 s.
 
+## What stands in the way
+
+- **A dead home relay.** One greeting in three goes to it, and the text then takes as long as without UDP. Waiting mail takes 5.6 to 5.8 round trips when the third relay must be dialled.
+- **The first start on a thin link** has nothing to expect, and takes 35 to 48 s.
+- **A return with no signal.** The browser's `online` event, the library's `NetworkChanged` and Linux's routes already make a device dial at once. The lab's devices get none of those, so their 2 to 4 s
+  are those of a link that returns unannounced. Dialling more often would add to every mass start, and was left alone.
+
 ## While the cell is down
 
 An idle device used some 30 MB a day while its cell was down. Nine tenths were SYNs to its own dead relays, since it knocked twice a second although other relays answered.

@@ -24,11 +24,19 @@ Sending the copy after 2 ms, and not 60, lost. With 5% of packets lost in fades,
 checks. Only handshakes time the downlink, so a link of 30 kbit/s often passes for a thin one, and two texts with their copies then pass for a queue.
 A first copy now waits only if both directions are thin, and 2 of 24 seeds fail. Those two show the same wait, and are not traced further.
 
-## The two links that miss 70 ms
+## The two links that missed 70 ms
 
-One run on real packets and a busy machine had a failing relay add 88 ms at 64 kbit/s, and 81 ms at 700 ms. In the simulation with its jitter taken out, the first three texts of a burst
-lose at most 61 ms on both links, whichever ranks are paused or withhold at the two ends (three seeds). That is the copy's delay. The excess of 28 and 21 ms is about
-250 bytes on either link, which three `Prefer` frames or three checks would explain. That is a guess, since we had no quiet machine on which to look.
+One run on real packets had a failing relay add 88 ms at 64 kbit/s, and 81 ms at 700 ms. In the simulation with its jitter taken out, the first three texts of a burst
+lose at most 61 ms on both links, whichever ranks are paused or withhold at the two ends. That is the copy's delay. We guessed that three `Prefer` frames made the excess, and measured again
+(`tail.py --burst 4`, four faults, two seeds, a busy machine).
+
+| | The calm p99 | With a fault | Each text's own extra, at the p99 |
+| --- | ---: | ---: | ---: |
+| 700 ms, 100 kbit/s | 783; 784 ms | 831 to 844 ms | 64 to 75 ms |
+| 50 ms, 64 kbit/s | 252; 429 ms | 216 to 240 ms, and once 339 | 65 to 72 ms, and once 160 |
+
+At 700 ms a fault adds 47 to 61 ms. No change here is known to explain that, so the 81 was probably noise. At 64 kbit/s the calm tail is the longer one, so the difference says nothing.
+Its cause is not traced. With three relays answering, that link carries more copies than with two.
 
 ## Two relays have it
 

@@ -258,6 +258,7 @@ func TestARestoredManagerCanTakeBackWhomAFastPhoneRemoved(t *testing.T) {
 	w.manager.Skew = time.Hour
 	w.set(w.manager)
 	w.manager.Skew = 0
+	w.Run(2 * second) // or the lost store's serials may pass for a second restore, after which she must accept again
 	w.manager.Restore(backup)
 	w.acceptOldList()
 	w.set(w.manager, w.a, w.b)
