@@ -13,6 +13,10 @@ const (
 	firstRun = 2
 	lastRun  = 256
 	runBytes = 256 << 10
+
+	// A scan that goes further than one turn of a loop may is a start's, and likely to go much further.
+	longScan  = 2500
+	runsAhead = 4
 )
 
 // A cursor reads a source ahead, so that a visitor runs with no lock or transaction held. It keeps
@@ -96,9 +100,40 @@ func (s *Store) copyBackend(from, limit []byte, visit func(key, value []byte) bo
 
 func (s *Store) scanBackend(from, limit []byte, visit func(key, value []byte) bool) error {
 	c := cursor{source: s.copyBackend, from: from, limit: limit}
-	for c.more() {
+	for visited := 0; c.more(); visited++ {
+		if visited == longScan {
+			return c.visitRest(visit)
+		}
 		if row := c.take(); !visit(row.Key, row.Value) {
 			break
+		}
+	}
+	return c.err
+}
+
+// visitRest reads on another core while the visitor works. The reading has ended when it returns.
+func (c *cursor) visitRest(visit func(key, value []byte) bool) error {
+	runs, unwanted := make(chan []Write, runsAhead), make(chan struct{})
+	go func() {
+		defer close(runs)
+		for ; c.more(); c.ahead = make([]Write, 0, lastRun) {
+			select {
+			case runs <- c.ahead:
+			case <-unwanted:
+				return
+			}
+		}
+	}()
+	defer func() {
+		close(unwanted)
+		for range runs {
+		}
+	}()
+	for run := range runs {
+		for _, row := range run {
+			if !visit(row.Key, row.Value) {
+				return nil
+			}
 		}
 	}
 	return c.err

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -199,39 +200,66 @@ func (s *Store) loadWaiting() error {
 		return err
 	}
 	var toRead []queuePrefix
-	var sum summary
+	l := summaryLoader{store: s}
 	s.node.Store.Scan(allListedRow, append(slices.Clone(allListedRow), 0), func(key, value []byte) bool {
-		sum.shares = sum.shares[:0]
-		if prefix := queuePrefix(key[1:]); len(value) == len(mark) || wire.UnmarshalRow(value, &sum) != nil || !s.loadSummary(prefix, &sum) {
+		if prefix := queuePrefix(key[1:]); len(value) == len(mark) || !l.load(prefix, value) {
 			toRead = append(toRead, prefix)
 		}
 		return true
 	})
+	l.endMailbox()
 	s.audit.pending = true
 	s.node.Host.After(0, s.auditSummaries)
 	return s.loadMarked(toRead)
 }
 
-// loadSummary reports false for one that cannot be right.
-func (s *Store) loadSummary(prefix queuePrefix, sum *summary) bool {
-	unsound := func(share summedShare) bool { return share.letters == 0 || s.sender(sum.from, share.key) == nil }
-	if len(sum.shares) == 0 || slices.ContainsFunc(sum.shares, unsound) {
+// A summaryLoader makes queues from their summaries, which come one mailbox after another.
+type summaryLoader struct {
+	store   *Store
+	mailbox *Mailbox // whose queues are not in order yet
+	sum     summary
+	senders []*sender // of its shares
+}
+
+// load reports false for a summary that cannot be right.
+func (l *summaryLoader) load(prefix queuePrefix, row []byte) bool {
+	sum := &l.sum
+	sum.shares, l.senders = sum.shares[:0], l.senders[:0]
+	if wire.UnmarshalRow(row, sum) != nil || len(sum.shares) == 0 {
 		return false
 	}
-	m := s.mailboxAt(sum.to)
-	if prefix != prefixOf(m.order, m.address, sum.from) {
-		m.forgetIfUnused()
-		return false
-	}
-	q := m.queueFrom(s.sender(sum.from, sum.shares[0].key).card.Name, false)
 	for _, share := range sum.shares {
-		q.chargeAmount(s.sender(sum.from, share.key), share.amount, 1)
+		from := l.store.sender(sum.from, share.key)
+		if from == nil || share.letters == 0 {
+			return false
+		}
+		l.senders = append(l.senders, from)
 	}
-	q.last, q.listing, q.unaudited = sum.last, summed, true
+	if l.mailbox == nil || l.mailbox.address != sum.to {
+		l.endMailbox()
+		l.mailbox = l.store.mailboxAt(sum.to)
+	}
+	m := l.mailbox
+	if prefix != prefixOf(m.order, m.address, sum.from) {
+		return false
+	}
+	// No other row has this prefix, so the mailbox has no queue from this name yet.
+	q := &Queue{to: m, from: l.senders[0].card.Name, prefix: prefix, last: sum.last, listing: summed, unaudited: true}
+	m.queues = append(m.queues, q)
+	for i, share := range sum.shares {
+		q.chargeAmount(l.senders[i], share.amount, 1)
+	}
 	if !q.hasUnprovenLetters() {
 		q.digest = sum.digest
 	}
 	return true
+}
+
+func (l *summaryLoader) endMailbox() {
+	if m := l.mailbox; m != nil {
+		slices.SortFunc(m.queues, func(a, b *Queue) int { return strings.Compare(a.from, b.from) })
+		m.forgetIfUnused()
+	}
 }
 
 // loadMarked reads the indexes of some queues, with one search for those that follow each other.
@@ -259,6 +287,8 @@ func (s *Store) loadMarked(prefixes []queuePrefix) error {
 // each queue as it passes. The first comparison would otherwise search the disk once for each.
 func (s *Store) loadIndex(rows, start []byte, wanted func(queuePrefix) bool, found func(*Queue)) (failure error) {
 	var q *Queue
+	var from *sender
+	var row refusedRow
 	var h hasher
 	finishQueue := func() {
 		if q != nil {
@@ -271,14 +301,16 @@ func (s *Store) loadIndex(rows, start []byte, wanted func(queuePrefix) bool, fou
 		if begins && !wanted(queuePrefix(key[1:])) {
 			return false
 		}
-		var row refusedRow
+		row = refusedRow{}
 		if refused {
 			record.Read(value, &row)
 			s.refusals.noteDay(row.day)
 		} else {
 			record.Read(value, &row.indexRow)
 		}
-		from := s.sender(row.From, row.FromKey)
+		if begins || from.id != row.FromKey || from.card.Name != row.From {
+			from = s.sender(row.From, row.FromKey)
+		}
 		if from == nil {
 			failure = ErrNoSender
 			return false
