@@ -6,14 +6,38 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
+// A Hashed letter gives both its ref and the check of its signature for one pass over its bytes.
+type Hashed struct {
+	*wire.Letter
+	digest digest
+}
+
+// Hash returns nil for nil. The letter must not change afterwards.
+func Hash(l *wire.Letter) *Hashed {
+	if l == nil {
+		return nil
+	}
+	return &Hashed{l, digestOf(l)}
+}
+
+// Ref is RefOf the letter.
+func (h *Hashed) Ref() wire.Ref { return h.digest.ref(h.Letter) }
+
+func (h *Hashed) signedText() []byte {
+	if h.Form == wire.Shared {
+		return signedTextOf(h.Letter)
+	}
+	return h.digest.signedText()
+}
+
 // EachSigned is Signed for each of some letters, with its sender's key, at less cost.
-func EachSigned(senders []roster.Key, letters []*wire.Letter) []bool {
+func EachSigned(senders []roster.Key, letters []*Hashed) []bool {
 	good := make([]bool, len(letters))
 	batch, places := make([]curve.Signed, 0, len(letters)), make([]int, 0, len(letters))
 	for i, l := range letters {
 		if l.Form == wire.Converted {
-			good[i] = Signed(senders[i], l)
-		} else if text := signedTextOf(l); text != nil {
+			good[i] = Signed(senders[i], l.Letter)
+		} else if text := l.signedText(); text != nil {
 			batch, places = append(batch, curve.Signed{Key: senders[i], Text: text, Sig: l.Sig}), append(places, i)
 		}
 	}

@@ -84,7 +84,7 @@ func TestOnlyItsRecipientOpensALetter(t *testing.T) {
 func TestNoBitOfALetterCanChangeUnseen(t *testing.T) {
 	amina, bilal := enrol(t, "amina", 1), enrol(t, "bilal", 2)
 	l := sealed(t, amina, bilal)
-	if !Signed(amina.card.Key, l) || Signed(bilal.card.Key, l) || !slices.Equal(EachSigned([]roster.Key{amina.card.Key, bilal.card.Key}, []*wire.Letter{l, l}), []bool{true, false}) {
+	if !Signed(amina.card.Key, l) || Signed(bilal.card.Key, l) || !slices.Equal(EachSigned([]roster.Key{amina.card.Key, bilal.card.Key}, []*Hashed{Hash(l), Hash(l)}), []bool{true, false}) {
 		t.Fatal("the signature does not name the sender")
 	}
 	eachChange(l, func(bit int, changed *wire.Letter) {
@@ -92,7 +92,7 @@ func TestNoBitOfALetterCanChangeUnseen(t *testing.T) {
 		switch {
 		case RefOf(changed) == RefOf(l):
 			t.Errorf("the ref does not cover bit %d", bit)
-		case Signed(amina.card.Key, changed) || !slices.Equal(EachSigned([]roster.Key{amina.card.Key, amina.card.Key}, []*wire.Letter{l, changed}), []bool{true, false}):
+		case Signed(amina.card.Key, changed) || !slices.Equal(EachSigned([]roster.Key{amina.card.Key, amina.card.Key}, []*Hashed{Hash(l), Hash(changed)}), []bool{true, false}):
 			t.Errorf("the signature does not cover bit %d", bit)
 		case err == nil && changed.Sig == l.Sig:
 			t.Errorf("the seal does not cover bit %d", bit)

@@ -21,6 +21,7 @@ type Ring struct {
 	enrollers *roster.Roster
 	cards     map[bearer]*card.Card
 	order     []*card.Card // of those that were added
+	shown     map[string]bool
 	unchecked []*card.Card
 	news      []*card.Card // that have passed their check, and that the directory lacks
 }
@@ -35,16 +36,25 @@ func bearerOf(c *card.Card) bearer { return bearer{c.Name, c.KeyID()} }
 // New returns a ring with the cards that came in a frame, if any. Those that the relay has not seen before serve
 // only once a signature has been checked.
 func New(directory *cards.Directory, shown [][]byte) *Ring {
-	r := &Ring{directory: directory, enrollers: directory.EveryEnroller(), cards: make(map[bearer]*card.Card)}
+	r := &Ring{directory: directory, enrollers: directory.EveryEnroller(), cards: make(map[bearer]*card.Card), shown: make(map[string]bool)}
+	r.Show(shown)
+	return r
+}
+
+// Show takes the cards of a further frame.
+func (r *Ring) Show(shown [][]byte) {
 	for _, data := range shown {
-		switch c, verified := directory.Parse(data); {
+		if r.shown[string(data)] {
+			continue
+		}
+		r.shown[string(data)] = true
+		switch c, verified := r.directory.Parse(data); {
 		case verified:
 			r.Add(c)
 		case c != nil:
 			r.unchecked = append(r.unchecked, c)
 		}
 	}
-	return r
 }
 
 // Add takes a verified card.
@@ -86,8 +96,8 @@ func (r *Ring) Learn() {
 }
 
 // LettersSigned says of each letter whether its sender signed it. It is slow, and may run off the loop.
-func (r *Ring) LettersSigned(letters []*wire.Letter) []bool {
-	return signed(r, letters, func(l *wire.Letter) bearer { return bearer{l.From, l.FromKey} }, letter.EachSigned)
+func (r *Ring) LettersSigned(letters []*letter.Hashed) []bool {
+	return signed(r, letters, func(l *letter.Hashed) bearer { return bearer{l.From, l.FromKey} }, letter.EachSigned)
 }
 
 // AnswersSigned is LettersSigned for answers.

@@ -16,6 +16,7 @@ type choreQueue struct {
 	bytes    [pools]int // what waits in each
 	onDisk   [pools]int // answers that wait for a sync
 	unbilled wire.Frame // the one that is being handled, until a chore is charged for it
+	encoded  []byte     // room to measure it in
 	busy     bool       // a chore, or a pause, is under way
 	running  bool       // doChores is on the stack
 }
@@ -62,7 +63,8 @@ func (m *Mesh) Enqueue(c *Contact, size int, run func(done func())) {
 		return
 	}
 	if q.unbilled != nil {
-		size, q.unbilled = max(size, len(wire.Append(nil, q.unbilled))), nil
+		q.encoded = wire.Append(q.encoded[:0], q.unbilled)
+		size, q.unbilled = max(size, len(q.encoded)), nil
 	}
 	size += choreOverhead
 	c.choreBytes += size

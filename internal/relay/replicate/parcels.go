@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/keyring"
 	"tideline.example/driftwood/internal/relay/mailbox"
@@ -207,7 +208,11 @@ func (c *courier) answerBefore(o *offered) *wire.KeptAnswer {
 // so a device can have it store a false signature. That could never be handed on, and the relay would never be settled.
 func (p *packing) audit() {
 	answers := answersOf(p.befores)
-	letterSigned, answerSigned := p.signers.LettersSigned(p.read), p.signers.AnswersSigned(answers)
+	letters := make([]*letter.Hashed, len(p.read))
+	for i, l := range p.read {
+		letters[i] = letter.Hash(l)
+	}
+	letterSigned, answerSigned := p.signers.LettersSigned(letters), p.signers.AnswersSigned(answers)
 	for i, a := range answers {
 		if p.read[i] != nil && !letterSigned[i] {
 			p.falseLetters = append(p.falseLetters, p.places[i])

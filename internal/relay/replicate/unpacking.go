@@ -1,8 +1,9 @@
 package replicate
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/letter"
-	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/keyring"
 	"tideline.example/driftwood/internal/relay/mailbox"
@@ -31,7 +32,10 @@ type earlyChecks struct {
 	running int
 }
 
-const mostEarlyChecks = 8
+const (
+	mostEarlyChecks = 2 // each takes most of the cores
+	mostFollowers   = parcelsInFlight/2 - 1
+)
 
 // TakeParcel checks a parcel, stores what is good, and says what the relay then holds.
 func (r *Replicator) TakeParcel(c *mesh.Contact, f *wire.Parcel) {
@@ -61,43 +65,79 @@ func (r *Replicator) TakeParcel(c *mesh.Contact, f *wire.Parcel) {
 	}
 }
 
+// checkEarly starts with the parcel that has waited longest, and takes others of its link along. A signature costs
+// less in a larger batch, but a false one has the whole batch checked singly, so links do not share one.
 func (r *Replicator) checkEarly() {
-	for e := &r.early; len(e.line) > 0 && e.running < mostEarlyChecks; e.line = pace.Shift(e.line) {
-		if u := e.line[0]; u.signers == nil && !u.from.Closed() {
-			r.check(u)
+	for e := &r.early; e.running < mostEarlyChecks; {
+		e.line = slices.DeleteFunc(e.line, func(u *unpacking) bool { return u.signers != nil || u.from.Closed() })
+		if len(e.line) == 0 {
+			return
 		}
+		r.check(e.line[0])
 	}
 }
 
-func (r *Replicator) check(u *unpacking) {
-	u.signers = keyring.New(r.cards, u.Cards)
-	letters, befores := make([]*wire.Letter, len(u.Letters)), make([]*wire.Answer, len(u.Letters))
-	for i := range u.Letters {
-		l, before := &u.Letters[i].Letter, u.Letters[i].Before
-		if !r.node.Owns(l.To) {
-			continue
+// followers are the parcels that wait for an early check behind one, on its link.
+func (e *earlyChecks) followers(first *unpacking) (batch []*unpacking) {
+	for _, u := range e.line {
+		if u != first && u.from == first.from && u.signers == nil && len(batch) < mostFollowers {
+			batch = append(batch, u)
 		}
-		letters[i] = l
-		if before != nil && before.Answer.Ends(&l.Route, l.After) {
-			befores[i] = &before.Answer
-			u.signers.AddSigner(&before.Answer)
+	}
+	return batch
+}
+
+func (r *Replicator) check(first *unpacking) {
+	batch, signers := append([]*unpacking{first}, r.early.followers(first)...), keyring.New(r.cards, nil)
+	for _, u := range batch {
+		u.signers = signers
+		signers.Show(u.Cards)
+	}
+	var owned []bool
+	var befores []*wire.Answer
+	for _, u := range batch {
+		for i := range u.Letters {
+			l, before := &u.Letters[i].Letter, u.Letters[i].Before
+			owns := r.node.Owns(l.To)
+			owned, befores = append(owned, owns), append(befores, nil)
+			if owns && before != nil && before.Answer.Ends(&l.Route, l.After) {
+				befores[len(befores)-1] = &before.Answer
+				signers.AddSigner(&before.Answer)
+			}
 		}
 	}
 	r.early.running++
-	r.node.Host.Background(func() {
-		u.refs = make([]wire.Ref, len(u.Letters))
-		for i := range u.refs {
-			u.refs[i] = letter.RefOf(&u.Letters[i].Letter)
-		}
-		u.letterSigned, u.beforeSigned = u.signers.LettersSigned(letters), u.signers.AnswersSigned(befores)
-	}, func() {
-		u.checked = true
+	r.node.Host.Background(func() { checkSignatures(batch, owned, befores) }, func() {
 		r.early.running--
 		r.checkEarly()
-		if u.store != nil {
-			u.store()
+		for _, u := range batch {
+			u.checked = true
+			if u.store != nil {
+				u.store()
+			}
 		}
 	})
+}
+
+// checkSignatures runs off the loop. Owned and befores have an item for each letter of the batch.
+func checkSignatures(batch []*unpacking, owned []bool, befores []*wire.Answer) {
+	letters := make([]*letter.Hashed, 0, len(owned))
+	for _, u := range batch {
+		u.refs = make([]wire.Ref, len(u.Letters))
+		for i := range u.Letters {
+			l := letter.Hash(&u.Letters[i].Letter)
+			if u.refs[i] = l.Ref(); !owned[len(letters)] {
+				l = nil
+			}
+			letters = append(letters, l)
+		}
+	}
+	letterSigned, beforeSigned := batch[0].signers.LettersSigned(letters), batch[0].signers.AnswersSigned(befores)
+	for _, u := range batch {
+		n := len(u.Letters)
+		u.letterSigned, letterSigned = letterSigned[:n], letterSigned[n:]
+		u.beforeSigned, beforeSigned = beforeSigned[:n], beforeSigned[n:]
+	}
 }
 
 func (r *Replicator) storeParcel(u *unpacking) {
