@@ -9,16 +9,45 @@ import (
 )
 
 // A choreQueue does the slow work that links bring: checking cards and parcels, and answering
-// rounds. It does one chore at a time and takes the links in turn. So catching up leaves room for
-// live mail, and each link's answers stay in order.
+// rounds. It takes the links in turn, and does one chore of each at a time, so each link's answers stay in
+// order. Only a few are under way at once, so catching up leaves room for live mail.
 type choreQueue struct {
-	waiting  []*Contact
+	lines    [lines]line
+	nextLine int
 	bytes    [pools]int // what waits in each
 	onDisk   [pools]int // answers that wait for a sync
 	unbilled wire.Frame // the one that is being handled, until a chore is charged for it
 	encoded  []byte     // room to measure it in
-	busy     bool       // a chore, or a pause, is under way
-	running  bool       // doChores is on the stack
+	paused   bool
+	running  bool // doChores is on the stack
+}
+
+// A line is the links of one kind that have chores. A chore that leaves the loop waits for a core and then for the loop
+// again, which on a busy relay takes far longer than its work. A cellmate's round has many steps, and the cell is not safe
+// until it ends, so it must not stand behind all other relays' chores at each.
+type line struct {
+	waiting  []*Contact
+	underWay int
+}
+
+const (
+	matesLine = iota
+	relaysLine
+	othersLine
+	lines
+)
+
+// Each cellmate has two links. A cell that is replaced has three former relays that hand over.
+var mostUnderWay = [lines]int{matesLine: 4, relaysLine: 3, othersLine: 1}
+
+func (m *Mesh) lineOf(c *Contact) int {
+	switch p := m.PeerAt(c); {
+	case p != nil && p.cell == m.node.Cell():
+		return matesLine
+	case c.MayHandIn():
+		return relaysLine
+	}
+	return othersLine
 }
 
 type chore struct {
@@ -76,10 +105,11 @@ func (m *Mesh) Enqueue(c *Contact, size int, run func(done func())) {
 	c.pooled[pool] += size
 	q.bytes[pool] += size
 	if len(c.chores) == 1 {
-		q.waiting = append(q.waiting, c)
+		m.joinLine(c)
 	}
 	for q.bytes[pool] > poolBytes[pool].all {
-		greediest := slices.MaxFunc(q.waiting, func(a, b *Contact) int { return a.pooled[pool] - b.pooled[pool] })
+		waiting := slices.Concat(q.lines[matesLine].waiting, q.lines[relaysLine].waiting, q.lines[othersLine].waiting)
+		greediest := slices.MaxFunc(waiting, func(a, b *Contact) int { return a.pooled[pool] - b.pooled[pool] })
 		if greediest.pooled[pool] <= poolBytes[pool].modest {
 			break
 		}
@@ -96,40 +126,66 @@ func (m *Mesh) dropChores(c *Contact) {
 	c.chores, c.pooled = nil, [pools]int{}
 }
 
+func (m *Mesh) joinLine(c *Contact) {
+	l := &m.chores.lines[m.lineOf(c)]
+	l.waiting = append(l.waiting, c)
+}
+
+// takeNext finds a link whose next chore may begin, and the line that it has left. The lines take turns.
+func (q *choreQueue) takeNext() (*Contact, *line) {
+	for range lines {
+		q.nextLine = (q.nextLine + 1) % lines
+		l := &q.lines[q.nextLine]
+		if l.underWay == mostUnderWay[q.nextLine] {
+			continue
+		}
+		if at := slices.IndexFunc(l.waiting, func(c *Contact) bool { return !c.choreRuns }); at >= 0 {
+			c := l.waiting[at]
+			copy(l.waiting[1:], l.waiting[:at])
+			l.waiting = pace.Shift(l.waiting)
+			return c, l
+		}
+	}
+	return nil, nil
+}
+
 func (m *Mesh) doChores() {
 	q := &m.chores
-	if q.running {
+	if q.running || q.paused {
 		return
 	}
 	q.running = true
-	for budget := choresATurn; !q.busy && len(q.waiting) > 0; budget-- {
-		if budget == 0 {
-			q.busy = true
-			m.node.Host.After(timers.Breather, m.resumeChores)
-			break
+	defer func() { q.running = false }()
+	for range choresATurn {
+		c, from := q.takeNext()
+		if c == nil {
+			return
 		}
-		c := q.waiting[0]
-		q.waiting = pace.Shift(q.waiting)
-		if c.closed {
-			continue
+		if !c.closed {
+			m.beginChore(c, from)
 		}
-		next := c.chores[0]
-		c.chores = pace.Shift(c.chores)
-		q.bytes[next.pool] -= next.size
-		c.pooled[next.pool] -= next.size
-		if len(c.chores) > 0 {
-			q.waiting = append(q.waiting, c)
-		}
-		q.busy = true
-		next.run(func() {
-			c.choreBytes -= next.size
-			m.resumeChores()
-		})
 	}
-	q.running = false
+	q.paused = true
+	m.node.Host.After(timers.Breather, func() {
+		q.paused = false
+		m.doChores()
+	})
 }
 
-func (m *Mesh) resumeChores() {
-	m.chores.busy = false
-	m.doChores()
+func (m *Mesh) beginChore(c *Contact, from *line) {
+	next := c.chores[0]
+	c.chores = pace.Shift(c.chores)
+	m.chores.bytes[next.pool] -= next.size
+	c.pooled[next.pool] -= next.size
+	if len(c.chores) > 0 {
+		m.joinLine(c)
+	}
+	c.choreRuns = true
+	from.underWay++
+	next.run(func() {
+		c.choreRuns = false
+		from.underWay--
+		c.choreBytes -= next.size
+		m.doChores()
+	})
 }

@@ -42,6 +42,7 @@ type Contact struct {
 
 	chores     []chore
 	choreBytes int // with the one under way
+	choreRuns  bool
 	pooled     [pools]int
 
 	roundAnswers int // that wait for the disk
