@@ -109,13 +109,15 @@ func (c *Caller) put(call *call) {
 		peer := c.mesh.Cell(place / 3)[place%3]
 		if peer == nil {
 			call.awaited[nil] = place
-			c.witness.answer(c.node.Key, &call.RollQuery, func(f *wire.RollAnswer) { c.TakeAnswer(nil, f) })
 		} else if !peer.Swamped() && peer.Send(&call.RollQuery) {
 			call.awaited[peer] = place
 		}
 	}
 	c.open = append(c.open, call)
 	c.reportAt(call, reportTimes[:])
+	if _, seated := call.awaited[nil]; seated { // last, since the answer may come at once
+		c.witness.answer(c.node.Key, &call.RollQuery, func(f *wire.RollAnswer) { c.TakeAnswer(nil, f) })
+	}
 }
 
 func (c *Caller) reportAt(call *call, times []time.Duration) {
