@@ -43,9 +43,17 @@ func newWants() wants {
 
 // Want has the observer told when a name gets a card of an active enroller.
 func (d *Directory) Want(name string) {
+	d.want(name, func(p *mesh.Peer, f wire.Frame) { p.Send(f) })
+}
+
+// WantDenied is Want for a name that its owners have just denied. The other keepers are unlikely to know better, so the
+// question waits to share a packet. It would otherwise cost nine, and most first contacts ask one.
+func (d *Directory) WantDenied(name string) { d.want(name, (*mesh.Peer).SendSoon) }
+
+func (d *Directory) want(name string, send func(*mesh.Peer, wire.Frame)) {
 	if _, asked := d.wants.asked.Get(name); !asked {
 		d.wants.asked.Put(name, struct{}{})
-		d.askKeepers(name)
+		d.askKeepers(name, send)
 	}
 }
 
@@ -57,11 +65,11 @@ func (d *Directory) Need(name string) {
 	}
 }
 
-func (d *Directory) askKeepers(name string) {
+func (d *Directory) askKeepers(name string, send func(*mesh.Peer, wire.Frame)) {
 	cells := d.cellsToAsk(name)
 	for _, p := range d.mesh.Peers() {
 		if slices.Contains(cells, p.Cell()) {
-			p.Send(&wire.WantCards{Names: []string{name}})
+			send(p, &wire.WantCards{Names: []string{name}})
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/pace"
 )
 
 // A device that is told that a name has no device asks again only hours later. So the relay remembers
@@ -20,44 +20,97 @@ var allAwaited = 1 << 21
 // awaitedName is short, since two names that share one cost only a needless answer.
 func awaitedName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
+// awaiting is all the sessions' questions. Most devices have some, since they look for their correspondents' further devices.
+type awaiting struct {
+	sessions []*session       // that have any, in no order
+	askers   map[uint32]int32 // how many of them await each name, so that the usual card costs no search
+	names    int              // in all their lists
+}
+
+// awaited is one session's questions.
+type awaited struct {
+	names []uint32 // the latest last
+	place int      // among the sessions that have any
+}
+
 // await remembers a session's look-up of a name, if that has no device.
-func (s *session) await(name string) {
+func (s *session) await(name string) { s.awaitBy(s.in.cards.Want, name) }
+
+// awaitDenied is await for a name that its owners have just denied.
+func (s *session) awaitDenied(name string) { s.awaitBy(s.in.cards.WantDenied, name) }
+
+func (s *session) awaitBy(want func(string), name string) {
 	if s.in.cards.View(name).Holder != nil {
 		return
 	}
-	s.in.cards.Want(name)
-	if s.awaited == nil {
-		s.awaited = recent.New[uint32, struct{}](mostAwaited)
-		s.in.awaiting = append(s.in.awaiting, s)
+	want(name)
+	all, own, hash := &s.in.awaiting, &s.awaited, awaitedName(name)
+	if len(own.names) == 0 {
+		own.place, all.sessions = len(all.sessions), append(all.sessions, s)
 	}
-	before := s.awaited.Len()
-	s.awaited.Put(awaitedName(name), struct{}{})
-	s.in.awaitedNames += s.awaited.Len() - before
-	if s.in.awaitedNames > allAwaited {
+	if at := all.find(own, hash); at >= 0 {
+		own.names = append(slices.Delete(own.names, at, at+1), hash)
+		return
+	}
+	if len(own.names) == mostAwaited {
+		all.count(own.names[0], -1)
+		own.names = pace.Shift(own.names)
+	}
+	own.names = append(own.names, hash)
+	all.count(hash, 1)
+	if all.names > allAwaited {
 		s.in.closeMostAwaiting()
+	}
+}
+
+func (all *awaiting) find(own *awaited, hash uint32) int {
+	if all.askers[hash] == 0 {
+		return -1
+	}
+	return slices.Index(own.names, hash)
+}
+
+func (all *awaiting) count(hash uint32, change int32) {
+	if all.askers == nil {
+		all.askers = make(map[uint32]int32)
+	}
+	all.names += int(change)
+	if all.askers[hash] += change; all.askers[hash] == 0 {
+		delete(all.askers, hash)
 	}
 }
 
 // closeMostAwaiting hangs up on the session with the longest list. Its device then knows that it must ask again.
 func (in *Ingress) closeMostAwaiting() {
-	s := slices.MaxFunc(in.awaiting, func(a, b *session) int { return a.awaited.Len() - b.awaited.Len() })
+	s := slices.MaxFunc(in.awaiting.sessions, func(a, b *session) int { return len(a.awaited.names) - len(b.awaited.names) })
 	in.node.Log.Warn("devices await too many names that nobody has, so a link is closed", "device", s.card.Name)
 	s.stopAwaiting()
 	in.node.Host.After(0, func() { in.mesh.HangUp(s.contact) }) // the gate may be serving it now
 }
 
 func (s *session) stopAwaiting() {
-	if s.awaited != nil {
-		s.in.awaitedNames -= s.awaited.Len()
-		s.awaited, s.in.awaiting = nil, slices.DeleteFunc(slices.Clone(s.in.awaiting), func(other *session) bool { return other == s })
+	if len(s.awaited.names) == 0 {
+		return
 	}
+	all := &s.in.awaiting
+	for _, hash := range s.awaited.names {
+		all.count(hash, -1)
+	}
+	last := len(all.sessions) - 1
+	all.sessions[s.awaited.place], all.sessions[last].awaited.place = all.sessions[last], s.awaited.place
+	all.sessions[last], all.sessions = nil, all.sessions[:last]
+	s.awaited = awaited{}
 }
 
 // answerAwaited follows a change to a name's card. The question stays open, since a relay that is
 // catching up may learn of a revoked card before it learns of the revocation.
 func (in *Ingress) answerAwaited(name string) {
-	for _, s := range in.awaiting {
-		if s.awaited.Has(awaitedName(name)) && in.cards.View(name).Holder != nil {
+	hash := awaitedName(name)
+	if in.awaiting.askers[hash] == 0 || in.cards.View(name).Holder == nil {
+		return
+	}
+	for _, s := range in.awaiting.sessions {
+		if slices.Contains(s.awaited.names, hash) {
 			s.contact.Send(in.cards.Answer(name))
 		}
 	}

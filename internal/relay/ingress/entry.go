@@ -148,7 +148,7 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		}
 		pass = in.pairUp(key, from, &[]wire.Vouch{{}})
 		if pass {
-			s.await(f.Name)
+			s.awaitDenied(f.Name)
 		}
 		if in.cards.View(f.Name).Known() {
 			frame = in.cards.Answer(f.Name) // it has come meanwhile

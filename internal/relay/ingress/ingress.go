@@ -53,20 +53,19 @@ type Ingress struct {
 	ready  func() bool
 	serves func(string, *mesh.Contact)
 
-	sessions     map[string][]*session // by name, in the order in which they came; a list is replaced, and never changed
-	devices      int                   // counts them all
-	crowded      map[string]bool       // the names that have several; see copies.go
-	copied       map[string]copied
-	awaiting     []*session    // that have looked up a name with no device
-	awaitedNames int           // in all their lists
-	outages      []wire.Outage // see outages.go
-	nextReview   host.Alarm    // of those
-	standIn      *standIn
-	surveys      []*survey
-	passed       *recent.Map[uint64, time.Duration] // when
-	gathering    *recent.Map[gatherKey, *gather]
-	bundled      *recent.Map[gatherKey, bundled]
-	shown        *recent.Map[showing, time.Duration] // when
+	sessions   map[string][]*session // by name, in the order in which they came; a list is replaced, and never changed
+	devices    int                   // counts them all
+	crowded    map[string]bool       // the names that have several; see copies.go
+	copied     map[string]copied
+	awaiting   awaiting
+	outages    []wire.Outage // see outages.go
+	nextReview host.Alarm    // of those
+	standIn    *standIn
+	surveys    []*survey
+	passed     *recent.Map[uint64, time.Duration] // when
+	gathering  *recent.Map[gatherKey, *gather]
+	bundled    *recent.Map[gatherKey, bundled]
+	shown      *recent.Map[showing, time.Duration] // when
 }
 
 const rememberedRequests = 1 << 14

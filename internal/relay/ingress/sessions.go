@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
@@ -34,10 +33,10 @@ type session struct {
 	wishes    int // see waking.go
 	heardAt   time.Duration
 	heartbeat host.Alarm
-	beatAt    time.Duration                 // from which it counts
-	awaited   *recent.Map[uint32, struct{}] // see awaited.go
-	pages     pace.Ration                   // of its senders
-	searches  pace.Ration                   // through its answers
+	beatAt    time.Duration // from which it counts
+	awaited   awaited
+	pages     pace.Ration // of its senders
+	searches  pace.Ration // through its answers
 	credits   map[*mesh.Peer]credit
 	prefer    *wire.Prefer  // nil until the device asks for its mail
 	feed      *deliver.Feed // nil unless this relay serves its mailbox
