@@ -3,6 +3,7 @@ package answersync
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -130,11 +131,11 @@ func (c *shardCopy) askForPage() {
 			until = theirs.Until
 		}
 		if len(news) == 0 {
-			c.goOn(until, stored{})
+			c.goOn(until, max(own.read, len(theirs.Answers)), stored{})
 			return
 		}
 		c.seekSecondWord(until, digestOf(theirs.Answers), func(witnesses []roster.Key) {
-			c.takeNews(news, theirs.Cards, witnesses, func(outcome stored) { c.goOn(until, outcome) })
+			c.takeNews(news, theirs.Cards, witnesses, func(outcome stored) { c.goOn(until, wire.MaxPageAnswers, outcome) })
 		})
 	})
 }
@@ -245,7 +246,9 @@ func (c *shardCopy) store(news []*wire.KeptAnswer, witnesses []roster.Key, outco
 }
 
 // goOn keeps pace with the disk. It rests after a page that brought nothing, since a liar can offer those without end.
-func (c *shardCopy) goOn(until mailbox.Cursor, outcome stored) {
+// Work is how many answers that page has cost. A small cell has only short pages, and is not safe until all are compared.
+func (c *shardCopy) goOn(until mailbox.Cursor, work int, outcome stored) {
+	const leastWork = wire.MaxPageAnswers / 8
 	switch {
 	case outcome.refused:
 		c.node.Host.After(timers.Round, c.askForPage)
@@ -254,6 +257,6 @@ func (c *shardCopy) goOn(until mailbox.Cursor, outcome stored) {
 		c.node.Store.Sync(c.askForPage)
 	default:
 		c.next = until
-		c.node.Host.After(timers.FruitlessPage, c.askForPage)
+		c.node.Host.After(timers.FruitlessPage*time.Duration(max(work, leastWork))/wire.MaxPageAnswers, c.askForPage)
 	}
 }

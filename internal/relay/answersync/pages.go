@@ -14,6 +14,7 @@ import (
 type page struct {
 	answers []wire.KeptAnswer
 	until   mailbox.Cursor // as far as it goes
+	read    int            // answers, those for other cells included
 	whole   bool           // which is as far as was asked for
 }
 
@@ -35,6 +36,7 @@ func (s *Syncer) readPage(cell int, day wire.Day, from, until mailbox.Cursor) pa
 			return false
 		}
 		budget--
+		p.read++
 		if homes.of(k.Answer.To) != cell {
 			return true
 		}

@@ -13,6 +13,6 @@ const (
 	UnsureWithoutAnswers = time.Minute
 	// SecondWord is how long another relay has to vouch for a page of answers. After that their signatures are checked.
 	SecondWord = time.Second / 4
-	// FruitlessPage is the rest after a page that brought no answer.
+	// FruitlessPage is the rest after a full page that brought no answer.
 	FruitlessPage = 100 * time.Millisecond
 )
