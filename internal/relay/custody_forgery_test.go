@@ -80,6 +80,32 @@ func TestASenderThatTagsAFalseSignatureHarmsOnlyItself(t *testing.T) {
 	n.AwaitReceived(minute, owed...)
 }
 
+// A replacement checks several parcels in one batch, and each letter must get its own verdict.
+func TestOneFalseSignatureInALongRefillSpoilsNoOtherLetter(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Confine(to)
+	const good = 900
+	thief, last := sim.Steal(n, from), wire.Ref{}
+	for i := range good + 1 {
+		next := thief.Write(to, last, make([]byte, 2000))
+		if i == good {
+			next.Letter.Sig[0]++
+			thief.Tag(next)
+		}
+		last = letter.RefOf(&next.Letter)
+		thief.Say(next)
+	}
+	if queued := to.Home()[1].Status().Queued; queued != good+1 {
+		t.Fatalf("%d letters wait", queued)
+	}
+	replacement := n.Burn(to.Home()[0])
+	n.Publish()
+	sim.AwaitSettled(n)
+	if queued := replacement.Status().Queued; queued != good {
+		t.Errorf("the replacement has %d letters", queued)
+	}
+}
+
 // falseAck is a thief's ack with a false signature, and with the tags by which its owners take it all the same.
 func falseAck(thief sim.Thief, phone *sim.Device, from string, ref wire.Ref) *wire.Acknowledge {
 	f := thief.Ack(from, ref)

@@ -112,9 +112,9 @@ func (r *Replicator) check(first *unpacking) {
 		r.checkEarly()
 		for _, u := range batch {
 			u.checked = true
-			if u.store != nil {
-				u.store()
-			}
+		}
+		if at := slices.IndexFunc(batch, func(u *unpacking) bool { return u.store != nil }); at >= 0 {
+			batch[at].store()
 		}
 	})
 }

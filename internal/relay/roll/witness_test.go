@@ -55,3 +55,23 @@ func TestARosterIsCalledCurrentOnlyByARelayThatHasCaughtUpAndHoldsItUnexpired(t 
 	r.Run(r.Roster().Expires.Sub(r.Host.Clock().Wall) + time.Minute)
 	r.Expect(!current(held, 1), "an expired roster was current")
 }
+
+func TestOnlyAShortCallAboutKnownDevicesIsAnsweredOnTheLoop(t *testing.T) {
+	r := startRun(envtest.New(t, 2), numberedKey(-1))
+	r.derives(1, 0, mostAtOnce+1)
+	atOnce := func(from, to int) (answered bool) {
+		call := &wire.RollQuery{Version: r.Roster().Version}
+		for i := from; i < to; i++ {
+			call.Askers = append(call.Askers, wire.Asker{Device: roster.KeyOf(numberedKey(i))})
+		}
+		tags := 0
+		r.answer(r.Roster().Cells[1].Relays[0].Key, call, func(answer *wire.RollAnswer) { tags = len(answer.Tags) })
+		answered = tags > 0
+		r.Run(time.Second)
+		r.Expect(tags == to-from, "%d tags for %d devices", tags, to-from)
+		return answered
+	}
+	r.Expect(atOnce(0, mostAtOnce), "a short call left the loop")
+	r.Expect(!atOnce(0, mostAtOnce+1), "a long one did not")
+	r.Expect(!atOnce(mostAtOnce, mostAtOnce+2), "a key was derived on the loop")
+}
