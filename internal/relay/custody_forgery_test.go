@@ -3,6 +3,7 @@ package relay_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -99,6 +100,7 @@ func TestOneFalseSignatureInALongRefillSpoilsNoOtherLetter(t *testing.T) {
 		t.Fatalf("%d letters wait", queued)
 	}
 	replacement := n.Burn(to.Home()[0])
+	replacement.Work = 50 * time.Millisecond // so that parcels pile up
 	n.Publish()
 	sim.AwaitSettled(n)
 	if queued := replacement.Status().Queued; queued != good {

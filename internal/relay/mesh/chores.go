@@ -17,7 +17,6 @@ type choreQueue struct {
 	bytes    [pools]int // what waits in each
 	onDisk   [pools]int // answers that wait for a sync
 	unbilled wire.Frame // the one that is being handled, until a chore is charged for it
-	encoded  []byte     // room to measure it in
 	paused   bool
 	running  bool // doChores is on the stack
 }
@@ -92,8 +91,7 @@ func (m *Mesh) Enqueue(c *Contact, size int, run func(done func())) {
 		return
 	}
 	if q.unbilled != nil {
-		q.encoded = wire.Append(q.encoded[:0], q.unbilled)
-		size, q.unbilled = max(size, len(q.encoded)), nil
+		size, q.unbilled = max(size, sizeOf(q.unbilled)), nil
 	}
 	size += choreOverhead
 	c.choreBytes += size
@@ -116,6 +114,22 @@ func (m *Mesh) Enqueue(c *Contact, size int, run func(done func())) {
 		m.HangUp(greediest)
 	}
 	m.doChores()
+}
+
+// sizeOf is about the memory that a frame holds. Encoding a parcel to find that out would take 3% of a refill.
+func sizeOf(frame wire.Frame) (size int) {
+	parcel, isParcel := frame.(*wire.Parcel)
+	if !isParcel {
+		return len(wire.Append(nil, frame))
+	}
+	const letterOverhead, cardOverhead = 512, 24
+	for i := range parcel.Letters {
+		size += len(parcel.Letters[i].Letter.Seal) + letterOverhead
+	}
+	for _, data := range parcel.Cards {
+		size += len(data) + cardOverhead
+	}
+	return size
 }
 
 // dropChores follows the end of a link.

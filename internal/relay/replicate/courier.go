@@ -58,6 +58,7 @@ type round struct {
 	startedAt time.Duration
 	steps     []func() // each starts when all before it is answered
 	asked     int      // requests that await their answers
+	brisk     bool     // the last answer came soon
 	busy      bool     // a survey, a read or a pause is under way
 
 	groups []wire.Compare
@@ -210,7 +211,7 @@ func (c *courier) advance() {
 		switch {
 		case len(rd.owed) > 0:
 			c.sendParcel(rd)
-		case rd.asked >= requestsInFlight:
+		case rd.asked >= requestsInFlight && !c.fillsTheLink(rd):
 			return
 		case len(rd.spans) > 0:
 			c.sendManifest(rd)
@@ -231,6 +232,10 @@ func (c *courier) advance() {
 		}
 	}
 }
+
+// fillsTheLink reports whether a round may go past requestsInFlight, with which a replacement would idle for part of each round
+// trip and each sync. On a slow link more would keep live mail waiting, and a cell's former relays all offer the same letters.
+func (c *courier) fillsTheLink(rd *round) bool { return rd.brisk && c.toMate() }
 
 func (c *courier) endRound(rd *round) {
 	c.round = nil
@@ -264,8 +269,10 @@ func (c *courier) endRound(rd *round) {
 // ask sends a request. Answers to a round that has been replaced are passed over.
 func (c *courier) ask(rd *round, request wire.Frame, take func(wire.Frame)) {
 	rd.asked++
+	askedAt := c.node.Host.Now()
 	c.request(request, func(answer wire.Frame) {
 		rd.asked--
+		rd.brisk = c.node.Host.Now()-askedAt < timers.BriskAnswer
 		if c.runs(rd) {
 			take(answer)
 		}

@@ -39,13 +39,8 @@ const (
 
 // TakeParcel checks a parcel, stores what is good, and says what the relay then holds.
 func (r *Replicator) TakeParcel(c *mesh.Contact, f *wire.Parcel) {
-	const itemSize = 512
-	size := 0
-	for i := range f.Letters {
-		size += len(f.Letters[i].Letter.Seal) + itemSize
-	}
 	u := &unpacking{Parcel: f, from: c}
-	r.mesh.Enqueue(c, size, func(done func()) {
+	r.mesh.Enqueue(c, 0, func(done func()) {
 		if !c.MayHandIn() {
 			r.answerHoldings(c, nil)
 			done()

@@ -32,6 +32,8 @@ const (
 	CachedCard = 30 * time.Second
 	// Round is the wait between two rounds with a cellmate.
 	Round = 10 * time.Second
+	// BriskAnswer is how soon a peer must answer a round's request to be sent many at a time.
+	BriskAnswer = time.Second / 4
 	// FirstRoundRetry is the wait after a round that left the peer lacking something.
 	FirstRoundRetry = time.Second / 2
 	// LongestRoundPenalty caps the extra wait that a peer earns by refusing long rounds.
