@@ -75,9 +75,15 @@ disks() {
 }
 
 # ramp SYSTEM FAULT TOP_RATE: the highest rate with a p99 under 100 ms, and the p50/p99 at each rate.
-ramp() {
-	play "ramp-$1-$2" one-cell-ramp --fault "$2" --rate "$3" -- --system "$1" --relay-cores 2 --devices-per-process 100 --device-store memory
-	show "ramp-$1-$2" '\(.sustained_rate | round) a second (\([.course[] | "\(.count / 5000 | ms)k: \(.p50_ms | ms)/\(.p99_ms | ms)"] | join(", ")))'
+ramp() { climb ramp "$@"; }
+
+# stairs SYSTEM FAULT TOP_RATE: the same in seven equal steps. At 28,000 a second the devices need 26 cores.
+stairs() { climb stairs "$@"; }
+
+climb() {
+	local name=$1-$2-$3
+	play "$name" "one-cell-$1" --fault "$3" --rate "$4" -- --system "$2" --relay-cores 2 --devices-per-process 100 --device-store memory
+	show "$name" '\(.sustained_rate | round) a second (\([.course[] | "\(.count / 5000 | ms)k: \(.p50_ms | ms)/\(.p99_ms | ms)"] | join(", ")))'
 }
 
 # pairs SYSTEM running|new: bytes on both devices' links for each message.

@@ -43,6 +43,7 @@ func Catalogue() []Entry {
 
 		{"one-cell", "the comparison: 256-byte bodies, Zipf senders and recipients, and a fault at 10 s", 2000, 1, 2000, 22 * s, benchFaults, 1, oneCell},
 		{"one-cell-ramp", "the same, with the rate rising every 5 s to the one given; a fault comes at the start", 2000, 1, 50000, 60 * s, benchFaults, 1, oneCellRamp},
+		{"one-cell-stairs", "the same, in seven equal steps", 2000, 1, 28000, 35 * s, benchFaults, 1, oneCellStairs},
 		{"connect-storm", "the same traffic among a quarter of the devices, while the rest all connect at once", 8000, 1, 16000, 50 * s, nil, 1, connectStorm},
 		{"running-pairs", "256-byte bodies in a few long conversations", 2000, 1, 2000, 20 * s, nil, 1, runningPairs},
 		{"new-pairs", "256-byte bodies, nearly each between a new pair of devices", 2000, 1, 2000, 20 * s, nil, 1, newPairs},

@@ -27,7 +27,14 @@ func connectStorm(b *builder) {
 
 // oneCellRamp rises in finer steps at first, so that it also places a system that is ten times slower.
 func oneCellRamp(b *builder) {
-	shares := []float64{0.02, 0.04, 0.06, 0.08, 0.12, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1}
+	b.climb(0.02, 0.04, 0.06, 0.08, 0.12, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1)
+}
+
+// oneCellStairs rises evenly, so that it places a fast system more exactly.
+func oneCellStairs(b *builder) { b.climb(1.0/7, 2.0/7, 3.0/7, 4.0/7, 5.0/7, 6.0/7, 1) }
+
+// climb gives each share of the rate an equal time.
+func (b *builder) climb(shares ...float64) {
 	pair, steps := b.zipfPairs(), float64(len(shares))
 	b.strike(0, b.relay(0, 0))
 	for i, share := range shares {
