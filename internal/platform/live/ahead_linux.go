@@ -13,8 +13,8 @@ type readAhead struct {
 	running atomic.Bool
 }
 
-func (a *readAhead) start(devices []*polled, least int) {
-	if len(devices) < least || a.running.Swap(true) {
+func (a *readAhead) start(devices []*polled) {
+	if len(devices) < leastAhead || a.running.Swap(true) {
 		return
 	}
 	a.links = append(a.links[:0], devices[:min(len(devices), mostAhead)]...)

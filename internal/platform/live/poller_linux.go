@@ -55,7 +55,7 @@ type poller struct {
 	took                      time.Duration // a recent round, on average
 	dirty                     []*link
 	outgoing                  outgoing
-	ahead, aheadOfRelays      readAhead
+	ahead                     readAhead
 }
 
 // A polled is a link as the poller's goroutine knows it.
@@ -125,9 +125,9 @@ func (p *poller) run() {
 		h.inRound.Store(true)
 		pressed := p.took > roundGap/2
 		if pressed {
-			p.ahead.start(p.devices, leastAhead)
+			p.ahead.start(p.devices)
 		}
-		p.serveRelays(pressed)
+		p.serve(&p.relays, relaysTime)
 		p.serve(&p.devices, devicesTime)
 		if len(p.relays)+len(p.devices) > 0 {
 			p.serve(&p.visitors, visitorsTime)
@@ -224,18 +224,6 @@ func (p *poller) serve(line *[]*polled, allowed time.Duration) {
 		p.turn((*line)[served])
 	}
 	*line = slices.Delete(*line, 0, served)
-}
-
-// serveRelays is serve, with the next links read on another core during each turn.
-func (p *poller) serveRelays(pressed bool) {
-	served := 0
-	for until := elapsed() + relaysTime; served < len(p.relays) && elapsed() < until; served++ {
-		if pressed {
-			p.aheadOfRelays.start(p.relays[served+1:], 1)
-		}
-		p.turn(p.relays[served])
-	}
-	p.relays = slices.Delete(p.relays, 0, served)
 }
 
 // fetch reads and decodes what the link's next turn will handle, unless that has been done.
