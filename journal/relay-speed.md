@@ -1,7 +1,7 @@
 # The relay's speed
 
 Each figure is the range of three runs in turn with 4.0.0, on a 32-core AMD EPYC virtual machine. A relay has two of its cores. Three benchmarks ran side
-by side, and both releases were driven by the same light devices (`bench/load`, with `-relay`). **Every target is missed.**
+by side, and both releases were driven by the same light devices (`bench/load`, with `-relay`). The first pass missed every target. [The second](#the-second-pass) has today's figures.
 
 | | 4.0.0 | Now | Target | The change |
 | --- | ---: | ---: | ---: | --- |
@@ -54,7 +54,7 @@ That, and a profile that is otherwise flat, stand in the way of 20 s on two core
 ## Starting
 
 The benchmark stops the relay straight after filling it. Of the start that follows, about 55% reads the summaries, 30% the indexes of queues that had not rested, and 15% the senders' cards.
-All of it is on one core, and decoding on the other is not built.
+It was all on one core.
 
 **A mistake.** A queue at first gave up its cached entries when it was summed. Under a long fill each letter then cost two searches of the disk, which slowed the fill, so that more queues rested.
 Summing took a quarter of the CPU, and three runs with 2 million letters did not end in four minutes. Only a relay that is catching up frees them now, and a search counts for four times as much in the pace.
@@ -77,3 +77,49 @@ No function has over 5%. A p99 under 100 ms at 40,000 needs about 48,000 saturat
 [once did harm](rounds-and-wake-ups.md), and then some 7% from small trims. Neither is built. Nor are shards: several cells can share machines.
 
 At 2,000 a second most of the cost is waking up, writing and syncing. Rounds of 2 ms and commits 16 ms apart would come near 300 µs, and both were turned down for the waits that they add.
+
+## The second pass
+
+These are the median and the range of three runs in turn with 4.0.0, at 21fb7a86 before it was rebased. The three benchmarks ran side by side. The host took CPU from
+the machine in one run, which has the worst figure of each row.
+
+| | 4.0.0 | The first pass | Now | Target |
+| --- | ---: | ---: | ---: | --- |
+| Refill of 2 million letters, s | 76 (70 to 80) | 28 | 23.0 (22.2 to 23.9) | 20: **missed** |
+| Refill at one letter a pair, letters a second | 11,700 (10,700 to 11,900) | 35,400 | 40,700 (34,300 to 43,800) | 40,000: missed in one run |
+| Start with 10 million letters, s | 14.3 (14.3 to 16.2) | 3.8 | 2.8 (2.4 to 3.4) | 3: missed in one run |
+
+Nothing that was kept changes a busy cell's path, so **its rate and its CPU at 2,000 a second are still missed.** In turn with eea79241, and with the reading ahead below, a saturated cell carried 24,700 to 34,000 a second
+against 26,200 to 32,800, and took 384 to 512 µs at 2,000 a second against 366 to 427. The worst of those had the host's worst interference. The rate under real devices
+has a benchmark, `bench/run.sh stairs driftwood none 28000`, and **has still not been measured.**
+
+### Where the time went
+
+Each column is one profile on a very busy Xeon, as a share of one relay's CPU.
+
+| | 2,000 a second | Saturated | | A replacement, before | After |
+| --- | ---: | ---: | --- | ---: | ---: |
+| Handling frames | 33% | 43% | Signatures: the sum of points | 21% | 18% |
+| Reading and decoding | 17% | 15% | Unpacking their points | 17% | 19% |
+| Writing to sockets | 14% | 15% | Their hashes and factors | 9% | 7% |
+| The log | 11% | 9% | Storing on the loop | 14% | 16% |
+| The collector | 7% | 3% | Encoding a parcel, only to bill it | 3% | none |
+| The scheduler | 6% | 4% | The log and checkpoints | 10% | about 11% |
+
+| Change | By itself |
+| --- | --- |
+| Up to eight parcels that wait are checked in one batch, and a letter is hashed once for its ref and its signature. | 700,000 letters took 9.3 to 10.1 s, against 10.5 to 11.1. |
+| A courier keeps 16 requests under way to a cellmate that answers within 250 ms, and a parcel is billed without encoding it. | Not timed alone. Manifests had waited behind a limit of 6, so few parcels were ever there to be joined. |
+| A scan of over 2,500 rows reads on another core. | The loop's part of a start fell by 0.8 s of 4.0, in one profile. |
+| A summed queue is made in one step, and a mailbox's queues are sorted once. | By about 0.4 s more |
+| Relays' links are read ahead, one turn at a time (TRY, removed in UNTRY). | None: it is the saturated figure above. |
+| A third processor for the runtime | Slower in all six runs, by 4 to 13% |
+
+The figure for one letter a pair is flattered by the benchmark's 1,000 senders, since a batch unpacks and multiplies each key once.
+
+### What stands in the way
+
+- **The refill** takes 20.5 µs of CPU a letter on 1.8 cores, and 20 s needs 18. Over two fifths is signatures. A replacement takes answers unchecked if both cellmates have them. The same
+  rule for letters would come near 14 s, and a ref covers the signature. But both may hold a letter whose tag is good and whose signature is false, so it needs the review that the later letter's word failed. It is not built.
+- **The rate.** At 43 µs a message, 40,000 a second is 1.7 of the two cores, and the loop has 63% of that. So the loop must lose a quarter, and no function has 4% of a relay.
+- **The CPU at 2,000 a second** is as flat. Each commit syncs twice, which is what tells a damaged last record from a torn one, so that stays.
