@@ -122,7 +122,7 @@ which was not traced, nor was the longer run.
 | --- | --- |
 | A count for each awaited name replaces that search. | It was 0.6% with 750 sessions a relay, and grows with them. |
 | A want of a name that its owners have just denied waits for a packet that goes anyway. Nearly all wants are for a correspondent's second device. | Up to nine packets for each such name; not timed |
-| A call about 64 known devices or fewer is answered on the loop, and wakes no other thread. | ROLLGAIN |
+| A call about 64 known devices or fewer is answered on the loop, and wakes no other thread. | 36 idle relays with 2,500 devices took 23.7 s of CPU in 80 s, against 26.9, in one pair of runs side by side. |
 
 **Not tried.** Calls at the same instant on all relays would share their wake-ups, but only as far as their clocks agree, so one machine would flatter it. Fewer calls need a longer wait, which devices of
 4.0.0 do not allow. The monitor polls throughout each sync that finds it asleep, which only asynchronous writes would end.
