@@ -112,7 +112,7 @@ Each column is one profile on a very busy Xeon, as a share of one relay's CPU.
 | A courier keeps 16 requests under way to a cellmate that answers within 250 ms, and a parcel is billed without encoding it. | Not timed alone. Manifests had waited behind a limit of 6, so few parcels were ever there to be joined. |
 | A scan of over 2,500 rows reads on another core. | The loop's part of a start fell by 0.8 s of 4.0, in one profile. |
 | A summed queue is made in one step, and a mailbox's queues are sorted once. | By about 0.4 s more |
-| Relays' links are read ahead, one turn at a time. It is removed. | None: it is the saturated figure above. |
+| Relays' links are read ahead, one turn at a time (ac13c8b8, removed in f47df5c8). | None: it is the saturated figure above. |
 | A third processor for the runtime | Slower in all six runs, by 4 to 13% |
 
 The figure for one letter a pair is flattered by the benchmark's 1,000 senders, since a batch unpacks and multiplies each key once.
