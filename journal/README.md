@@ -255,7 +255,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [second-look-at-erasing](second-look-at-erasing.md): Erasing, timers and photos.
 - [second-look-at-disks-and-the-desk](second-look-at-disks-and-the-desk.md): Relays' storage, verdicts and the operator's commands.
 - [test-of-the-record-and-old-programs](test-of-the-record-and-old-programs.md): The load's record, and the dropping of old programs.
-- [loads-under-all-faults](loads-under-all-faults.md): Upgrades pass, and five fresh seeds in a row do not yet.
+- [loads-under-all-faults](loads-under-all-faults.md): Every run on the way to 5.0.0, and the cause of each failure.
 
 ### Reviews of designs and claims
 

@@ -20,3 +20,22 @@ No run lost a saved text. The machine's load was 30 to 780 on 32 cores, and the 
 About one run in two still fails, and mostly on a mix of faults that the checker has not met. So a failure needs tracing, and a pass says little by itself.
 
 Of about 1,900 fresh seeds of ten scenarios of the simulation at 99cac494, two failed: [one for a bug](bugs/a-silent-owner-put-off-a-new-phones-gaps.md), and [one for its checker](changed-scripts.md#an-ack-that-stayed-on-a-stick).
+
+## A second series
+
+Two loads ran side by side, at a machine load of 70 to 320, on builds that followed the fixes. No run was repeated. "Checker" means that the record passes the mended one, which still catches all 38 faults that can be planted in the record of 1010111.
+
+| Seeds | As they ran | Cause |
+| --- | --- | --- |
+| 1010101, 1010103 to 1010106, 1010201, 1010205, upgrades 1010202 and 1010204 | passed | These are of eea79241, before the fixes. |
+| 1010207, 1010109 to 1010114, 1010209, upgrades 1010212 and 1010214 | passed | |
+| 1010102 | failed | A silent link between two relays, which is [not traced](open-without-a-test.md). |
+| 1010108, upgrade 1010206 | failed | [A given-up text's file stayed `pending`](bugs/a-given-up-texts-file-was-awaited-for-days.md), in two ways. Fixed. In the second, the checker had also missed that a wiped phone showed two files as complete. |
+| 1010213 | failed | [An unmarked repeat after damage](bugs/damage-took-a-gist-and-a-repeat-was-unmarked.md). Fixed. |
+| 1010203 | failed | Checker: an alert's copy for a name without a device can be erased once the alert has left. |
+| 1010107 | failed | Checker: a phone's listing shows that it had a file. And a sender that has not written since a disowning cannot say that its next message will be protected. |
+| Upgrade 1010208 | failed | Checker, by a new stated limit: [a saved file went with a restore](bugs/a-texts-ack-deleted-its-files-key.md) that lost its text. It counts against promise 2 under `STRICT=1`. |
+| Upgrade 1010210 | failed | Checker: a cancel 0.8 s before a restore, which it already accepted unless the text came `late`. |
+| 1010211 | failed | Checker: the unsaved file of an erased text is lost, as that of a given-up one is. |
+
+Seeds 1010109 to 1010114 are six passes in a row of one of the two loads, but on five builds, and the other load failed four times meanwhile. **Five in a row on one build is not shown.**

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -77,7 +78,11 @@ func (in *Inbox) lostStoreShowed(h *held) bool {
 	if mayBeUsed && in.formerAcks(h, h.ref.ID) == nil { // or it has come again only for its files
 		h.message.MayRepeat = true
 	}
-	in.unreported.leaveKeyMark(subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: h.keyMark.id}, sum: sum}, h.carriers())
+	mark, owed := subject{kind: wire.Acked, from: from, ref: wire.Ref{ID: h.keyMark.id}, sum: sum}, unreportedRow{}
+	if h.keyMark.resent && record.Get(in.env.Store, mark.unreportedKey(), &owed) && owed.sum == sum {
+		h.message.MayRepeat = true // damage has taken the gist, and the owners have yet to be given its mark
+	}
+	in.unreported.leaveKeyMark(mark, h.carriers())
 	return false
 }
 
