@@ -51,3 +51,47 @@ func (s *site) owes(device, question string) (owed bool) {
 	})
 	return owed
 }
+
+func TestDutyAuthorityFollowsHerToEachDevice(t *testing.T) {
+	t.Parallel()
+	n, running := startDuty(t)
+	n.enrol("bilal", "mallory")
+	n.start("driftwood run --dir bilal")
+	n.start("driftwood run --dir mallory")
+	n.run("driftwood team set --dir bilal north amina; echo amina >names")
+	n.acceptTeam("amina", "north")
+	n.run("driftwood backup --dir amina --out amina.backup" + unlocked)
+	ask := func(question string, devices ...string) {
+		t.Helper()
+		for _, device := range devices {
+			n.awaitOutput("driftwood status --dir "+device, "help from")
+			n.awaitOutput("driftwood team list --dir "+device, "north")
+		}
+		for caller, alarms := range map[string]bool{"bilal": true, "night": true, "mallory": false} {
+			n.run("driftwood rollcall start --dir %s --to-file names '%s %[1]s' --wait delivered", caller, question)
+			for _, device := range devices {
+				if n.owes(device, question+" "+caller) != alarms {
+					t.Errorf("on %s, the roll call of %s alarms: %v", device, caller, !alarms)
+				}
+			}
+		}
+	}
+	n.addDevice("amina", "laptop")
+	n.run("driftwood send --dir laptop bilal hello --wait delivered; driftwood send --dir laptop mallory who --wait delivered")
+	ask("laptop", "amina", "laptop")
+	if n.conversation("amina", "mallory").Request {
+		t.Error("someone to whom she has written from her laptop is a request on her phone")
+	}
+
+	running["amina"].stop()
+	n.run("driftwood restore --dir restored amina.backup" + unlocked)
+	restored := n.start("driftwood run --dir restored" + unlocked)
+	ask("restored", "restored")
+
+	restored.stop()
+	n.run("driftwood-ops revoke --only amina" + atDesk)
+	n.addDevice("amina", "replacement")
+	n.run("driftwood send --dir replacement bilal 'new phone' --wait delivered")
+	n.acceptTeam("replacement", "north") // see TestKnownAManagerCannotAlarmHerNewPhone
+	ask("replaced", "replacement")
+}
