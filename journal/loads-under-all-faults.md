@@ -28,7 +28,7 @@ Two loads ran side by side, at a machine load of 70 to 320, on builds that follo
 | Seeds | As they ran | Cause |
 | --- | --- | --- |
 | 1010101, 1010103 to 1010106, 1010201, 1010205, upgrades 1010202 and 1010204 | passed | These are of eea79241, before the fixes. |
-| 1010207, 1010109 to 1010114, 1010209, upgrades 1010212 and 1010214 | passed | |
+| 1010207, 1010109 to 1010115, 1010209, 1010215, upgrades 1010212 and 1010214 | passed | |
 | 1010102 | failed | A silent link between two relays, which is [not traced](open-without-a-test.md). |
 | 1010108, upgrade 1010206 | failed | [A given-up text's file stayed `pending`](bugs/a-given-up-texts-file-was-awaited-for-days.md), in two ways. Fixed. In the second, the checker had also missed that a wiped phone showed two files as complete. |
 | 1010213 | failed | [An unmarked repeat after damage](bugs/damage-took-a-gist-and-a-repeat-was-unmarked.md). Fixed. |
@@ -38,4 +38,4 @@ Two loads ran side by side, at a machine load of 70 to 320, on builds that follo
 | Upgrade 1010210 | failed | Checker: a cancel 0.8 s before a restore, which it already accepted unless the text came `late`. |
 | 1010211 | failed | Checker: the unsaved file of an erased text is lost, as that of a given-up one is. |
 
-Seeds 1010109 to 1010114 are six passes in a row of one of the two loads, but on five builds, and the other load failed four times meanwhile. **Five in a row on one build is not shown.**
+Seeds 1010109 to 1010115 are seven passes in a row of one of the two loads, but on five builds, and the other load failed four times meanwhile. The last four runs, one of them an upgrade, passed on b30c04ee. **Five in a row on one build is not shown.**
