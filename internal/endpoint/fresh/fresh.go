@@ -93,10 +93,9 @@ func (m *Monitor) WaitedOut(wait *rows.SearchWait, letter wire.Ref) bool {
 func (m *Monitor) Searching() bool { return m.search.lingering() }
 
 // ConsiderSweep moves the search on, after a change to the links or the roster.
-// A step looks at every relay, and in a large network a volley's dials fail together. So there they share one step.
 func (m *Monitor) ConsiderSweep() {
-	if s := m.search; len(s.sweep.targets) > usualRelays && s.sweep.version == m.env.Roster().Version {
-		s.stepBy(m.env.Now())
+	if s := m.search; s.sweep.gathering() > 0 && s.sweep.version == m.env.Roster().Version {
+		s.stepBy(m.env.Now() + s.sweep.gathering())
 	} else {
 		s.step()
 	}
