@@ -40,3 +40,23 @@ Two faults of the lab also showed. Shadows ignored the cut, so they reached the 
 | A tag is computed on a buffer that is kept, in place of a cache of keyed HMACs. | 0.55 µs and no allocation, where it took 1.5 to 2.0 µs and five. A key that was in the cache took 0.35 µs. Relays gain as much, for each device in each roll. |
 
 The first three were measured in one pair of runs of 1,400 devices and 300 relays, on a busy machine. All but the first help a real phone too.
+
+## Half size again
+
+Both runs had 36 machines of devices, and passed the checker with all 299,316 messages.
+
+| | Second run, at cc8afa08 | Third run, at 03de01f0 with the next change |
+| --- | --- | --- |
+| Cores of a relays' machine; `PACKETS` | 3; 30,000 | 4, of which a relay uses two; 10,000 |
+| Longest wait for one link; for three | 6.1; 49 s | 7.0; 25 s |
+| The burn: its last device; safe again | 16.7; **171 s** | 5.9; 2.9 s |
+| The p99 wait after the burn; after the site's loss | 2.2; 0.86 s | 0.33; 0.25 s |
+| The p99 wait after its return; the visits end after | **64 s; two minutes** | **20 s**; 20 s |
+| A relay's memory | 350 MB | 297 MB |
+
+**The second run's filter let through more than the machines could take.** We had sized it by echoed datagrams, but these machines were full at about 27,000 packets a second of real work. One that had lost
+over half of its time to other tenants fell behind in the burst. Its relays were then late for the roll, every device visited them, and that kept them behind for three minutes. The same befell the returning site.
+So a filter must be set from what the machine carries in a start, with room to spare.
+
+The third run also had [later dials](back-from-a-blackout.md), and a volley's answers shared one step. It does not separate those from the filter and the fourth core. Its relays' machines were a quarter idle after
+the site's return, but the devices' were saturated for 15 s and handed texts over late. So that one figure is void.
