@@ -93,16 +93,28 @@ Argon2 at the speed of native code, and then the device's own work.
 | That worker has hash-wasm's Argon2id | 830 to about 550 ms, for 12 kB |
 | It starts when she taps, with the salt that the device last asked for | The rest of Argon2 leaves the start's path. A wrong guess costs only time. |
 | The chat page's scripts are fetched once the program runs | 30 fewer ahead of it. Not timed alone. |
-| The program imports its memory, which is filled while it compiles | Not timed alone |
 | A phone's conversation opens with 20 messages, in place of 40 | Not timed alone. A text had taken 95 ms in an empty conversation, and 140 in a full one. |
 
 | Tried, and left out | Why |
 | --- | --- |
 | The npm package `argon2id`, which has vector instructions | 480 to 600 ms, against 510 to 690 for hash-wasm once both were warm, and no faster at the first call. It has had no release for years. |
 | Go's Argon2 in a second program | 0.47 MB more to download, and no faster. |
-| Chromium's cache of compiled code (24f99c51, removed in 660f36f7) | On the quiet machine, starts that could use it took 3.9 to 4.2 s, and those that came too soon after a join for it 3.9 to 4.3. It also has the browser run stored machine code that no signature covers. |
+| Chromium's cache of compiled code (24f99c51, removed in 660f36f7) | On the quiet machine, starts that could use it took 3.9 to 4.2 s, and those that came too soon after a join for it 3.9 to 4.3. That was read as no gain, perhaps wrongly: nothing showed that the second kind lacked the cache. It has the browser run stored machine code that no signature covers, and no power cut has tested that. |
+| The program imports its memory, which is filled while it compiles (1ae29fec, then reverted) | Two of three runs of the benchmarks did not end within 100 s, and one more failed on another machine. That was not traced, so other changes of the same hour may be the cause. |
 | Compiling as a stream, which that cache needs | 147 MB in use against 138, and a peak of 310 against 273 |
 | A larger first stack for each call, stacks that never shrink, and a quarter as many collections | A text's median was 116 to 144 ms, against 128 to 137. |
+
+On the quiet machine, slowed five times:
+
+| | eea79241, three runs | With the stream and the cache, three runs | Without them, and with imported memory, the one run that ended |
+| --- | ---: | ---: | ---: |
+| Start to three links | 7.2 to 8.4 s | 3.9 to 4.3 s | 6.4 s |
+| A text is saved, p95 | 185 to 227 ms | 178 to 207 ms | 211 ms |
+| Start with 1,000 waiting | 21.3 to 24.7 s | 16.9 to 17.4 s | 18.4 s |
+| Memory in use; at a start | 175; 320 to 323 MB | 153; 303 MB, on the busy machine | 141; 306 MB |
+
+The second column is of another hour, with medians of three starts. Today's app is the third without its imported memory, and was not timed there.
+So the stream or the cache is probably worth two seconds. Timing each alone is the next step.
 
 `web/relink` was also checked against other code. The tests of `protocol/letter` and `platform/volume` passed in Node once relinked, and 1,500 random SQL
 steps gave the same digest natively, as Go links them, and in pieces of 4,000 and of 30 instructions. By reading, it would have taken a branch to a loop at a

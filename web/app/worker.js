@@ -107,26 +107,27 @@ async function compile() {
   return compiling;
 }
 
-/** The program's data comes apart from its code (see web/relink), and goes into its memory with no other whole copy. */
-async function loadMemory() {
-  const pages = 512; // 32 MiB, which take no room until they are used
-  const memory = new WebAssembly.Memory({ initial: pages });
-  const [reader, bytes] = [(await fetchOwn("device.data")).body?.getReader(), new Uint8Array(memory.buffer)];
+/**
+ * The program's data comes apart from its code (see web/relink), and goes into its memory with no other whole copy.
+ * @param {ArrayBuffer} memory
+ * @param {Response} data
+ */
+async function fillMemory(memory, { body }) {
+  const [reader, bytes] = [body?.getReader(), new Uint8Array(memory)];
   for (let at = 0, part; (part = (await reader?.read())?.value); at += part.length) bytes.set(part, at);
-  return memory;
 }
 
 async function run() {
   const turn = new Promise((resolve) => (onmessage = resolve)); // until then another window may have the device
-  const [compiling, loading, runtime] = [compile(), loadMemory(), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
+  const [compiling, data, runtime] = [compile(), fetchOwn("device.data"), import(String("./wasm_exec.js"))]; // the build adds Go's runtime
   const { fileSystem, mediumCalls, openVolume } = await import("./files.js"); // only now, since the program takes longer
   await turn;
   const volume = await openVolume(end);
   if (!volume) return;
   const isNew = volume.handle.getSize() === 0;
   const files = fileSystem(volume);
-  const memory = await loading;
-  const { medium, lastFailure } = mediumCalls(volume, () => memory.buffer);
+  const memory = () => /** @type {WebAssembly.Memory} */ (instance.exports.mem).buffer;
+  const { medium, lastFailure } = mediumCalls(volume, memory);
   scope.browser = {
     lastFailure, end, openSocket, closeSocket, fetchFile, readBlob, stretch,
     whenThere: (/** @type {() => void} */ tell) => void volume.isThere().then((is) => is && tell()),
@@ -139,7 +140,9 @@ async function run() {
   await runtime;
   scope.fs = files.fs;
   const go = new scope.Go();
-  await go.run(await WebAssembly.instantiate(await compiling, { ...go.importObject, medium, host: { memory } }));
+  const instance = await WebAssembly.instantiate(await compiling, { ...go.importObject, medium });
+  await fillMemory(memory(), await data);
+  await go.run(instance);
   throw new Error(files.lastWords() || "the device's program has ended");
 }
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-const importSection, functionSection, memorySection, globalSection, codeSection, dataSection = 2, 3, 5, 6, 10, 11
+const importSection, functionSection, globalSection, codeSection, dataSection = 2, 3, 6, 10, 11
 
 // A vector is the body of a section: a count, and so many items.
 type vector struct {
@@ -28,9 +28,8 @@ func (v *vector) add(item ...byte) (number int) {
 
 func (v vector) bytes() []byte { return append(appendNumber(nil, v.count), v.items...) }
 
-// Program returns the module without its data, and the first contents of its memory, which the module imports as host.memory.
-// A browser keeps all of a module's bytes for as long as it runs, and Go's data is a third of them. It can also fill
-// that memory while it still compiles.
+// Program returns the module without its data, and the first contents of its memory, which the caller must put there.
+// A browser keeps all of a module's bytes for as long as it runs, and Go's data is a third of them.
 func Program(module []byte) (code, memory []byte, err error) { return relink(module, pieceLength) }
 
 func relink(module []byte, pieceLength int) (code, memory []byte, err error) {
@@ -52,10 +51,6 @@ func relink(module []byte, pieceLength int) (code, memory []byte, err error) {
 	*section(codeSection) = l.rewrite(vectorOf(*section(codeSection))).bytes()
 	*section(functionSection), *section(globalSection) = l.types.bytes(), l.globals.bytes()
 	memory, *section(dataSection) = layOut(vectorOf(*section(dataSection))), vector{}.bytes()
-	const aMemory = 2
-	imports := vectorOf(*section(importSection))
-	imports.add(slices.Concat(appendSized(nil, []byte("host")), appendSized(nil, []byte("memory")), []byte{aMemory}, vectorOf(*section(memorySection)).items)...)
-	*section(importSection), *section(memorySection) = imports.bytes(), vector{}.bytes()
 	for i, id := range ids {
 		code = appendSized(append(code, id), bodies[i])
 	}

@@ -11,9 +11,9 @@ import (
 const runner = `
 	const [runtime, code, memory] = process.argv.slice(1), fs = require("fs");
 	require(runtime);
-	const go = new Go(), host = {memory: new WebAssembly.Memory({initial: 128})};
-	if (memory) new Uint8Array(host.memory.buffer).set(fs.readFileSync(memory));
-	go.run(new WebAssembly.Instance(new WebAssembly.Module(fs.readFileSync(code)), {...go.importObject, host}));`
+	const go = new Go(), instance = new WebAssembly.Instance(new WebAssembly.Module(fs.readFileSync(code)), go.importObject);
+	if (memory) new Uint8Array(instance.exports.mem.buffer).set(fs.readFileSync(memory));
+	go.run(instance);`
 
 func output(t *testing.T, program string, args ...string) string {
 	t.Helper()
