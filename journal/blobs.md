@@ -75,3 +75,11 @@ before, and a list gets one upload. A device keeps a blob as rows of 256 KiB, wh
 | An owner can always show that a claim's letter was acknowledged. | Owners trim old acks. The sender moves the claim to a later one. |
 | A refused claim has not been fetched. | It may have been, so a refusal makes the owner ask the recipient. |
 | A claim's id can leave out some of its terms. | Two claims shared one. The id is now a hash of all of them. |
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+An owner that lacks a blob says whether it expects it from its disk or another relay (`Mending`), and whether a claim awaits its upload (`Claimed`). A file shows as `lost` after 72 h,
+or 30 days if its text came from nearby, and only once two owners say neither.
+
+A claim moves, or is set aside, with its mailbox. An owner without room tells the recipient, and lends room for 100 MiB while it asks.
+A replacement phone takes a message for a repeat only if two owners count one predecessor's acks of the message and of all its claims.

@@ -41,3 +41,32 @@ arriving. So it stops a passer-by, and not someone with the user's shell.
 `TestAListIsSentOnceToEachNameAndCanBeFiltered` hung, which looked like a livelock. It was the test: on a slow machine a
 list's look-ups miss their deadline, the unknown name is stored as designed, and the test waits for it to be saved.
 Tests that move much mail take 25 to 130 s each under emulation, so CI runs those on 386 alone.
+
+## Details that `docs/devices.md` gave until 5.0.0
+
+- A photo is reduced to 1,600 pixels, or a long one to a width of 720, and loses its metadata, its location included. Choose "File, with its
+  metadata" to send the original. A picture of over 32 million pixels is shown only as a file.
+- "Voice note", under the plus button, records up to ten minutes at about 2 kB a second. Sounds play in the
+  conversation.
+- The flag button starts or lists roll calls.
+- A notification names the conversation, and never shows the text. It needs an open tab. A roll call always alerts, even while the page is locked.
+- The padlock, which needs a passphrase, shuts out every tab while mail goes on arriving. It guards only the
+  page: the user's commands still work, and the keys stay in memory until `run` stops. A locked page says only
+  whether a roll call or a call for help waits.
+- Before a message leaves, the page asks the relays whether its recipient has a new key. If so, and you began it
+  before the warning showed, it waits for "Send anyway". So does an unprotected post to a team with such a member.
+  If no relay answers in ten seconds, the message is queued for whichever device has the name.
+- A draft's files and voice notes are kept only in their tab, which asks before it is closed or reloaded.
+- A message that the device refuses, as under an expired roster or to a mistyped name, stays in its conversation as **Not sent**,
+  with its files, across restarts. It leaves only when you choose "Try again".
+- If a tab can no longer reach `driftwood run`, it hides all mail, shows the messages that the program has not
+  confirmed, and warns before it is closed.
+- If two tabs change one draft at once, it keeps what both have added. A draft's files and location stay in
+  their tab, and any other tab says that they are missing.
+- A person is shown by their device's name, with any display name after it. A team's
+  details list its managers.
+- "Who has it" lists first those whom a post has not reached. A post gets a tick only once everyone has it.
+- The line under a conversation's name says whether it is protected. Settings has
+  bridge links and the camp.
+- The page has English, and Arabic, French and Spanish that a model wrote and no speaker has checked. The device's rarer errors
+  are still in English.

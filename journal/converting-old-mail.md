@@ -135,3 +135,23 @@ Two of 1,500 more seeds found that a relay with a full disk declined them, and s
 4. A converted text costs the phone about 2 kB of acks and questions, where 2.1.0 spent 50 bytes.
 
 The change-over, the old acks, the turns and the places of drafts were [removed after 4.0.0](old-programs.md).
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+Releases up to 2.1.0 numbered their letters, and are refused in the handshake. At its conversion a relay wraps each waiting old letter, with its old signature, in a letter
+of form 0, which nobody may upload. It drops the old acks.
+A device sends each undelivered old message again, with the field `Former` (18), which gives its old id
+and a hash of its content. So one store shows it once, under its old id, whichever form comes first. A relay tells 4.0.0 that it has no old acks, and answers its questions about them with "unknown".
+
+## Details that `docs/testing.md` gave until 5.0.0
+
+`go test -tags long ./e2e -run 'TestRelease(Upgrades|Takes|Says|Rolls)' -v` upgrades one cell on loopback, with the real programs of each release.
+
+| From | With | Result |
+| --- | --- | --- |
+| 1.0.0, 2.0.0 and 2.1.0 | Load, mail and files at every stage, a destroyed sender, an open invitation, revoked phones, and devices that upgrade two burns later | All arrived once and in order. Mail stood still for up to 2.4 s where both devices upgraded at once, and otherwise until they did. |
+| The same | Old backups of both ends, and replacement phones, after every relay had been burned | Nothing was shown twice without a mark, and the restored phone reported its gap. |
+| The same | A sender's backup with messages that had no card yet, and waiting mail of a sender's two stores whose dates mislead | Each repeat was marked, and so was what had been overtaken. |
+| The same | A device that was upgraded too soon, and a command beside the old program | Each said why it could not go on. The device's mail waited and arrived. |
+| 4.0.0 | Load, relays that roll one at a time, a burn, and phones of 4.0.0 with backups of 2.1.0 | The cell settled after each step. All arrived once and in order, and each repeat of old mail was marked. |
+| This release | A build with a newer protocol and a field that readers must understand | Relays rolled one at a time, and no message waited over 17 ms. One with the field was kept until its reader upgraded. |

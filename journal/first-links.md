@@ -75,3 +75,8 @@ This is the share of its rate that a cell keeps while many devices connect, agai
 - We took the collapse for a regression, and looked for it by undoing changes. The rule was at fault in both versions.
 - A first try on one machine showed "40 links a second" at once, with the relays idle. That was one kernel with 125,000 sockets on a busy machine, and we did not pursue it.
 - Shaped links first got datagrams with a real socket each. A device that is cut off keeps 40 probes open, and 2,000 of them used up the machine's ports.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+A device starts with handshakes to two home relays, and puts the third off if both are busy. It insists on one. A busy relay tells the others when to come back,
+and the device waits up to two minutes, if it has a home link and fresh proofs. If its last round trip was a second or more, all else that a start tries waits that much longer.

@@ -96,3 +96,14 @@ No rule saves that letter. Nobody can seal it again, so the recipient would need
 | from the device's lasting key, or at the relays under it | A seized phone and a recording then open everything. |
 | in a second file, erased in step | It is only a third copy in the same folder, with a second sync for each letter. Whatever empties the folder takes it too. |
 | every skipped key twice in the store | It doubles the 4.3 MB, past the 5 MB allowed. It helps only if a page is lost and the sender was both restored and destroyed, and a lost page can cost received messages anyway. |
+
+## Details that `docs/forward-secrecy.md` gave until 5.0.0
+
+Asks and grants give way to mail:
+
+- They leave one at a time, through a relay picked at random. On a slow link they wait until it has carried no
+  mail for 16 times as long as one of them takes to send.
+- Below 24 kbit/s, the recipient's relay waits in the same way before it delivers one.
+- None leaves during an overload. After its first four asks, a device sends only one every 10 s.
+- No command waits for a grant. A command that runs without `driftwood run` sends the asks and grants that it
+  owes as it ends, if its link has 24 kbit/s or more.

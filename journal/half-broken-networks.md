@@ -68,3 +68,15 @@ allowed no process 40,000 files.
 
 A held request was not built. Its answer comes between keep-alives, so it wakes the radio again, a static server
 cannot hold one, and a path that has died in silence is found only by traffic, which is the poll again.
+
+## Details that `docs/devices.md` gave until 5.0.0
+
+A device copes with these by itself:
+
+| the network | the device |
+| --- | --- |
+| inspects TLS | carries its own TLS inside a WebSocket |
+| has only IPv6 | reaches IPv4 addresses through its translator (NAT64), whose prefix comes from the name server, or else from the router (on Linux), or is `64:ff9b::/96`. Where `accept_ra` is 0, as under NetworkManager, hearing the router takes `CAP_NET_RAW`. Without that, give the prefix in `/etc/hosts`, as in `2001:db8:64::192.0.0.170 ipv4only.arpa` |
+| has a silent or lying name server | first tries the address at which each server last answered, and looks each connected relay's name up every 30 s, in case a replacement has taken it |
+| drops large packets | uses packets of 1,064 bytes at most, falls to 576 if a new link stalls, and to 256 if a handshake then hangs for 45 s |
+| changes | connects again at once |

@@ -147,3 +147,14 @@ Nothing here changed the alert. Its first figure of 94 s came before the earlier
 
 **What stands in the way of 8 min** is the card. In the run with the cards, letters grew by the size of one although no relay failed, and an answer cost 396 bytes. In the other run
 they did not, and the answers took 89 s at 274 bytes. With that the table would be exact in 7.9 min, but no single run has shown it.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+| Step | Rule |
+| --- | --- |
+| Who may be sent one | The roster has `letters-to-many`, and two owners have proved that the key said in its `Hello` that it reads the form. The sender stores that. Other keys, messages with attachments, and second sealings go singly. |
+| If that changes | Owners refuse the form as `TooOld` for a key that no longer says so, and for all keys while a cellmate runs 4.0.0. The sender asks again, and seals singly once two say no. |
+| Up | A `Bundle` has any of those letters that are due, with hashes in place of the rest. The entry relay unpacks it into uploads. An owner checks the signature once. If one refuses and the letter must go again, that cell's letters go with tags for 30 s. |
+| Receipts | The entry sends the XOR of each owner's receipts, with the numbers of their letters. So `saved` is still judged for each name. |
+| Acks | For a minute, each comes back with a number in place of its names and its id. |
+| Replies | The sender's relay leaves out the cards of those to whom it has bundled letters. The device asks for any that it lacks. |

@@ -118,3 +118,15 @@ We wrote tests on `testkit/envtest`, and deleted the few cases that made no diff
   We did not measure that.
 - **Two parts that leave together** overflow a buffer of 1.5 s at 30 kbit/s, and a text behind them waited 11 s for TCP.
   The window limits what is in flight, and does not space it out.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+One ledger counts the bytes of every request, datagram, dial and handshake, until something that left no earlier is answered. After a rest, letters, look-ups and the first chunks wait while 4 KiB are unanswered,
+unless the round trip is under 45 ms. Prompt answers then triple that in each round trip. Each kind may have one request out in any case. If checks to two home
+relays stand in a queue, the bytes ahead of them set a ceiling on the link's rate. A thin link that has had such a queue gets 1 KiB, and no copies, for 3 min. A thin link's datagrams wait for
+the ledger's bytes, and mail in both directions waits for them, for up to 40 s of each minute, except that of roll calls. A link that falls silent sends its datagrams at 2 kbit/s. If those pass on its network,
+and there are at most 160 relays, its dials and most knocks wait until 52 s after the last roll. When a blackout ends, visits wait 3 s for the roll.
+
+Handshakes take turns. What a relay sends besides mail and answers may take 1 kB/s, and a thirty-second to a quarter of the downlink. Past that the
+device closes the link. A true letter that it already has, or must drop, counts as mail the first time on each link. If the excess can only be the
+relay's own doing, the device stays away for 5 s to 10 min. Otherwise, or while it has no other home relay, it stays away for four times as long as the excess took the link.

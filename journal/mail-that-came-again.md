@@ -72,3 +72,7 @@ harm than a loss. An ack that only the lost folder or a silent owner has is not 
   if the revocation turns out void. It now waits until it seals for the replacement.
 - **That this needed nothing of the transmitter.** A late receipt for such a letter made the sender panic, in one random seed.
 - Two of the new scripts passed with their mends taken out, and were rewritten until they failed.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+- `Once` (22) marks a send under a key. It holds 8 bytes of an HMAC of the key and the conversation, under the device's own secret, and 16 bytes of an HMAC of each file's SHA-256 under those. The recipient keeps a hash of that field and of all that the message says, and for 150 days of the relays' time shows no second message with that hash. It also acknowledges a mark whose id covers the 8 bytes, and whose sum is that hash under its own secret. A sender that has lost a store adds the empty field `Forgetful` (24), and a recipient that has lost one then asks for the mark. A keyed send to the device's own name has only `Forgetful`. A recipient that puts off a sender's marks first acknowledges a mark of **arrears**, and signs that again with the sum 1 once two owners have them all. If a lost store's last such mark is unpaid, a missing mark proves nothing. So a store that has gone back puts off no marks until two owners have shown that it would replace no unpaid one.

@@ -58,3 +58,24 @@ of 2,000 texts of 200 bytes, a quarter of them to one name, timed from `Send` to
 | all at once | 1.9 s | 2.3 s | 2.3 s |
 
 A body of 8 MiB took 0.4 s.
+
+## Details that `docs/camps.md` gave until 5.0.0
+
+In a camp, nobody hears of a revocation until a courier or an uplink brings it. So nearby mail shows when its
+sender's card was last confirmed. A card is confirmed when two relays show it to the recipient, in their
+replies to a pouch or over a link. Mail that a relay brings does not count, since one relay can lie.
+
+A member who is online asks its relays about another's card before it trades mail or lends, unless it has done so in the last
+30 s. A lender and a courier ask again every hour.
+
+The recipient may be a stolen phone too. So a sender keeps what it has delivered nearby until two of the
+recipient's relays have accepted the ack, which both ends give them at the first chance. If the recipient's
+key has been revoked by then, the message is `queued` again, and goes to that person's next phone. She may
+thus get mail that she has already read, marked `may_repeat`. The mark can be missing while the sender or a relay on the
+message's way still runs 3.0.0.
+
+| Mail waits | Until |
+| --- | --- |
+| To a phone that is new or was restored, if it could be a repeat | Two of its home relays have answered, over a link or in a pouch. Mail that is written after their first answer does not wait. So connect each phone once before it goes to a camp. |
+| From a phone that replaces another or was restored | The recipient's relays have said whether they hold earlier mail, or 55 s have passed, and it is marked `order_unknown`. Earlier mail that comes afterwards is marked `late` or `order_unknown`. If two relays say that they hold an earlier long text, it waits for all of that. |
+| To a replacement phone, if it had already been sent to the old one | Two of the recipient's relays have said what the old phone received. |

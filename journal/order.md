@@ -64,3 +64,21 @@ With the burst 45 s before, or a burst of three, none was. Nobody can say which 
 ## A test that failed once
 
 `TestCopiesInACalmNetworkMoveNoLeadAndOvertakeNothing` passes 1,500 seeds at 1120191b, and 150 runs of its own seed. Its one failure left no output, and the cause was not found.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+| A letter waits for | Until |
+| --- | --- |
+| its `after` | That id is known. If that very letter was refused, 55 s pass from then, and a gap is reported. |
+| a second owner's answer to the greeting, if a relay brought it | That comes, or 5 s pass. They add up over runs. |
+| the owners' replies to an `Ask` | Each has replied or is away. After a `break` two must reply, or 55 s pass. One then does until another replies. |
+| two owners that have taken over, after a `break` or if it is older than a restore | They reply, two say "unknown", or 55 s pass. While two say "not yet", that is 4 min. |
+| two sure, fresh replies, if it is late after a restore | They come. An owner that lacks answers is unsure for a minute. |
+| earlier mail that owners list | None is left. A body that two owners lack is passed over, after 5 min if the third is mending it and one of the two may have lost files. So is all that stalls for 55 s, or lags 1 kbit/s by 4 min. A body that only one owner holds must come at a quarter of the link's measured rate, if that is more. An owner that alone lists more gets 52 s for all names. |
+| an earlier text that two replies to a pouch say they hold, by a `Fetch` | It has come, on however many trips. |
+| room, its large body, or a program that knows its form | They come. |
+
+The waits for earlier mail end within 6 min together, beyond the time that the mail which comes meanwhile would take at 1 kbit/s.
+
+The recipient asks about a letter that has `break` or `behind`, or that `follows` an unknown id. For 30 days after it went back or replaced another phone, it also asks
+about one that has `again` or an earlier date. An owner is **away** if its dial has failed or it has been overdue for 3 s in all, until it has been prompt for a minute.

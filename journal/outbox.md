@@ -101,3 +101,14 @@ the second worst of 100 runs, so the second figure is rough. The failing relay i
 | after a reboot | paused | 270, 350 | 275, 340 |
 | after a reboot | withholding | 270, 380 | 290, 380 |
 | after a reboot | killed | 265, 285 | 265, 310 |
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+| Field | What the sender puts in it |
+| --- | --- |
+| date | The time that two home relays have agreed on, and above the last letter to that name. With only one relay since a reboot, it guesses: the earlier of that relay's clock and its own, or the later if it has not heard the time since it went back or replaced another. Such a letter is not `saved` until two clocks show that its date is not too high. It asks a second relay through a tunnel if it must, and seals again if the date was too high. |
+| `after` | The ref of the last undelivered letter to that name |
+| `follows` | The start of the last id that this key acknowledged, unless `after` is later |
+| `waited` | How long before the date the message was written. The recipient marks `late` by that time. With `again`, a multiple of 16,384 µs plus a count below 32 says that this time is a guess. The multiple is zero after a `break`, and otherwise above zero. The count is of the messages to that name that had no ack just after its writing, or zero if unknown. The date plus a time says that only the sender's clock gave that time, as for offline mail in a folder that was put back by hand. |
+| `again` | Set unless this is the first sealing of a message that was written since this start, with the card and the time in hand |
+| `break` | Set once the device knows that it went back or replaces another, until that name acknowledges a letter without `again`. The date is then 5 s ahead. |

@@ -61,3 +61,20 @@ One run each, with the rate rising by 5,000 every 3 s to 30,000 a second.
 
 So the changes do not raise the limit, and they do end the collapse past it. A tick of 4 ms with
 commits 10 ms apart did not raise it either.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+An entry relay keeps a window for each owner, which shrinks while that owner's queue passes 30 ms. Two owners of three
+must have room, but a few quiet senders pass a full window. Senders wait in a line and, once one has waited 100 ms, take equal turns, with up to 6 MiB each and 32 MiB in all; past that an
+upload is refused as `Busy`. An entry that reports a line is sent each answer by one owner only.
+
+Once a request has waited 20 ms, the relay drops copies, but never rosters or freshness proofs, and itself answers the retries whose acks it has. It
+also sends `SlowDown`. A device that hears that from two home relays sends no copies or polls, keeps a prompt lead, and
+repeats nothing for 4 s, or up to 32 while answers come or all relays are slow. A relay's devices then share 1 MiB a second of chunks. So do those of
+the cell's other owners, which are sent `SlowDown` too, and believe it while they store 40 letters a second. An answer to chunks
+or grants says when to go on, which a device heeds from two relays; 4 s past the ration they are refused unread.
+
+An owner sends `SlowDown` back to an entry whose senders are under half as many as those of one with a line, and each get twice as much. If two owners do, that entry
+admits only quiet senders for up to seven eighths of each second. An owner stops for 10 s once that costs more letters than the others bring.
+
+An owner whose sync has taken 250 ms sends `Syncing` for each letter. On two owners' word a sender goes on for up to 5 s without receipts. The letter is not saved.

@@ -61,3 +61,30 @@ Each was found by reading, and has a test in `internal/endpoint/pouches_test.go`
 | "Texts first" filled each reply with letters that all waited for one long text, whose blob then never had room. | The blobs of each sender's first waiting letter book their room before the letters. |
 | With 100 members, three relays are at different pouches. A courier that stayed online handed over each reply as it came, and the mail was not all delivered in five minutes. | It waits for the round's end, or for 30 s and two replies. |
 | Owners send an ack back the way that its letter last came. A replay became that way, and a live sender heard nothing until its next poll. | A pouch's ticket is marked, and takes only the second of the two ways. |
+
+## Details that `docs/camps.md` gave until 5.0.0
+
+A pouch holds the protocol's frames that its device would send on a live connection. First come
+its `Hello`, look-ups, questions and acks, then its letters, and then attachments. A long text travels with
+its letter. If it does not fit, the pouch takes the next part of it, and that letter and the later ones stay behind. The
+home relays keep the parts for 60 days.
+
+A pouch or a reply has at most 1 MiB. A courier keeps one pouch for each member, for 7 days, or 60 once it has replies, and 1 GiB in all. When it is full, the oldest pouches that came from a stick make way.
+It leaves as much room for replies as it has filled, up to 256 MiB.
+
+1. **The member** packs letters only while two clocks agree that its roster is current. A stick has no clock,
+   so for a stick the relay's clock is the second.
+2. **The courier** first looks for a newer roster, as a sender does before it shows `saved`. It then calls
+   each of the pouch's relays that is still in the roster, on a connection apart from its own.
+3. **The relay** handles the frames as if the member had connected, for up to 10 s. But it does not count the
+   member as connected. So a replayed pouch cannot end the member's live connection, look like a second copy
+   of the device, or change when it was last seen. If the pouch's roster has expired, the relay ignores its
+   letters and attachments. Each courier may have 64 pouches open, and use 1 MiB a second. No limit is charged
+   to the member.
+4. **The reply** has any newer roster, the relay's answers to the frames, and the member's waiting letters,
+   taken from each sender in turn. Beside each letter is any ack or refusal that the relay has for it. The
+   relay deletes nothing until a later pouch brings the ack. Each pouch repeats an ack until two replies show it.
+5. **The member** takes the roster first, and ignores the reply of a burned relay. It then takes the cards,
+   the acks, and the letters of all three replies together, by date. If a letter may be a repeat, or its
+   sender was restored, the member takes it only if two home relays sent it. A device that learns that its own
+   store was rolled back gives up all replies that are under way.

@@ -41,3 +41,33 @@ A burned relay can hand in delivered mail whose ack the owners have trimmed. We 
 - Ration such segments for each removed relay. That leaves up to 256 KiB a turn, and slows an honest hand-off.
 
 None was worth its risk to custody, so the limit stays in the threat model.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+| What | Limit |
+| --- | --- |
+| One message's, for one recipient | 64 waiting sealings of one date, and 256 claims. More can only be handed on. |
+
+| What | Limit |
+| --- | --- |
+| A file that a restored device has missed | A roster's longest life, unless its room is needed, in case the other copy of that device returns. It is not handed on. |
+| Refused letters | 30 days, and their claims 3 more. They count against their sender and its pair, and not against the mailbox. |
+| One name's answers | 8 million. Past that the senders with the most lose their oldest, and each key keeps only its newest 65,536 stretches of 4,096 serials. |
+| Acks of release 2 for one subject | 32 on one relay's word. A question reads 256, and its reply is partial if there are more. |
+| Questions that wait for a search of a device's answers | 256 for each of 8 searches, for a second. Others are answered without it. |
+| One turn's pass over a queue or a day's answers, or over claims, files, stages or transfers | 1,024 rows, or 256 of those. The rest follows in later turns. |
+| Claims that are looked at for a pouch's reply | 16,384, drawn by lot |
+| A lost phone's claims that are looked at, to tell their senders or its replacement | the latest 32 from each sender |
+
+| What | Limit |
+| --- | --- |
+| Claims, apart from letters | The same bytes again, and 16,384 claims for a sender. One sender gets a quarter of a mailbox. One that is never filled ends after 72 h, or 30 days if it came in a pouch, or for room if its letter is not there. |
+| Claims on large bodies | The same again, apart from attachments, so that those never stop a text |
+| Claims at a relay | 1,048,576, and past that each pair's share |
+| Files of one sender that a device asks for at a time | 1,024, and any that an owner has or the user asks for |
+| Staged blobs | 1,024 and 256 MiB for a sender, who keeps within that; for 10 min once whole, and otherwise 24 h |
+
+| What | Limit |
+| --- | --- |
+| Hand-offs | eight times each quota, and down to a quarter of that free disk. Between cellmates it triples with each burn until the cell settles. |
+| A pair's share past a full quota, of letters or claims | the sender's quota over the names in a cell; the mailbox's over all names |

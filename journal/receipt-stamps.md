@@ -33,3 +33,10 @@ that takes three messages and two syncs on every link. One in two billion is abo
 
 **A mistake.** At first a relay answered every number with its own. A liar that replayed one to a relay that also took itself for
 the callee set off an endless exchange, and some random seeds ran until they had taken gigabytes. It now answers once on a link.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+A relay draws an `Incarnation`, a number of 31 bits, as it starts. Its tag for a cellmate is four bytes made from both their
+incarnations. Two receipts count together only if their tags for each other
+are equal, and not zero. So a receipt from before a relay lost its disk cannot be the first of two. A relay also draws 16 bytes that name its run, and stores
+its last 64 tags for each peer with that peer's. It gives a tag that equals none until it has met the cellmate, where 3.0.0 gave zero. It also does so if a tag comes again with another run, until either restarts.

@@ -23,3 +23,9 @@ A carrier refuses unless it has a direct link to the target, so a dead relay cos
   open. They now count after half a second.
 - Two tests of receipts cut an owner from the sender's cell, and expected that nothing is saved. A detour brought an honest
   second receipt, and one of them failed. Both now cut the owner from every other cell.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+Relays ask each other in the same way, so that a roster passes the backlog of an overload. Every 10 s, each asks up to 16 of the peers whose
+links are down or over 2 s behind. A peer that is 12 s behind is passed no devices' requests. Its link is kept for up to 3 minutes, if it shows that it runs.
+After 30 s of silence a detour is tried beside that link, through a relay that still hears the peer.

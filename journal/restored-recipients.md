@@ -66,3 +66,14 @@ letter is saved. That costs no bytes, and no round trip when the owners have wha
 For the third way we thought of the same, at every header. But a first retry carries the header, so a sender that turned from a
 failed relay could have waited 10 s for an owner to be repaired. The owner knows better when there is a doubt: it refuses a
 letter whose predecessor it lacks only if it has a finished conversation that could have pushed that one out.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+Each answer has a rising **serial**, and each start skips a random stretch of serials, its **leap**. `Hello` gives a home relay the last serial and the open leaps.
+Before any mail, the owner shows an answer from inside each leap. If it has none, and has been given all older answers, it clears the leap. The device then acknowledges an id of this start, so that the next rollback shows even if no mail is lost.
+
+| The device is shown | It concludes | And then |
+| --- | --- | --- |
+| its own answer, which its store lacks | It went back. | For 10 s it waits for every owner. Its positions leap to the time. It asks for the lost store's last ack to each name, and for the one before if that was of a repeat. It reports those gaps. |
+| a card with a serial above 1, or two owners' word of another key | It replaces a phone. | Its positions leap. It asks whose mail only that phone could open. |
+| `Twin`, by two owners | It runs twice. | It warns, and asks about every letter. Owners deliver to the lower start id, unless that ignores mail for 30 s. After 45 s with no sign of the copy, it counts as having gone back, and asks for acks in each stretch of serials that it has lately leapt over. |

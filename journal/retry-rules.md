@@ -80,3 +80,17 @@ We also deleted the rule that sends no copies while other streams wait, and were
 `TestWhatATeamOfAThousandCostsALink` needs it, so it is back. Deleting it had changed the draws of `TestAFloodedCellKeepsItsRateAndServesQuietSenders`, which then failed for two seeds of four. One sender had taken
 the overload for a link of 2 kbit/s. A few of its letters were refused for a gap, and it allowed them another 33 s for their bytes, with its window shut.
 A refusal shows that a letter has crossed the link, so it now ends that allowance. The flood then drained in 29 to 34 s for 16 seeds, and not in 60.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+| Timer | Value |
+| --- | --- |
+| Retry timeout, the wait for a small answer | 9/8 of the usual answer time and four times its spread, but 8 s at most. A letter also gets twice the time of its bytes and of those ahead. |
+| Copy delay | the retry timeout less four round trips, from 60 ms up to the timeout. Past 3 KiB, repeats await any answer. |
+| Last copy, through the third relay | two copy delays; once 40 texts have met no lost packet, when the answer is overdue |
+| A standby steps in | after one retry timeout for each rank |
+| Heartbeat, keep-alive and roll | every 26 s, or down to 22 on a slow link; the last two every 13 s on a thin one, or while answers are slow. A silent link is replaced within 30 s, or 90 for a standby that a metered device has asked to rest, and a relay drops a silent device after 3 min. A freshness proof is good for 45 s. |
+| Knocking | A device that hears no relay dials its home relays in turn, one every 0.5 s or half a round trip, whichever is longer. That slows after 2 min, and after 5 only ordinary retries go on. A thin link with a round trip of 0.5 s or more gets no knocks. |
+| Sweep | A relay is asked by datagram within 42 s of its last word (37 among 300 relays, 34 on a thin link), or about 15 s of a start (at once if the last search was cut short, or if `saved` waits for it). A silent one is dialled, after up to 3 s of repeats if others answer datagrams, and among over 160 relays from 39 s. Both tries recur within 54 s. |
+| Mirrors and recovery addresses | in time to fetch a roster within 57 s; every 30 s for a device without a proof; every 10 s for a relay |
+| Dial to a replacement | within 3 to 30 s, by the cell's size, if the other two home relays are connected; else at once |

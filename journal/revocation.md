@@ -61,3 +61,14 @@ enrolment with it.
 ## The 90 s wait was a real hole
 
 One of 10,000 later sequences served a revoked phone through it. [Witnesses](witnesses.md) replaced both waits in the table above.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+| Who | Does |
+| --- | --- |
+| A desk | Reads two owners that have caught up, under its own roster, and signs the highest serial plus one, ending every other key shown. After a serial that 1.0.0 took from the clock comes 2³³, which is above all such. It gives the owners all that it read, and reads back. It gives a first card to the other keepers too, or for one that is down to the next cell in line. It gives a pass only once three cells, or all, show the card at two relays. If a card has a rival, it ends its own key. It signs a revocation again until that is highest. An end is done when every relay has shown it twice. A revocation that it makes late has serial 0: it ends the keys that were known, and raises the count of withdrawals. |
+| An invitation | Dies when its name's serial, or count of withdrawals, rises. For a name with no device, its desk signs a notice with serial 0, so that other desks know of it. |
+| A relay | Keeps up to 288 MiB of each enroller's records, the last ninth only for cards and revocations. For a name it keeps 1,024 of those, and as many notices and display names. It keeps each roster that first listed an enroller. By those it checks void records and the mail under them. It shows a device the few records that decide a name. Only an owner that has caught up says that a name has none, and any other relay asks the owners. |
+| A new or lost store | Takes what other relays hand on. It takes mail from senders, shows cards, delivers and counts for a desk only once two relays of one cell that lack no record have offered theirs. The relay that it replaced counts. If every cell answers and none has two, `republish --last-desk` stands in. |
+| A keeper | Lists its first cards to their other keepers, and sends what they lack. A new keeper answers a desk once it has copied them from two relays of its cell, or from all cells but two. If more are gone, it needs all that are left, and `republish --last-desk`. Other relays cache the cards that they meet, and ask a name's keepers for a card that they wait for. |
+| A device | Remembers ended keys until a roster shares no enroller with its last, or has a new root. A `Lookup` may name up to 128 other keys, and the relay sends the records of any that has ended. |

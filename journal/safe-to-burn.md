@@ -47,3 +47,22 @@ destroying it before `adopt` can lose that mail if the sender is gone too. These
 | Not settled while it holds any | A relay cannot tell a true device from the thief's. One letter to an absent device in each cell would keep all from being safe to burn, for good. |
 | Relays take it from each other unproven | A liar could then fill the allowance for hand-offs with mail of its own making. Not tried. |
 | **Adopt right after disowning** | Kept. Those devices can neither send nor receive until then, so the window is short. It is a stated limit, and no cure. |
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+On a new link or roster the ends go first, and a round of mail pauses whenever they are compared. Another cell gets its first cards beside the mail, and a cellmate between rounds.
+
+A round confirms only if nothing is left lacking and every reply named the round's version. A relay that starts on a disk that takes no writes replies to its cellmates without a sync, under version 2⁶⁴−1. A confirmation lasts as long as its link.
+A hand-off ends when two owners have confirmed, at least one from a store that is not lost, and both have answered once more since.
+Until then the former owner goes on offering, and if it is removed it is not settled. While it waits for a confirmation, its `Finished` tells its cellmates
+that they lack mail, so no fault of its cell counts as mended. A removed relay calls itself settled once two of its heirs have stored that it is.
+
+Answers follow, the newest day first. An owner compares a hash of each page of them, and asks for those that differ. It stores a page unchecked if both its cellmates
+give the same hash, and otherwise checks each signature. A relay is settled once two owners have its answers. It waits 2 s for the third, and `status` shows who is still copying.
+A cell that is removed whole is safe to destroy only when two owners have its answers.
+
+A relay shows its stamp on each link that it dials, and with its status, and renews it at each revocation and within a second of storing mail. The first mail after a quiet second is stamped in its own commit.
+After a start it is settled only once two relays of another cell, one that it knew before, have answered a request sent behind its stamp.
+`Finished` says whether the sender's store is lost, and after which removals it knows that their cell settled. A relay
+believes the second from any two relays of one cell. A removed relay that has settled also signs `"driftwood/3 hand-over" ‖ 0 ‖` the network's fingerprint `‖` the version that removed it.
+Relays pass that on in `SignedHandOvers`, so it outlives all who heard it.

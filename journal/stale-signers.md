@@ -50,3 +50,34 @@ The sequences always let something show the live roster: the folder, a relay or 
 
 Both ends said "version 1", and the tools went on although the hashes differed. A relay shows its roster only to a peer that
 is behind, so a session now claims version 0 when it must, and goes on only once it has seen the network's fingerprint.
+
+## Details that `docs/operating.md` gave until 5.0.0
+
+### When `publish` refuses or warns
+
+| It refuses if | What to do |
+| --- | --- |
+| The relays hold a newer roster, or belong to another network. | Check that you have the right file. You also meet this if a test network's plan lists the real relays. |
+| The relays hold a different roster under the same version. | If the signer was restored from a backup, run `catch-up` there. Otherwise the root key has been stolen. |
+| The roster would undo a change that the live roster, or your own last one, has made. | The signer has missed that change. Run `catch-up` there, and sign again. |
+| The roster is dated over an hour ahead, or has a wrong date that would drop a removed relay from its list too soon. | Set the signer's clock, and sign again. |
+| Too few servers answer to show which roster is live. It needs a mirror, or two relays of one cell. While any mirror is silent, it needs two cells, and a roster that this folder remembers. | If you know that the signer is up to date, add `--unchecked`. |
+| The relays' clocks are over an hour behind the roster's date. | If you know that the date is right, add `--unchecked`. |
+| The roster replaces every enroller, and the one before it was never published. That one may have been meant only to retire them. | Publish the earlier roster first, or add `--unchecked`. |
+| The roster overrides a thief's, and `publish` cannot check whether that drops an enroller. Either the thief changed the enrollers, or this folder lacks your last published roster. | Copy your last published roster into the folder's `rosters/`, or add `--unchecked`. |
+
+When the signer is behind, `publish` leaves a copy of the live roster in the desk's folder. Carry that to the
+signer for `catch-up`. Even with `--override`, `publish` undoes none of
+your own changes. The signer does not know that a roster was refused, and bases the next one on it until you
+discard it.
+
+`publish` shows how the roster differs from the live one. At a terminal it asks you to confirm any change, unless you give `--yes`. It also warns if:
+
+- A new relay does not answer with its key.
+- A cell that loses a relay is not safe to burn.
+- The roster no longer lists a removed relay that has yet to hand over its mail.
+- The roster replaces every enroller, or expires sooner than the live one.
+
+A roster with less than three days left needs `--short-lived`. The exception is one that was signed with so
+short a life on purpose, within the last day. For that, `publish` asks at a terminal, and goes ahead with a
+warning in a script.

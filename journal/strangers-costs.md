@@ -40,3 +40,30 @@ It was run again with 100 forms, on a quiet 4-core machine, twice: every frame t
 lists, datagrams, and six ways to misuse a WebSocket. With no flood the p99 was 6 and 12 ms. The worst were 26 ms for a frame that
 relays ignore, just as another benchmark started, and 19 ms for handshakes inside WebSockets, whose longest wait was 84 ms.
 Datagrams stayed under 8 ms, and claims and chunks under 14.
+
+## Every bound of a relay in 5.0.0
+
+| Limit | Value | Past the limit |
+| --- | --- | --- |
+| TLS handshakes | A quarter of the time of each core, on up to 8 cores. That is 100 to 800 a second for each core, or as little as an eighth of that while open connections lag. Addresses take turns, as do callers that were served before. Visitors get those that admitted callers leave, or a tenth. | A caller that would wait over 4 s is closed. If the wait is over 0.1 s, a device's second and third connections are told when to come back. |
+| Datagrams | 8 MiB of answers a second, and 10,000 answers for each core while open connections lag | The busiest addresses go unanswered. |
+| Open connections | The open-file limit, less a quarter of it or 2,048 | An unfinished handshake or a stranger is closed to make room. |
+| Devices | Those connections, less an eighth or 1,024, which are kept for relays and operators | The device is turned away, with a warning in the log. |
+| Connections that have shown no card | 2,048 | The oldest from the busiest addresses is closed. |
+| Visitors that have shown a card | 4,096 | The same. |
+| Unfinished handshakes | 8,192 | The same, visitors first. |
+| Share of the relay's time | 1% for a stranger, 50% for a device, 80% for a relay | The connection is read more slowly. |
+| Messages delivered from backlogs of over 32 KiB | 5,000 a second in all | Devices take turns. |
+| Messages that devices have postponed | 16,384 for a device, or 64 once all devices together have 524,288 | Further ones still make way for other mail, but are no longer tracked one by one. |
+| Names that devices wait to see enrolled | 65,536 for a device, and 2 million in all | A device's oldest are forgotten. Past the total, the connection with the most is closed. |
+| Unsent bytes on a connection | 2 MiB for a stranger, 8 MiB for a device, 32 MiB for a relay | The connection is closed. |
+| Rosters from callers that the roster does not list | One is checked at a time, and useless ones get a fifth of a core | They wait. The largest is asked for again later. |
+| Requests that wait for slow work | 1 MiB for a stranger, and 4 MiB for all strangers; 32 MiB for a relay or an operator, and 64 MiB for all of those | The connection that holds the most is closed, but never a relay's with under 4 MiB. |
+| Frames in memory, besides up to 50 KiB of TLS for each connection | 16 MiB for all strangers, 96 MiB for all devices, 128 MiB for all relays | The connection that holds the most is closed. |
+| TLS bytes that carry no data | 8 KiB in the handshake, and 17 KiB in a row after it | The connection is closed. |
+| WebSocket frames that carry next to nothing, such as pings | 8, and then two a second | The connection is closed. |
+| Reads of attachments | One at a time for each connection, and four in all | Connections take turns. |
+| Open downloads of attachments | 131,072 in all | The connection with the most is closed. |
+| Attachments that wait for the disk | 32 MiB, or 48 MiB with those that other relays send | Devices are told to wait, and transfers between relays pause. |
+| Uploads of attachments under way | 1,024 for a device, or 16 once all devices together have 65,536 | The oldest ends, and the device is told to wait. |
+| Tunnels, by which callers reach another relay through this one | 4,096, and 16 for one device or relay | The tunnel is refused. One that is idle for 5 minutes is closed. |

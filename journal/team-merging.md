@@ -69,3 +69,24 @@ A list that the code of 4.0.0 has cut twice is kept in `protocol/team/testdata`.
 | `latestOut` | Its comment named 3.0.0, but today's phones need it too. With it taken out, a member who was restored from before her removal never learned of that (`TestAFarewellAfterACutNamesNobodyWhoCameLater`). |
 | `Readmitting` | A post from such a phone [exits with 0, and misses a member](bugs/old-phone-stays-out-after-a-cut.md). |
 | The farewell beside a withdrawal | Such a phone would keep a removed founder's list, and post by it. This was only read. |
+
+## Details that `docs/teams.md` gave until 5.0.0
+
+A device stores each change before it acknowledges it. One that comes ahead of what it follows, or that cannot
+be checked without the relays, waits on disk.
+
+| what happened | what follows |
+| --- | --- |
+| A device was restored. | It asks the managers and a few members for the current list. A post, `team add`, `team set` and `team end` wait up to 20 s for their answer, and are refused without one. No other list counts as an answer, nor does that of a phone that could not read its mail at the relays, or of a restored one that has had no answer itself. Run `team accept` to go on with the newest list that the device has been given. On the chat page, touch "Use this list" under the post that was refused. |
+| A phone was replaced. | It gets the list once a manager's phone has heard from it, within about two minutes of the next post, or at once if a manager adds that person again. A manager stays a manager. If that list is from a restored phone that has had no answer, it does as a restored one does. |
+| A restored manager accepts her old list and runs `team set`, or the founder's new phone runs it before it has a list. | That also drops the members whom she had added, and whom her phone has forgotten. If she is no longer a manager, the command adds nobody, and her phone then says so. If an older removal later takes out someone whom the founder has listed, her phone shows that addition as a change in doubt. |
+| A manager's phone was revoked. | The removals that it had saved stand. If it had added someone without the other managers hearing of it, the first of their phones to find out removes that person. |
+
+### Long histories
+
+After 4,000 changes, or 2 MiB, a manager's device lists all the members in one change, and names the changes that it has seen. Another 500
+changes or 256 KiB later, every device drops what came before it. A change that it had not seen is signed again:
+
+- Any manager's phone repeats a removal, even of someone who has been made a manager meanwhile. Those whom she has added by then stay.
+- The signer's own phone repeats an addition, an appointment or a display name. Until it has, the other managers see a change in doubt.
+  So does she, if her phone cannot tell whether that person has been removed since.

@@ -59,3 +59,11 @@ could reach every new phone first.
 As a blob, 3,000 bytes to 1,000 first cost 564 kB up and 639 down, in 42 s. Two or three owners returned each claim's ack, which filled
 the downlink, and 812 claims were offered again while their answers waited there. The entry relay now passes an ack on once, and a claim
 is not late while earlier ones are being answered: 423 and 325 kB, in 25 s.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+- `Post` (9) and `TeamNews` (11) hold a team's id and the version of the sender's list. A version's high bits count the team's changes, and its low 40 are
+  their hash. The body of a `TeamNews` is some or all of those changes, deflated. Each has its manager's signature and card, and the hashes of the
+  changes that it follows. A `TeamNews` with no body asks for a newer list, or tells of one. One with version 0 from the team's founder also asks whether she manages a team of that name, and the same back says no. With a serial too, it asks for a farewell. A team's changes together have at most 8,000 signatures of 256
+  names, 400,000 edits and 4 MiB, and give at most 4,000 members. A device ignores more, or a merge of over 16 million steps. `internal/protocol/team/cut.go` says how a long history is cut, and what its version then is.
+- `Question` (28) holds 8 random bytes beside a `TeamNews`. A restored device asks for a list with them. A member repeats them with its list if it has read all its mail, and has no doubt of that list itself. With such a doubt it sends the number 1.

@@ -75,3 +75,23 @@ The manual was read claim by claim, and each was paired with a test, so that non
 | A release carries the licences of what it links | `TestNoticesNameJustWhatIsLinked` |
 
 [Another page](roster-attacks.md) lists the known attacks on signed metadata, each with its tests.
+
+## The tests that try each promise hardest
+
+| Promise | Tests | Workloads |
+| --- | --- | --- |
+| The main job: once and in order, at peak, through a burn | `TestDayOneAndABurn`, `TestRandom` | `burn-at-peak`, `fleet-burn-storm` |
+| A kill, pause, cut or restart costs only time | `TestRandom`, `TestHarsh`, `TestAFleetComesBackFromABlackout`, `TestAPowerCutOfAWholeCellAtAnyMomentLosesNothingSaved`, `TestMailIsSavedSoonAfterACellsPowerReturns`, `TestAnOverloadedFleetRecovers` | `random`, `cell-outage`, `fleet-machines` |
+| P1: only signed, newer rosters, across crashes | `TestVectors`, `TestRollbackIsRefusedAfterRestart`, `TestPowerCutAtEveryWrite` | `freeze`, `hostile` |
+| P2: saved mail arrives once and in order, with a liar in every cell | `TestALiarInEveryCellStopsNoMail`, `TestSavedMailOutlivesItsSenderAndAllThreeRelays`, `TestAPowerCutAtAnyStepKeepsEveryReceiptedLetter` | `hostile`, `burn-in-turn`, `bad-disks` |
+| P3: the roster within 60 s by any honest path, and no more writes to a burned relay | `TestARosterFindsAnyHonestPath`, `TestTheOneHonestRelayIsFoundThoughAllOthersVouchForAStaleRoster`, `TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised`, `TestARosterImportedOnOneDeviceReachesEveryone`, `TestLinksThatDieSilentlyAreReplacedInTimeForABurn`, `TestARelayDestroyedBeforeItsBurnIsNotNeededOrDialled`, `TestLettersThatHaveNotLeftAreDroppedWithTheLink`, `TestAFleetComesBackFromABlackout` | `path-relay`, `path-mirror`, `path-neighbours`, `via-devices` |
+| P4: no send after expiry, and no falling back | `TestAnExpiredRosterStopsSendingUntilTheNext`, `TestAFrozenDeviceKnowsItAndStopsAtExpiry` | `freeze`, `expiry` |
+| A relay cannot forge or spoil a message | `TestNoChangeToAnUploadSpoilsSavedMail`, `TestAnUploadIsTakenOnItsTagOrElseOnItsSignature`, `TestALiarCannotSpoilALetterThatItHandsOn`, `TestNoBitOfALetterCanChangeUnseen`, `TestNoBitOfAnAnswerOrAClaimCanChangeUnseen` | `hostile` |
+| Only managers change a team, no removal is undone unseen, and P2 holds for posts | `TestRandomChangesToATeamBringNobodyBackAndEndInAgreement`, `TestRandomCutsOfATeamBringNobodyBackAndEndInAgreement`, `TestPostsArriveOnceInOrderAndUnderOneIDPastALiarInEveryCell`, `TestAReplacedManagerOverrulesTheThiefOfItsLastPhone`, `TestALyingMemberChangesNoListAndDelaysNone`, `TestAStrangersListGivesNoContactsAndTakesNoName` | |
+| A roll call hides no call for help, and shows no doubtful answer as safe | `TestRollCalls`, `TestAnOldSafeFromABackupHidesNoLaterHelp`, `TestARevocationEndsSafetyAndHidesNoCallForHelp` | |
+| Only a desk gives a desk's display name, and relays cannot read it | `TestNobodyButTheDeskGivesADesksDisplayName`, `TestADesksDisplayNameTravelsSealedAndOnceToEachPhone` | |
+| P2 holds through bridges, and P3 on a fast enough link | `TestBridgesKeepThePromisesWhileServersFail`, `TestBlockedDevicesComeBackAndFollowABurn`, `TestBridgesThatLeadOnlyToLiarsHideNoBurn` | |
+| In a camp, mail arrives once and in order, and P4 holds | `TestCampKeepsItsPromisesWhileEverythingFails`, `TestCampOutlastsACourierThatCheats`, `TestNothingLeavesNearbyAfterExpiryOnOneSlowClock` | |
+| Forward secrecy costs no saved mail | `TestProtectedMailOutlivesItsSenderThroughARestoreOfEitherEnd`, `TestAsksAndGrantsLeaveNoGap` | |
+| P2 holds for attachments | `TestASavedPhotoOutlivesItsSenderAndEveryOwner`, `TestALiarCannotSpoilOrStopAPhoto` | `team-posts` |
+| Relays never see a body | `TestOnlyItsRecipientOpensALetter`; `TestSavedMailOutlivesItsSenderAndAllThreeRelays` and the audit search their disks | |

@@ -28,3 +28,21 @@ After a sleep or a jump past the expiry there is no such warning, and the gap is
 of a burn. Two padded files that are overwritten in turn need none. Repair from the spare is a
 rollback unless both held the value before it was used, so loading also makes them equal and syncs
 them, and after a failed write the doubtful copy is written first.
+
+## Details that `docs/rosters.md` gave until 5.0.0
+
+A device does not simply trust its system clock. It keeps three times of its own, and sends only while the
+last two are both before the roster's expiry.
+
+| Time | What advances it | When it is reset |
+| --- | --- | --- |
+| The **floor**: the earliest that the true time can be | The signed dates of rosters, and the time that the machine measures while it runs or sleeps | At a new root, or a roster signed with `--new-clock-epoch` |
+| The **effective time** | The floor, the measured time, and any later reading of the system clock | At each new roster |
+| The **relays' time** | What two home relays say at each connection, and the measured time since | As for the floor |
+
+- Turning the system clock back gains no time for sending, and nor does a slow clock.
+- If the system clock jumps past the expiry, sending stops until it is put back and relays call the roster
+  current. The time that had passed before the jump still counts. If the roster has expired in any other way,
+  only the device's home relays can overrule that.
+- At a new roster, the effective time drops to the floor. A small lead is kept, since that is the time that
+  the roster took to arrive. It must be under a minute, and under a quarter of the roster's life.

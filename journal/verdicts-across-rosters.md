@@ -82,3 +82,18 @@ it. Doubling is too little, since each owner passes its limit by a few letters.
 
 A cell that goes back whole is found out only by another cell or by a desk that has a later stamp. A removed relay of such
 a cell can say that it is settled before any of those reaches it, and is believed if it is then switched off.
+
+## Details that `docs/operating.md` gave until 5.0.0
+
+A new relay learns these times from its cellmates, so they are kept for as long as the roster lists the burned
+relay. If a device's whole cell was lost, or its mailbox has moved, the time is when its new relays saw it.
+
+The exposure of a mailbox is not always a plain yes or no:
+
+| Exposure | Given when |
+| --- | --- |
+| "yes, if enrolled then" | Fewer than two relays from before the burn are left, so nobody can say whether the name was enrolled before or after it. |
+| `unknown`, or null | The mailbox may have been in another cell at the time. Either a cell was added within a roster's longest life before the burn, or a cell was retired after the burn and this folder was not used in between. |
+
+With `--count`, `devices` and `evidence` print only totals. Each relay counts its own cell, and the median of
+the three figures is used, so that one liar cannot skew it.

@@ -74,3 +74,26 @@ That left them believing their link jammed or thin, for minutes. So these runs b
 After such a stall, 1 phone of 120 still missed the minute past liars. That is [an open bug](bugs/two-bridges-that-lead-only-to-liars.md).
 
 A fleet whose relays are overloaded is short too, and then dials each by up to four ways. With all nine relays paused for 45 s, each of six real phones called all its bridges, 30 to 65 times.
+
+## Details that `docs/bridges.md` gave until 5.0.0
+
+A device can reach the relays directly, through one of its bridges, or through a
+neighbour that lends its uplink. Its status calls the route in use its `way`. A
+route only carries connections, and has no say in what the device believes or which relay it prefers.
+
+A route is **not enough** while the device lacks any of these:
+
+- connections to two home relays;
+- relays' proof that its roster is current;
+- confirmation from two thirds of all relays that they have no newer roster;
+- an answer from at least one mirror. So list two mirrors, or the failure of one sends devices to their
+  bridges.
+
+| When | The device |
+| --- | --- |
+| All is well | Dials by the route that last worked, and then directly. It does not call an idle bridge just because one relay is dead. |
+| Its route has not been enough for 10 s | Tries every route, 3 s apart. It allows more time on a slow link, or if it has just started. If no route works, it tells its user to ask for a bridge link. |
+| A route connects, but brings too few relays for 20 s | Puts that route last. It does so after 10 s if the relays connect, and only their confirmations are missing. |
+| An hour has passed, the network has changed, or `run` starts | Puts the direct route first again. Unless the network has changed, open connections stay as they are. |
+| A command such as `send` starts within that hour, without `run` | Begins with the bridge that last worked. It shows nothing as saved while that is not enough and there are routes left to try. |
+| It was dealt with `--only` | Sends no packet or name look-up towards a relay or a mirror, even if all its bridges fail. |

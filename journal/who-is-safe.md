@@ -60,3 +60,22 @@ On an idle machine, one run at 19116f83 met both: all 40,000 were reached in 25.
 183 ms at worst. From 8 s on it reached 2,400 people a second, and it took 1,900 answers a second. What fills the first 8 s was not found.
 
 The first try at 40,000 never started. Each device opened a netlink watch, and those stalled the whole machine for minutes. Packed devices now open none.
+
+## Details that `docs/roll-call.md` gave until 5.0.0
+
+A crash loses nothing. After a restore or a change of phone, the phones put the table right by themselves.
+After a restore they do so until two days after the roll call ends. Meanwhile a row that may be out of date
+has a `doubt`. Such a row is never `safe`, and a doubt never ends a `help`. A question or a call for help that is said again
+enters the inbox marked `may_repeat` and `order_unknown`. A call for help that was delivered in a camp is repeated when her phone reaches its relays.
+
+| what happened | what follows |
+| --- | --- |
+| The caller was restored from a backup. | Each row has the doubt `mail_lost` until that phone has heard of the restore, and has repeated its answers. If the roll call was closed after the backup, close it again. People who were added after the backup are counted as `unknown`. |
+| The caller has a new phone, or was restored from before the roll call. | The roll call is `recovered` from the phones that have it, with the first 120 bytes of its question, and each phone is asked to repeat its answers. People who have no row yet are counted as `unknown`, and share one row of `show`. Run `remind` with the original `--team` or `--to-file` to give them rows. If the list has changed, each stays `unknown` as well until her phone shows that it was asked before. A question that was cut short must be given again, with `--question`. If a restored caller had heard from nobody, the roll call comes back with the first answer. |
+| No answer has the caller's signature. Phones of 3.0.0 keep none, and one that makes up a roll call has none. In a roll call of 512 people or more, most first answers leave it out, and a plain "safe" also the question, until the caller asks again. | The roll call is `unconfirmed`, and is listed only once a second phone names it or someone calls for help. Nobody else is told of it until a signature comes, or you give `remind` the question with `--question`. |
+| A restored device repeats a command under its `--id`. | `start` gives the same roll call, with the same id. Nobody is shown a question, a reminder, an answer or a closing text twice. Someone who has deleted the roll call gets its question or its closing text again, with the mark `may_repeat`. Another question under that `--id` is another roll call. A repeated `safe` ends no later `help`, but a repeated `help` always stands again. |
+| The caller's folder has run on two machines. | About a minute after one copy stops, the other asks every phone to repeat its answers, as after a restore. |
+| Someone who was asked was restored, or her folder has run on two phones. | She is asked again, since her phone may have lost her latest answer. Her row stays. |
+| Someone who was asked has a new phone. | She is asked again. The old phone's answer has the doubt `new_phone`, and its `safe` ends no call for help. |
+| Someone's phone has forgotten her `help`, and she answers `safe` before it has learned the time from its relays. | Nobody can tell which answer is the later. So the `help` stands, with the doubt `order_unknown`, and she is asked again. |
+| The caller recovers an old answer that her phone has forgotten, and has since changed. | Her row shows `help`, whichever of the two that was, with the doubt `order_unknown`, and she is asked again. An old call for help enters the inbox marked `late`. |

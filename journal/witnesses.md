@@ -91,3 +91,20 @@ ends. So full relays differ, and a round skips the cards if neither side's have 
 Refusing a script's `init` without `--recovery` breaks scripts that follow the first release's manual, and gives them no address
 either. Having devices keep the first roster's mirrors would give one, but a mirror that is seized could then never be dropped, and
 would see every device for ever. Only the operator can name an address that she will keep. `init` warns, and a terminal asks.
+
+## Details that `docs/protocol.md` gave until 5.0.0
+
+### Taking over
+
+Under each roster, a relay tells every peer whether it still owes it letters or files (`Owing`). An owner has **taken over** once all but one relay of each cell that may hold its mail
+owe it nothing, and it stores that. Those cells are the removed ones, whenever they left, and for a new store or a cell that was added, all others. A store that replaces another also needs both its cellmates.
+A removed cell does not count for a mailbox that it cannot have had. A relay whose store is lost counts as the one that may be missing, unless all have spoken.
+
+Before an owner deletes a lost phone's mail, it notes who sent that, for the name's next phone. It gives such notes to each new owner (`StrandedNotes`), which believes two relays of one cell. An owner that gets such mail or notes tells the present phone, by an unasked `Senders` with `Lost` set, and the phone asks again.
+A note ends a roster's longest life after a phone first asks.
+An owner calls its list of such senders partial while a former owner, a burned relay or a lost store may still bring it mail. For its first 30 days, the phone then asks again after 10 s, and after waits that double up to an hour.
+
+| The owner says | While |
+| --- | --- |
+| "not yet" | It has not taken over, for 55 s after a start or a roster, or for up to an hour if two relays that owe it mail are in touch. |
+| "unknown" | It has not taken over, after that. |
