@@ -141,6 +141,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [verdicts-across-rosters](verdicts-across-rosters.md): Relays remember after which removals their cell settled, so quick burns cannot excuse each other.
 - [asking-first](asking-first.md): At a terminal, a command asks before a step that is hard to undo. Scripts run as before.
 - [runbooks-and-release](runbooks-and-release.md): Tests play the runbooks as operators type them, and a release can be checked.
+- [a-shorter-manual](a-shorter-manual.md): The manual keeps rules, limits and remedies, and leaves corner cases to the code.
 
 ## Upgrades and the code's shape
 
