@@ -60,3 +60,50 @@ So a filter must be set from what the machine carries in a start, with room to s
 
 The third run also had [later dials](back-from-a-blackout.md), and a volley's answers shared one step. It does not separate those from the filter and the fourth core. Its relays' machines were a quarter idle after
 the site's return, but the devices' were saturated for 15 s and handed texts over late. So that one figure is void.
+
+## The million
+
+One run of 9fadbe31 with the shared step, on 1,937 cores. The 300 relays were on 102 machines of seven cores, and the devices on 152 of eight. `PACKETS` was 20,000.
+
+**It did not pass, and it is void from 40 s on,** when a quarter and then all of the devices' machines were saturated. It did not collapse as [the last one](fleet-3.0.0.md#the-million-it-failed) did.
+No device missed promise 3, and nothing was lost, repeated or reordered. One of the 1,199,166 messages, a text of 45 kB, had not been saved when the run gave up, 150 s after it was sent. The checker counts that as a failure. We did not
+trace it: 170 messages were still owed 30 s earlier, and five 5 s earlier.
+
+| Phase | Half | 90% | 99% | Last | Target | In 3.0.0 | Relays' machines | Devices' | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- | --- | --- |
+| A start: one link | 0.13 s | 1.3 s | 12 s | 43 s | 30 s | 109 never | 30, 30, 0, 15, 25 | 32, 27, 0, 19, 21 | One machine of devices (21%), and the three cells of one relays' machine (56%) |
+| The same: three links | 0.60 s | 12 s | 176 s | 3% never | 60 s | 9% never | 27, 28, 0, 15, 30 | 29, 25, 0, 20, 26 | The six cells of two relays' machines that were full |
+| A burn reaches a device | 2.0 s | 4.3 s | 11 s | 57 s | 10 s | 152 s | 28, 32, 3, 13, 24 | 49, 21, 0, 16, 14 | Three machines of devices (44%) |
+| A text | 0.55 s | 19 s | 78 s | 195 s | p99 of 1 s | a median of 24 s | 23, 28, 3, 15, 31 | 42, 19, 0, 18, 21 | The three cells of one relays' machine (45%) |
+
+The machines' figures are [as in the other tables](where-the-time-goes.md#the-first-table). The links were unshaped, so their limit is a few round trips of 2 to 40 ms, and nearly all of each wait is queueing.
+The burned cell was not called safe by the end. Before the burst, 96% of the texts arrived within 2 s.
+
+| A relay's memory, MB | Median | Largest |
+| --- | ---: | ---: |
+| With a million keys | 302 | 315 |
+| After the start and the burst | 445 | 510 |
+| At the end | 601 | 772 |
+
+**What ran out was the one thread of each machine's tunnel.** It was over 90% busy on 19 relays' machines in the start, and on 52 in the burst. Where other tenants took 30 to 65% of the time, it was full at about 28,000 packets a second, which is
+less than a start or a burst needs. Those machines then sent 4,000 to 8,000 packets a second again, and stayed full to the end. The filter cannot help there, since that is admitted work. Their relays were late for the roll, and all devices visited them.
+
+Two things in the product made it worse. Both are changed, and neither change has run on many machines.
+
+| Found | Change | Gain |
+| --- | --- | --- |
+| A roll that lacks a relay is called again through each other path. With a few relays often absent, devices called 8.6 times a minute and not 2.3. Each call costs every relay a tag and 60 bytes, so that filled further machines. | Among more than 64 relays, a link that is not thin calls again for absentees once in ten minutes. | In the simulation, at most 21 calls in eight minutes where there were 30 |
+| Each card that a first letter brought made the relay search every session's awaited names. That was 8% of its time, and 28% of its loop's. | The relay remembers a name's only asker. | Not measured. The search is left for names that several devices await. |
+
+**Wrong guesses.** We took the half-size run's 66% of a tunnel to mean that twice the load would just fit, since a tunnel batches under load. We also took other tenants to come and go, and some stayed for the whole run.
+
+**Cost.** 400 core-hours, where 220 were planned. Starting 256 machines took 88, and deriving the roll's keys 73.
+
+## What stands in the way
+
+| Gap | The measurement | What would close it |
+| --- | --- | --- |
+| A start and a burst need more packets than a slow machine has. | A machine of three relays takes 37,000 packets a second in a start, and 11,000 to 14,000 when idle. | One or two relays to a machine, which would need over 256 machines here. Or fewer packets: a start takes 26, where 12 would do. |
+| A machine that is full stays full. | Its devices keep dialling and asking, and TCP repeats what the tunnel drops. | Devices that leave a standby alone for longer, when two relays serve them |
+| A site's return saturates the lab's devices. | About 1.1 ms of CPU a second for each device, of which the search's steps are a third | A search that does not look at every relay in each step |
+| A relay's memory in a storm | 772 MB, with up to 18,000 connections open | A flat table for the roll's keys saves about 25 MB, so most must come from the bounds on handshakes and visitors. |

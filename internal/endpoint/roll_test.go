@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -230,5 +231,21 @@ func TestInALargeRosterADeviceThatStartsVisitsNoRelay(t *testing.T) {
 			}
 			return dials(*visits) > 3 || len(*visits) > 4 || slices.ContainsFunc(*visits, away)
 		})
+	})
+}
+
+// A million devices once tripled the roll's load because a few relays were slow, and so made others slow.
+func TestInALargeRosterARelayThatIsOftenAbsentCostsFewFurtherCalls(t *testing.T) {
+	play(t, sim.Config{Cells: 1}, func(s *stage) {
+		s.put(lte, s.from)
+		s.growLarge()
+		slow := s.foreign(s.from)[40]
+		s.taps[slow] = slow.Tap()
+		change(s, []*sim.Relay{slow}, func(*wire.RollAnswer) bool { return s.Elapsed()/(40*second)%2 == 0 })
+		calls := count[*wire.RollRequest](s, s.from, nil)
+		s.Run(8 * minute)
+		if routine := int(8 * minute / timers.KeepAlive); *calls > routine+3 {
+			t.Errorf("%d calls, of which %d are routine", *calls, routine)
+		}
 	})
 }

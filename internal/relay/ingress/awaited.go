@@ -22,9 +22,15 @@ func awaitedName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // awaiting is all the sessions' questions. Most devices have some, since they look for their correspondents' further devices.
 type awaiting struct {
-	sessions []*session       // that have any, in no order
-	askers   map[uint32]int32 // how many of them await each name, so that the usual card costs no search
-	names    int              // in all their lists
+	sessions []*session        // that have any, in no order
+	askers   map[uint32]askers // of each name, so that the usual card costs no search
+	names    int               // in all their lists
+}
+
+// askers are the sessions that await one name. Each first letter to a stranger makes its sender's the only one.
+type askers struct {
+	count int32
+	only  *session // nil if there have been several
 }
 
 // awaited is one session's questions.
@@ -53,29 +59,39 @@ func (s *session) awaitBy(want func(string), name string) {
 		return
 	}
 	if len(own.names) == mostAwaited {
-		all.count(own.names[0], -1)
+		all.forget(own.names[0])
 		own.names = pace.Shift(own.names)
 	}
 	own.names = append(own.names, hash)
-	all.count(hash, 1)
+	all.add(hash, s)
 	if all.names > allAwaited {
 		s.in.closeMostAwaiting()
 	}
 }
 
 func (all *awaiting) find(own *awaited, hash uint32) int {
-	if all.askers[hash] == 0 {
+	if all.askers[hash].count == 0 {
 		return -1
 	}
 	return slices.Index(own.names, hash)
 }
 
-func (all *awaiting) count(hash uint32, change int32) {
+func (all *awaiting) add(hash uint32, s *session) {
 	if all.askers == nil {
-		all.askers = make(map[uint32]int32)
+		all.askers = make(map[uint32]askers)
 	}
-	all.names += int(change)
-	if all.askers[hash] += change; all.askers[hash] == 0 {
+	count := all.askers[hash].count
+	if count > 0 {
+		s = nil
+	}
+	all.askers[hash], all.names = askers{count + 1, s}, all.names+1
+}
+
+func (all *awaiting) forget(hash uint32) {
+	all.names--
+	if count := all.askers[hash].count - 1; count > 0 {
+		all.askers[hash] = askers{count: count}
+	} else {
 		delete(all.askers, hash)
 	}
 }
@@ -94,7 +110,7 @@ func (s *session) stopAwaiting() {
 	}
 	all := &s.in.awaiting
 	for _, hash := range s.awaited.names {
-		all.count(hash, -1)
+		all.forget(hash)
 	}
 	last := len(all.sessions) - 1
 	all.sessions[s.awaited.place], all.sessions[last].awaited.place = all.sessions[last], s.awaited.place
@@ -106,10 +122,14 @@ func (s *session) stopAwaiting() {
 // catching up may learn of a revoked card before it learns of the revocation.
 func (in *Ingress) answerAwaited(name string) {
 	hash := awaitedName(name)
-	if in.awaiting.askers[hash] == 0 || in.cards.View(name).Holder == nil {
+	askers, sessions := in.awaiting.askers[hash], in.awaiting.sessions
+	if askers.count == 0 || in.cards.View(name).Holder == nil {
 		return
 	}
-	for _, s := range in.awaiting.sessions {
+	if askers.only != nil {
+		sessions = []*session{askers.only}
+	}
+	for _, s := range sessions {
 		if slices.Contains(s.awaited.names, hash) {
 			s.contact.Send(in.cards.Answer(name))
 		}
