@@ -90,8 +90,10 @@ the machine in one run, which has the worst figure of each row.
 | Start with 10 million letters, s | 14.3 (14.3 to 16.2) | 3.8 | 2.8 (2.4 to 3.4) | 3: missed in one run |
 
 Nothing that was kept changes a busy cell's path, so **its rate and its CPU at 2,000 a second are still missed.** In turn with eea79241, and with the reading ahead below, a saturated cell carried 24,700 to 34,000 a second
-against 26,200 to 32,800, and took 384 to 512 µs at 2,000 a second against 366 to 427. The worst of those had the host's worst interference. The rate under real devices
-has a benchmark, `bench/run.sh stairs driftwood none 28000`, and **has still not been measured.**
+against 26,200 to 32,800, and took 384 to 512 µs at 2,000 a second against 366 to 427. The worst of those had the host's worst interference.
+
+**The rate under real devices misses its 24,000 too** (`bench/run.sh stairs driftwood none 28000`). In turn with 9c0ff8c4, 88f0e9bc held 12,000, 16,000 and 20,000 a second, and 4.0.0 held 12,000 each time.
+The host interfered most in the run of 12,000. In the other two a message took 220 µs of the relays' CPU, where 4.0.0 took 260 and 294.
 
 ### Where the time went
 
