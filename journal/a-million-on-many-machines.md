@@ -63,6 +63,8 @@ the site's return, but the devices' were saturated for 15 s and handed texts ove
 
 ## The million
 
+[Its counts and verdict](records/million.txt) are kept, and [the counts of the third run at half size](records/half-size.txt).
+
 One run of 9fadbe31 with the shared step, on 1,937 cores. The 300 relays were on 102 machines of seven cores, and the devices on 152 of eight. `PACKETS` was 20,000.
 
 **It did not pass, and it is void from 40 s on,** when a quarter and then all of the devices' machines were saturated. It did not collapse as [the last one](fleet-3.0.0.md#the-million-it-failed) did.
