@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -66,9 +67,11 @@ func (s *sleep) wantPosts(want int, during time.Duration, when string) {
 	s.posts = nil
 }
 
-func (s *sleep) keeping() (relays int) {
+func (s *sleep) keeping() int { return s.keepingAddress("") }
+
+func (s *sleep) keepingAddress(address string) (relays int) {
 	for _, r := range s.Relays {
-		if r.Disk.Table()[string(rune(node.WakeTable))+s.phone.Identity.Name] != nil {
+		if row := r.Disk.Table()[string(rune(node.WakeTable))+s.phone.Identity.Name]; row != nil && bytes.Contains(row, []byte(address)) {
 			relays++
 		}
 	}
@@ -140,6 +143,14 @@ func TestRelaysKeepNoSubscriptionThatTheyMayNotUse(t *testing.T) {
 				s.Failf("%d relays keep it at first", s.keeping())
 			}
 			end(s)
+			if name == "turned off" || name == "restored" { // only her "stop" stays, for as long as a subscription would
+				if s.Run(time.Minute); s.keepingAddress(pushAddress) != 0 {
+					s.Failf("%d relays still have its address", s.keepingAddress(pushAddress))
+				}
+				s.phone.Kill()
+				s.Skip(timers.WakeLife)
+				s.Run(timers.WakeReview)
+			}
 			if s.Run(time.Minute); s.keeping() != 0 {
 				s.Failf("%d relays still keep it", s.keeping())
 			}

@@ -32,7 +32,8 @@ func (s *Set) review(p *sleeper) {
 	if len(p.heldBy) < before {
 		s.store(p)
 	}
-	if slices.ContainsFunc(owners, func(key roster.Key) bool { return key != s.node.Key && !slices.Contains(p.heldBy, key) }) {
+	// A "stop" is not signed, so no other relay could believe it.
+	if !p.isOff() && slices.ContainsFunc(owners, func(key roster.Key) bool { return key != s.node.Key && !slices.Contains(p.heldBy, key) }) {
 		s.owed[p.name] = p
 		return
 	}
@@ -72,15 +73,16 @@ func (s *Set) TakeHanded(from *mesh.Contact, f *wire.HandedWake) {
 	}
 	if !s.cards.View(f.Name).Ended(f.Device) {
 		c := s.cards.View(f.Name).Holder
-		if c == nil || c.KeyID() != f.Device || !curve.Verify(c.Key, f.Wish.SignedText(f.Name), f.Wish.Sig[:]) {
+		if c == nil || f.Wish.Address == "" || c.KeyID() != f.Device || !curve.Verify(c.Key, f.Wish.SignedText(f.Name), f.Wish.Sig[:]) {
 			return
 		}
 		// Its life runs from the device's own date, so handing it on does not lengthen that.
 		next, p := s.subscriptionOf(f.Name, f.Device, f.Wish), s.byName[f.Name]
-		if f.Wish.Made.Before(next.renewed) {
+		isAhead := f.Wish.Made.After(next.renewed) // such a date says nothing of which wish came last
+		if !isAhead {
 			next.renewed = f.Wish.Made
 		}
-		if s.stands(&next) && (p == nil || p.device != f.Device || f.Wish.Made.After(p.wish.Made)) {
+		if s.stands(&next) && (p == nil || p.device != f.Device || !p.isOff() && !isAhead && f.Wish.Made.After(p.wish.Made)) {
 			s.watchWaiting(s.keep(f.Name, next))
 		}
 	}

@@ -65,6 +65,9 @@ func (s *subscription) Code(c *wire.Coder) {
 	wire.List(c, &s.heldBy, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 }
 
+// isOff is true of the row that stands for a device's "stop". It outlasts each wish that was signed before, so none can be handed back.
+func (s *subscription) isOff() bool { return s.wish.Address == "" }
+
 type sleeper struct {
 	subscription
 	name string
@@ -97,11 +100,13 @@ func Load(n *node.Node, mesh *mesh.Mesh, cards *cards.Directory, mail *mailbox.S
 // Take heeds a device's wish, and reports whether it has. That is on disk after the store's next sync.
 func (s *Set) Take(from mailbox.Address, f *wire.Wake) bool {
 	next, p := s.subscriptionOf(from.Name, from.Key, *f), s.byName[from.Name]
+	if next.isOff() && p != nil && !p.isOff() {
+		s.drop(p) // and with it any wake that is due
+		p = nil
+	}
 	switch {
-	case f.Address == "":
-		s.drop(p)
 	case s.post == nil || !s.node.Owns(from.Name) || !s.stands(&next):
-		return false
+		return next.isOff()
 	case p == nil || p.device != next.device || p.wish.Address != f.Address || p.wish.Key != f.Key || next.renewed.Sub(p.renewed).Abs() > timers.WakeRenewal:
 		s.keep(from.Name, next)
 	}
@@ -131,7 +136,7 @@ func (s *Set) store(p *sleeper) {
 }
 
 func (s *Set) stands(sub *subscription) bool {
-	return s.node.Roster().Web.MayPushTo(sub.wish.Address) && s.node.Keeper.Time().Sub(sub.renewed) < timers.WakeLife
+	return (sub.isOff() || s.node.Roster().Web.MayPushTo(sub.wish.Address)) && s.node.Keeper.Time().Sub(sub.renewed) < timers.WakeLife
 }
 
 func (s *Set) drop(p *sleeper) {
@@ -175,7 +180,7 @@ func (s *Set) Housekeep() {
 // LetterAdded implements mailbox.Observer. A link proves nothing, since a phone freezes an app and leaves its sockets open.
 func (s *Set) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
 	to := q.Place(e.Ref).To
-	if p := s.byName[to.Name]; p != nil && p.device == to.Key && !e.Ref.IsKeyLetter() {
+	if p := s.byName[to.Name]; p != nil && !p.isOff() && p.device == to.Key && !e.Ref.IsKeyLetter() {
 		if p.latest = new(q.Place(e.Ref)); p.watched == nil {
 			s.watchLatest(p)
 		}
