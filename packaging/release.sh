@@ -31,6 +31,7 @@ fixed=(CGO_ENABLED=0 GOAMD64=v1 GOARM64=v8.0 GOWASM= GOFIPS140=off GOWORK=off GO
 echo "building the web app, which takes some minutes to compress" >&2
 export WEB=$out/web
 notices=$(env "${fixed[@]}" GOOS=js GOARCH=wasm packaging/notices.sh ./web/device)
+notices+=$'\n\n======== hash-wasm: LICENSE.txt\n\n'$(cat web/app/hash-wasm/LICENSE.txt)
 env "${fixed[@]}" go run -trimpath ./web/build "$WEB"
 cat >"$WEB/THIRD-PARTY-NOTICES.txt" <<<"$notices"
 env "${fixed[@]}" go run -trimpath ./web/pack "$WEB" >&2

@@ -61,7 +61,7 @@ func TestJoiningByALink(t *testing.T) {
 	phone.Until(`(await api("life/stage"))[0].stage === "empty"`)
 	phone.Run(`clock += 1000`)
 	phone.Connected()
-	phone.Until(`!localStorage.getItem("invitation") && await (await navigator.storageBuckets.open("device")).persisted()`)
+	phone.Until(`!localStorage.getItem("invitation") && await (window.bucket = await navigator.storageBuckets.open("device")).persisted()`)
 	phone.Look("joined")
 
 	phone.Toasts("has joined already", func() { phone.Go(link) })

@@ -3,7 +3,9 @@
 
 try {
   const deviceWorker = new Worker("worker.js", { type: "module" });
-  deviceWorker.onerror = () => Object.assign(deviceWorker, { hasFailed: true });
+  // Until then it can only say that it has failed, and a message that nobody hears is lost.
+  deviceWorker.onmessage = ({ data }) => Object.assign(deviceWorker, { lastWords: data.cause });
+  deviceWorker.onerror = () => Object.assign(deviceWorker, { lastWords: "the worker could not be loaded" });
   Object.assign(globalThis, { deviceWorker });
 } catch {
   // boot.js tells the user what the browser lacks.

@@ -26,7 +26,7 @@ export class Engine {
       };
     });
     this.#worker.onerror = ({ message }) => ended("failed", message ?? "the worker could not be loaded");
-    if ("hasFailed" in this.#worker) ended("failed", "the worker could not be loaded");
+    if ("lastWords" in this.#worker) ended("failed", String(this.#worker.lastWords));
     this.#worker.postMessage("start");
   }
 

@@ -24,10 +24,17 @@ async function isInBucket() {
   return !!buckets && ((await buckets.keys()).includes(bucketName) || !(await findVolume(await navigator.storage.getDirectory())));
 }
 
+/**
+ * Chromium may collect a bucket while a call on it is under way, and that call then never ends.
+ * @type {Set<StorageManager>}
+ */
+const asked = new Set();
+
 /** Each call also asks the browser to keep the bucket, which it does once it has agreed to keep the site's data. */
 export async function openFolder() {
   const storage = buckets && (await isInBucket()) ? await buckets.open(bucketName, { persisted: true, durability: "strict" }) : navigator.storage;
-  return storage.getDirectory();
+  asked.add(storage);
+  return storage.getDirectory().finally(() => asked.delete(storage));
 }
 
 /**
