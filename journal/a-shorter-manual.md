@@ -17,4 +17,7 @@ Most came from `protocol.md` (8,549 words before, about 4,400 after), `threat-mo
 **A wrong turn.** The first pass also cut limits and wire formats that only the manual had gathered, such as a relay's limits on tunnels and
 hand-offs. The main ones were put back.
 
+**The pilot's page** was checked once with the runbooks' rehearsal, on loopback: day one with its inventory, the web app's site, 50 people joining, a renewal, a roll call,
+a burn, a lost phone and a second cell. 47 of the people joined by the library call that a browser makes. The page has no test of its own.
+
 **Not checked.** No newcomer has yet worked from the shorter pages.
