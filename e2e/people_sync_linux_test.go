@@ -67,7 +67,7 @@ func TestPeopleComeAndGoAsTheExportSays(t *testing.T) {
 	n.refuse(1, "people.csv", "printf 'id,name\n100,Ali Hassan\n' >old.csv; driftwood-ops invite old.csv"+atDesk)
 
 	n.write("export.csv", strings.Replace(export, "Active;Driver", "Terminated;Driver", 1))
-	if restored, _ := n.preview("export.csv"); restored["revoke 100"] != driver+"security" {
+	if restored, _ := n.preview("export.csv"); restored["revoke 100"] != min(driver, "security")+max(driver, "security") {
 		t.Fatalf("the plan is %v", restored)
 	}
 	restored := n.run("driftwood-ops sync --link export.csv%s", strings.Replace(atDesk, "--dir desk", "--dir desk.backup", 1))

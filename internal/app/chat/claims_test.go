@@ -7,11 +7,15 @@ import (
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
-// protectThenReplace leaves amina with a grant from a phone that has been replaced since, unknown to her.
-func protectThenReplace(t *testing.T, n *dt.Network, amina, bilal *device.Device, meanwhile func()) *device.Device {
+func protect(t *testing.T, amina *device.Device) {
 	say(t, amina, "bilal", "Lunch?")
 	say(t, amina, "bilal", "At one")
 	dt.AwaitGrant(dt.Context(t), amina, "bilal")
+}
+
+// protectThenReplace leaves amina with a grant from a phone that has been replaced since. While she has a link, a relay may tell her so.
+func protectThenReplace(t *testing.T, n *dt.Network, amina, bilal *device.Device, meanwhile func()) *device.Device {
+	protect(t, amina)
 	meanwhile()
 	dt.Check(bilal.Close())
 	return replace(t, n, "bilal")
@@ -27,9 +31,9 @@ func TestOpeningAProtectedConversationLooksForANewKey(t *testing.T) {
 }
 
 func TestProtectionIsUnknownWhileNoRelayAnswers(t *testing.T) {
-	n, amina, bilal, p := pair(t)
+	n, amina, _, p := pair(t)
 	p.talkTo("chen")
-	protectThenReplace(t, n, amina, bilal, func() {})
+	protect(t, amina)
 	n.StopRelays()
 	p.talkTo("bilal")
 	p.shows("#peer", "protection unknown")
@@ -45,8 +49,8 @@ func TestProtectionIsUnknownAsSoonAsTheLinkIsDownAndCheckedWhenItIsBack(t *testi
 	protectThenReplace(t, n, amina, n.Device("bilal"), func() {
 		p.shows("#peer", "Protected when you send")
 		p.until(`performance.getEntriesByType("resource").some(({name}) => name.endsWith("/check"))`)
+		link.unplug()
 	})
-	link.unplug()
 	p.shows("#peer", "protection unknown")
 	link.plugIn()
 	p.shows(".notice", "bilal has a new key")
