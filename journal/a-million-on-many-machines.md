@@ -109,3 +109,8 @@ Two things in the product made it worse. Both are changed, and neither change ha
 | A machine that is full stays full. | Its devices keep dialling and asking, and TCP repeats what the tunnel drops. | Devices that leave a standby alone for longer, when two relays serve them |
 | A site's return saturates the lab's devices. | About 1.1 ms of CPU a second for each device, of which the search's steps are a third | A search that does not look at every relay in each step |
 | A relay's memory in a storm | 772 MB, with up to 18,000 connections open | A flat table for the roll's keys saves about 25 MB, so most must come from the bounds on handshakes and visitors. |
+
+## The model, afterwards
+
+With both changes, the shared step and the later dials, the model still meets its targets in one run each. The start at 22,000 is calm, with all linked in 29 s (31 before). The squeeze is over after 38 s (36), and
+99% have a link 18 s after a blackout (23). On the fleet's mix of links, a burn and a site's loss passed the checker.
