@@ -80,6 +80,34 @@ func TestDutyACallerWithoutAuthorityIsTold(t *testing.T) {
 	n.awaitOutput("driftwood rollcall show --dir mallory "+id, "their device raises NO ALARM")
 }
 
+func TestDutyThePageRefusesSafeUntilADispatcherCloses(t *testing.T) {
+	need(t, "chromium")
+	net, ctx := webtest.Start(t), dt.Context(t)
+	words := strings.Fields(dt.Must(net.Operate(ctx, "add-device --duty --web security")))
+	seat := webtest.Chromium(t).Tab().Join(words[len(words)-1])
+	seat.Shows("#help", "On duty for security")
+	her := webtest.Chromium(t).Tab().Join(net.Link("amina"))
+	dt.Must(net.Operate(ctx, "duty security"))
+	her.Shows("#help", "Call for help")
+	seat.Run(`await api("v1/rollcalls", {method: "POST", body: %s})`, `{"text":"Are you safe?","to":["amina"]}`)
+	her.Tap("#asking button", "I need help")
+	her.Type("#help-note", "two injured")
+	her.Tap("dialog form button", "Send")
+	seat.Shows("#help", "two injured")
+
+	her.Tap("#rollcalls .row", "You have asked for help")
+	her.Tap("dialog button", "I am safe")
+	her.Shows("dialog", "open until a dispatcher closes it")
+	her.Until(`document.querySelector("dialog .verdicts .problem").textContent.startsWith("Your call for help")`)
+	her.Look("safe-refused")
+	seat.Tap("#help button", "Close")
+	seat.Tap("dialog form button", "Close")
+	her.Shows("#help", "has closed the call")
+	her.Until(`!document.querySelector("dialog").textContent.includes("open until")`)
+	her.Tap("dialog button", "I am safe")
+	seat.Shows("#rollcalls .row", "1 of 1")
+}
+
 func TestDutyASharedRollCallOnThePage(t *testing.T) {
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), dt.Context(t)

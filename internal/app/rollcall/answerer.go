@@ -32,8 +32,11 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	if other, isHelp := s.elsewhere(c); isHelp && !help && !needsHelp(c, p) {
 		return fmt.Errorf("%w (%s)", ErrHelpElsewhere, other)
 	}
-	if _, isCalling := s.Duty.Calling(); isCalling && !help {
-		return ErrCallOpen
+	if !help {
+		s.Duty.EndWithoutDesk()
+		if _, isCalling := s.Duty.Calling(); isCalling {
+			return ErrCallOpen
+		}
 	}
 	p.byCall = help && len(s.Duty.Addresses()) > 0
 	if err := s.give(c, p, help, text, place); err != nil || !p.byCall {

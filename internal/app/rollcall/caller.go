@@ -164,9 +164,10 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 		return err
 	}
 	var silent []*peer
-	folded := s.foldsOf(c).byAddress
+	folded, overlaid := s.foldsOf(c).byAddress, s.overlay(s.ownTable(c)).states
 	for p := range s.peers(c, "") {
-		if open && p.silent() && (p.doubt() != NoDoubt || !folded[p.person()].hasAnswered()) {
+		hasCalledSince := overlaid[p.person()] == Seen && !p.revoked
+		if open && (hasCalledSince || (p.silent() && (p.doubt() != NoDoubt || !folded[p.person()].hasAnswered()))) {
 			silent = append(silent, p)
 		}
 	}

@@ -24,7 +24,8 @@ type mirror struct {
 	epoch       era
 	next        uint64
 	asOfMs      int64
-	doubted     bool // a batch may have been missed
+	heardMs     int64 // when the last batch came
+	doubted     bool  // a batch may have been missed
 	putAway     bool
 	deleted     bool // only a trace is kept
 
@@ -44,6 +45,9 @@ func (m *mirror) Code(c *wire.Coder) {
 	c.Uint(&m.next)
 	c.Count(&m.asOfMs)
 	c.Flags(&m.doubted, &m.putAway, &m.deleted)
+	if c.More() {
+		c.Count(&m.heardMs)
+	}
 }
 
 type mirrorRow struct {
@@ -101,9 +105,9 @@ func (s *Set) phaseOf(m *mirror) Phase {
 	return Open
 }
 
-// isRecent is to a mirror what mends is to a call.
+// isRecent is to a mirror what mends is to a call. It also goes by the last batch, since a thief can give the end any date.
 func (s *Set) isRecent(m *mirror) bool {
-	return !m.deleted && (s.phaseOf(m) == Open || s.earliestMs() < cmp.Or(m.closedMs, m.untilMs)+mendFor.Milliseconds())
+	return !m.deleted && (s.phaseOf(m) == Open || s.earliestMs() < max(cmp.Or(m.closedMs, m.untilMs), m.heardMs)+mendFor.Milliseconds())
 }
 
 func (s *Set) takeBatch(from string, by wire.KeyID, b *batch, mayBeLate bool) {
@@ -111,7 +115,7 @@ func (s *Set) takeBatch(from string, by wire.KeyID, b *batch, mayBeLate bool) {
 	if m.deleted && (b.alerts <= m.alerts || !slices.ContainsFunc(b.rows, func(row sharedRow) bool { return row.State == Help })) {
 		return // only a new call for help brings it back
 	}
-	if m.startMs == 0 {
+	if m.heardMs, _ = s.nowMs(); m.startMs == 0 {
 		s.askForReports(m.id, from) // the caller sends its own with the first batch
 	}
 	if b.number == 0 && !mayBeLate {
@@ -157,19 +161,29 @@ func (s *Set) mirrorFor(caller string, salt [16]byte) *mirror {
 	return s.mirrors[len(s.mirrors)-1]
 }
 
-// mirrorRow keeps a call for help against a row that is in doubt, since a caller that was restored may have lost it.
+// mirrorRow keeps a call for help until a sure row shows her later "safe", since a caller that was restored may have lost the call.
 func (s *Set) mirrorRow(m *mirror, row sharedRow) {
 	all, kept := s.mirrorListing(m), mirrorRow{m.epoch, row}
 	switch held, found := all.find(row.Name); {
 	case !found && all.size() >= 2*MaxPeople:
 		return
-	case found && held.state == Help && row.State != Help && row.Doubt != NoDoubt:
-		kept = mirrorRow{}
-		record.Get(s.Env.Store, mirrorRowKey(m.id, row.Name), &kept)
-		kept.epoch, kept.Doubt = m.epoch, row.Doubt
+	case found && held.state == Help && row.State != Help:
+		var old mirrorRow
+		record.Get(s.Env.Store, mirrorRowKey(m.id, row.Name), &old)
+		if row.Doubt != NoDoubt || !row.endsHelp(old.Answer) {
+			kept.sharedRow = old.sharedRow
+			kept.Doubt, kept.Revoked = cmp.Or(row.Doubt, MailLost), row.Revoked
+		}
 	}
 	record.Put(s.Env.Store, mirrorRowKey(m.id, row.Name), &kept)
 	all.put(kept.listed())
+}
+
+// endsHelp reports whether a row has a "safe" that may have followed a call for help. Only the relays' times can be compared.
+func (p *Person) endsHelp(help *Answer) bool {
+	return slices.ContainsFunc(p.Answers, func(a Answer) bool {
+		return a.State == Safe && (help == nil || a.TimeBy != ByRelays || help.TimeBy != ByRelays || !a.Time.Before(help.Time))
+	})
 }
 
 func (s *Set) doubtMirror(m *mirror) {
@@ -235,7 +249,7 @@ func (s *Set) mirrorTable(m *mirror) *table {
 		}
 		return NoDoubt
 	}
-	t := &table{id: m.id, rows: s.mirrorListing(m), knownMs: m.asOfMs}
+	t := &table{id: m.id, rows: s.mirrorListing(m)}
 	if s.phaseOf(m) != Open {
 		t.endMs = cmp.Or(m.closedMs, m.untilMs)
 	}

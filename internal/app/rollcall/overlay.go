@@ -12,7 +12,6 @@ import (
 type table struct {
 	id        id
 	endMs     int64 // zero while it is open
-	knownMs   int64 // it has every change before this time
 	rows      *listing
 	state     func(listed) State // of a person, by her first row
 	alarmedMs func(listed) int64
@@ -22,7 +21,7 @@ type table struct {
 func (s *Set) ownTable(c *call) *table {
 	hindrance := s.hindranceOf(c)
 	s.foldsOf(c)
-	t := &table{id: c.id, rows: s.listingOf(c), knownMs: lastMs}
+	t := &table{id: c.id, rows: s.listingOf(c)}
 	if s.phase(c) != Open {
 		t.endMs = cmp.Or(c.closedMs, c.untilMs)
 	}
@@ -51,29 +50,27 @@ func (s *Set) alarmedMs(c *call, of string) int64 {
 
 // An overlay is what this device knows of a table's people beside their answers. It is worked out at each read, so it is never behind.
 type overlay struct {
-	states map[string]State
-	calls  map[string][]helpdesk.Trouble // that are open
+	states  map[string]State
+	calls   map[string][]helpdesk.Trouble // that are open
+	spokeMs map[string]int64              // the last of each person's words in any call
 }
 
 // overlay makes Help of an open call to this duty desk. A report counts only if it came after all that gave cause for alarm.
 func (s *Set) overlay(t *table) overlay {
-	o := overlay{make(map[string]State), make(map[string][]helpdesk.Trouble)}
-	const lagMs = 60_000 // by which her answer may follow her call
+	o := overlay{make(map[string]State), make(map[string][]helpdesk.Trouble), make(map[string]int64)}
 	now, _ := s.nowMs()
-	calledMs, spokeMs := make(map[string]int64), make(map[string]int64)
 	for _, call := range s.Duty.Troubles() {
 		call.Since = call.Since.Add(time.Duration(now-s.wallMs()) * time.Millisecond).Truncate(time.Millisecond)
 		if _, found := t.rows.find(call.From); !found || (t.endMs != 0 && min(call.Since.UnixMilli(), call.Spoke.UnixMilli()) > t.endMs) {
 			continue
 		}
-		spokeMs[call.From] = max(spokeMs[call.From], call.Spoke.UnixMilli())
-		if calledMs[call.From] = max(calledMs[call.From], call.Since.UnixMilli()); call.Open {
+		if o.spokeMs[call.From] = max(o.spokeMs[call.From], call.Spoke.UnixMilli()); call.Open {
 			o.states[call.From], o.calls[call.From] = Help, append(o.calls[call.From], call)
 		}
 	}
-	for name, ms := range calledMs {
-		// The table may have yet to hear of a call that has been closed, and her "safe" may be from before it.
-		if row, _ := t.rows.find(name); o.calls[name] == nil && t.knownMs < ms+lagMs && t.state(row) == Safe && !t.person(name).hasAnsweredSince(ms) {
+	for name, ms := range o.spokeMs {
+		// The table may never hear of a call that has been closed, and her "safe" may be from before it.
+		if row, _ := t.rows.find(name); o.calls[name] == nil && t.state(row) == Safe && !t.person(name).hasAnsweredSince(ms) {
 			o.states[name] = Seen
 		}
 	}
@@ -82,11 +79,16 @@ func (s *Set) overlay(t *table) overlay {
 		if !found || row.further || r.withdrawn || o.calls[name] != nil {
 			continue
 		}
-		if state := o.stateOf(t, row); state != Help && state != Safe && r.atMs > max(t.alarmedMs(row), spokeMs[name]) {
+		if state := o.stateOf(t, row); state != Help && state != Safe && r.sureMs > o.alarmedMs(t, row) {
 			o.states[name] = ReportedSafe
 		}
 	}
 	return o
+}
+
+// alarmedMs is the last time at which a person gave cause for alarm.
+func (o overlay) alarmedMs(t *table, row listed) int64 {
+	return max(t.alarmedMs(row), o.spokeMs[row.name])
 }
 
 func (p Person) hasAnsweredSince(ms int64) bool {

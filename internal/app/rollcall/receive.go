@@ -45,7 +45,6 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		news = s.takeFromCaller(m, n)
 	default:
 		news, isRepeat = s.takeFromAnswerer(m, n, by)
-		s.pacing.answers++
 	}
 	if news && field.Kind == label.RollCallNote { // it says again what a lost store may have shown, and later mail may be ahead of it
 		m.MayRepeat, m.OrderUnknown = true, !m.Late
@@ -205,6 +204,9 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 		inTurn, a.follows = false, nil // she first said this before her call for help, so it ends nothing
 	}
 	isNew := n.kind == answerNote && !p.answers.has(a.id)
+	if isNew && len(p.answers) == 0 { // each device counts once, or a stolen one could put off the checks for good
+		s.pacing.answers++
+	}
 	if isNew {
 		stood := slices.ContainsFunc(p.answers, func(held answer) bool { return held.standingHelp() && a.repeats(held) })
 		a.by, a.text = by, shorten(answerText(a.help, string(m.Body)), MaxText)

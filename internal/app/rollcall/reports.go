@@ -47,13 +47,15 @@ type safeReport struct {
 	name      string
 	by        signer
 	how       string
-	atMs      int64
-	turn      int64 // its time, unless that would be behind the one that it replaces
+	atMs      int64 // by the clock of its seat, if that lacked the relays' time
+	sureMs    int64 // it was made no earlier, by the relays' time
+	turn      int64 // that time, unless that would be behind the one that it replaces
 	withdrawn bool
 
 	// These are not sent.
-	via  signer   // a seat passes others' reports on to one that has lost them, and a stolen one could make those up
-	sent []uint64 // positions in the outbox
+	via    signer   // a seat passes others' reports on to one that has lost them, and a stolen one could make those up
+	sent   []uint64 // positions in the outbox
+	cameMs int64    // when this seat got it, since a thief can set a clock back
 }
 
 func (r *safeReport) codeSent(c *wire.Coder) {
@@ -61,6 +63,7 @@ func (r *safeReport) codeSent(c *wire.Coder) {
 	r.by.Code(c)
 	c.String(&r.how, MaxHow)
 	wire.Int(c, &r.atMs, lastMs)
+	wire.Int(c, &r.sureMs, lastMs)
 	wire.Int(c, &r.turn, lastMs)
 	c.Flags(&r.withdrawn)
 	c.Require(roster.CheckName(r.name) == nil && roster.CheckName(r.by.seat) == nil && utf8.ValidString(r.how))
@@ -69,6 +72,7 @@ func (r *safeReport) codeSent(c *wire.Coder) {
 func (r *safeReport) Code(c *wire.Coder) {
 	r.codeSent(c)
 	r.via.Code(c)
+	wire.Int(c, &r.cameMs, lastMs)
 	wire.List(c, &r.sent, 8, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 }
 
@@ -108,7 +112,7 @@ func (s *Set) loadReports() {
 	var orphans [][]byte
 	for key, r := range record.Values[safeReport](s.Env.Store, []byte{rows.ReportedTable}, nil) {
 		i := id(key[1:])
-		if s.byID[i] == nil && s.earliestMs() > r.atMs+patience.Milliseconds() && !slices.ContainsFunc(s.mirrors, func(m *mirror) bool { return m.id == i }) {
+		if s.byID[i] == nil && s.earliestMs() > r.cameMs+patience.Milliseconds() && !slices.ContainsFunc(s.mirrors, func(m *mirror) bool { return m.id == i }) {
 			orphans = append(orphans, reportKey(i, r.name))
 		} else {
 			s.holdReport(i, r)
@@ -158,14 +162,18 @@ func (s *Set) report(typed string, r *safeReport) error {
 	if err != nil {
 		return err
 	}
-	if row, found := t.rows.find(r.name); !found || row.further {
+	row, found := t.rows.find(r.name)
+	if !found || row.further {
 		return fmt.Errorf("%w: its table has nobody called %s", ErrInvalid, r.name)
 	}
 	if err := s.Outbox.MayKeep(len(r.how), max(len(s.colleagues()), 1)); err != nil {
 		return err
 	}
-	r.atMs, _ = s.nowMs()
-	r.by, r.turn = signer{s.Env.Identity.Name, s.Env.Identity.KeyID()}, r.atMs
+	now, timed := s.nowMs()
+	if r.atMs, r.sureMs, r.cameMs = now, now, now; !timed { // a fast clock would put it after calls for help that have yet to come
+		r.sureMs = min(max(s.earliestMs(), s.overlay(t).alarmedMs(t, row)+1), lastMs)
+	}
+	r.by, r.turn = signer{s.Env.Identity.Name, s.Env.Identity.KeyID()}, r.sureMs
 	if held := s.reports[t.id][r.name]; held != nil {
 		r.turn = min(max(r.turn, held.turn+1), lastMs)
 	}
@@ -185,7 +193,7 @@ func (s *Set) takeReports(via signer, list *reportList) {
 	now, _ := s.nowMs()
 	for _, r := range list.all {
 		held := s.reports[list.call][r.name]
-		r.via, r.atMs = via, min(r.atMs, now)
+		r.via, r.atMs, r.sureMs, r.cameMs = via, min(r.atMs, now), min(r.sureMs, now), now
 		isSound := s.Cards.AddressOf(r.by.seat) == s.Persons.Own() && r.turn < now+suspectFor.Milliseconds() // or nothing could replace it
 		isAtFirstHand := held != nil && via == r.by && held.via != r.by && !held.replaces(&r)
 		if isSound && (r.replaces(held) || isAtFirstHand) && !s.isSuspect(&r) && (held != nil || len(s.reports[list.call]) < 2*MaxPeople) {
@@ -196,9 +204,8 @@ func (s *Set) takeReports(via signer, list *reportList) {
 
 // isSuspect reports whether a report may be a thief's. A withdrawal stands, since it makes nobody safe.
 func (s *Set) isSuspect(r *safeReport) bool {
-	now, _ := s.nowMs()
 	isOut := func(g signer) bool { return s.Cards.View(g.seat).Excludes(g.key) }
-	return !r.withdrawn && now-r.atMs < suspectFor.Milliseconds() && (isOut(r.by) || isOut(r.via))
+	return !r.withdrawn && s.earliestMs()-r.cameMs < suspectFor.Milliseconds() && (isOut(r.by) || isOut(r.via))
 }
 
 func (s *Set) dropSuspectReports() {

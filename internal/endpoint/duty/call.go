@@ -25,6 +25,7 @@ type call struct {
 	words   []word
 
 	calledMs int64 // when she gave the text, by the clock of the device that has called
+	spokeMs  int64 // when she last added to it, by the relays' time; if her device lacked that, zero there, and elsewhere when it came
 
 	// At the device that has called:
 	sent       []uint64 // positions in the outbox, of the last version
@@ -73,6 +74,9 @@ func (v *call) Code(c *wire.Coder) {
 	c.Flags(&v.delivered)
 	c.Count(&v.calledMs)
 	c.Count(&v.repeatedMs)
+	if c.More() {
+		c.Count(&v.spokeMs)
+	}
 }
 
 func (v *call) has(i id) bool { return i == v.last || slices.Contains(v.earlier, i) }

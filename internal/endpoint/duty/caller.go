@@ -44,6 +44,10 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 		n.press, n.overdue, c.repeatedMs = n.last, isOpen, s.nowMs()
 	}
 	c.sent, c.delivered, c.calledMs, n.calledMs = nil, false, s.nowMs(), s.nowMs()
+	if agreed, isTimed := s.env.Keeper.Agreed(); isTimed {
+		n.spokeMs = agreed.UnixMilli()
+	}
+	c.spokeMs = n.spokeMs
 	if s.advance(c, n, place); text == "" {
 		n.text = c.text // a seat may have missed it
 	}
@@ -116,7 +120,7 @@ func (s *Set) repeatTo(c *call, names ...string) {
 	if c.device != s.self() || !s.isOpen(c) {
 		return
 	}
-	n := note{version: c.version, text: c.text, desks: c.desks, calledMs: c.calledMs, overdue: s.standing(c) == nil && s.since(c.sinceMs) >= secondRings}
+	n := note{version: c.version, text: c.text, desks: c.desks, calledMs: c.calledMs, spokeMs: c.spokeMs, overdue: s.standing(c) == nil && s.since(c.sinceMs) >= secondRings}
 	isSame := func(f label.Fields) bool {
 		held, found := noteOf(f)
 		return found && held.version == c.version
@@ -128,15 +132,24 @@ func (s *Set) repeatTo(c *call, names ...string) {
 	}
 }
 
-// Calling returns the user's open call, from this device or else from another. That one may have been closed unheard, so it counts for a day.
+// Calling returns the user's open call, from this device or else from another. One whose device has been revoked counts for a day,
+// since that device can no longer say that it is over.
 func (s *Set) Calling() (open report.HelpCall, isCalling bool) {
 	if len(s.calls) == 0 || s.IsSeat() {
 		return open, false
 	}
 	for _, c := range append([]*call{s.callOf(s.self())}, s.all()...) {
-		if s.isOpen(c) && (c.device == s.self() || s.since(c.sinceMs) < suspectFor) {
+		if s.isOpen(c) && (c.device == s.self() || !s.cards.View(c.device).Excludes(c.key) || s.since(c.sinceMs) < suspectFor) {
 			return s.describe(c), true
 		}
 	}
 	return open, false
+}
+
+// EndWithoutDesk ends this device's call if the operator has since left it with no duty address, so that nobody may ever close it.
+func (s *Set) EndWithoutDesk() {
+	if c := s.callOf(s.self()); s.isOpen(c) && len(s.Addresses()) == 0 {
+		s.tellEnd(c.version, s.persons.Siblings()...)
+		s.erase(c)
+	}
 }

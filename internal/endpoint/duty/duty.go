@@ -149,6 +149,8 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	n, found := noteOf(m.Fields)
 	switch {
 	case !found || m.Peer == s.self():
+	case n.isWord && !s.IsSeat() && m.Person() == s.persons.Own():
+		s.takeFromSibling(m.Peer, n, by)
 	case n.isWord:
 		s.takeWord(m, n, by)
 	case s.IsSeat() && !m.IsOwnCopy() && slices.Contains(n.desks, s.persons.Own()), !s.IsSeat() && m.Person() == s.persons.Own():
@@ -174,6 +176,7 @@ func (s *Set) CardChanged(name string) {
 		if slices.ContainsFunc(c.words, isSuspect) {
 			c.words, c.alerts = slices.DeleteFunc(c.words, isSuspect), c.alerts+1
 			s.save(c)
+			s.env.Host.After(0, func() { s.repeatTo(c, s.persons.Siblings()...) }) // they may have been told that it is over
 		}
 		if isSeat && name != s.self() && slices.Contains(c.desks, s.cards.AddressOf(name)) {
 			s.env.Host.After(0, func() { // the outbox has yet to follow the card

@@ -30,5 +30,8 @@ func (s *Set) Restate(name string) {
 			s.tell(c, name)
 			s.repeatTo(c, name)
 		}
+		if c.device == s.self() && of == s.persons.Own() && c.press != (id{}) && !s.isOpen(c) {
+			s.tellEnd(c.version, name)
+		}
 	}
 }

@@ -25,15 +25,16 @@ type version struct {
 
 func (v *version) Code(c *wire.Coder) { v.press.Code(c); v.last.Code(c) }
 
-// A note is the field of kind Duty. It is a call, or a seat's word on one.
+// A note is the field of kind Duty. It is a call, a seat's word on one, or a word on its end between her own devices (siblings.go).
 type note struct {
 	isWord bool
 	version
 	text string // of a word, or of a call whose body lacks it
 
 	desks    []string
-	overdue  bool  // it rings everywhere at once
+	overdue  bool  // it rings everywhere at once; in a word, it is over a day old
 	calledMs int64 // when she gave this version, by her own clock
+	spokeMs  int64 // the same by the relays' time, or zero if her device lacked that
 
 	caller string // a device
 	closed bool
@@ -50,6 +51,9 @@ func (n *note) Code(c *wire.Coder) {
 	}
 	if !n.isWord && c.More() {
 		c.Count(&n.calledMs)
+	}
+	if !n.isWord && c.More() {
+		c.Count(&n.spokeMs)
 	}
 }
 

@@ -63,7 +63,11 @@ func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
 		s.advance(c, n, m.Fields.Location())
 		c.text, c.calledMs = text, n.calledMs
 	}
-	c.key, c.ringMs = by, ringMs
+	cameAt, isTimed := s.env.Keeper.Agreed()
+	if !isTimed {
+		cameAt = s.env.Keeper.Latest()
+	}
+	c.key, c.ringMs, c.spokeMs = by, ringMs, max(c.spokeMs, min(cmp.Or(n.spokeMs, cameAt.UnixMilli()), cameAt.UnixMilli()))
 	s.save(c)
 	for _, desk := range n.desks {
 		if s.IsSeat() {
@@ -83,8 +87,11 @@ func (s *Set) takeWord(m *rows.Message, n *note, by wire.KeyID) {
 		return held.seat == w.seat && held.key == by && held.version == w.version && held.closed == w.closed && held.text == w.text
 	}
 	if !slices.ContainsFunc(c.words, isKnown) {
+		wasOpen := s.isOpen(c)
 		c.putWord(w)
-		s.save(c)
+		if s.save(c); c.device == s.self() && wasOpen && !s.isOpen(c) {
+			s.tellEnd(c.version, s.persons.Siblings()...)
+		}
 	}
 }
 
@@ -139,14 +146,21 @@ func (s *Set) audience(c *call) []string {
 	return slices.Concat([]string{c.device}, s.seats(c.desks), others)
 }
 
-// tell sends some devices this seat's word on a call, if it has one and the same is not on its way.
+// tell sends some devices this seat's word on a call, if it has one.
 func (s *Set) tell(c *call, names ...string) {
 	at := slices.IndexFunc(c.words, func(w word) bool { return w.seat == s.self() && w.press == c.press })
-	if at < 0 || s.outbox.MayKeep(len(c.words[at].text), len(names)) != nil {
+	if at >= 0 {
+		w := c.words[at]
+		s.sendOnce(&note{isWord: true, version: w.version, text: w.text, caller: c.device, closed: w.closed}, names)
+	}
+}
+
+// sendOnce passes over a device for which the same note is on its way.
+func (s *Set) sendOnce(n *note, names []string) {
+	if len(names) == 0 || s.outbox.MayKeep(len(n.text), len(names)) != nil {
 		return
 	}
-	w := c.words[at]
-	field := (&note{isWord: true, version: w.version, text: w.text, caller: c.device, closed: w.closed}).field()
+	field := n.field()
 	isSame := func(f label.Fields) bool {
 		value, _ := f.Get(label.Duty)
 		return bytes.Equal(value, field.Value)
@@ -163,7 +177,7 @@ type Trouble struct {
 	From   string
 	Device string
 	Since  time.Time // by this device's clock
-	Spoke  time.Time // when she last added to it, by hers; every seat has the same, whenever it got the call
+	Spoke  time.Time // when she last added to it, by the relays' time; or when that came, if her device lacked the time
 	Open   bool
 	Text   string
 	Place  *label.Location
@@ -175,12 +189,8 @@ func (s *Set) Troubles() (all []Trouble) {
 		return nil
 	}
 	for _, c := range s.calls {
-		spokeMs := cmp.Or(c.calledMs, c.sinceMs)
-		if w := s.standing(c); w != nil && w.closed {
-			spokeMs = min(spokeMs, w.atMs)
-		}
 		if c.press != (id{}) {
-			all = append(all, Trouble{s.cards.AddressOf(c.device), c.device, time.UnixMilli(c.sinceMs), time.UnixMilli(spokeMs), s.isOpen(c), c.text, c.place.Location()})
+			all = append(all, Trouble{s.cards.AddressOf(c.device), c.device, time.UnixMilli(c.sinceMs), time.UnixMilli(cmp.Or(c.spokeMs, c.sinceMs)), s.isOpen(c), c.text, c.place.Location()})
 		}
 	}
 	return all

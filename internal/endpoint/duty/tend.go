@@ -45,6 +45,7 @@ func (s *Set) tend() {
 	}
 	var trusted []string // the seats whose words a revocation would undo
 	for _, c := range s.all() {
+		s.askForEnd(c)
 		isRecent := false
 		for _, w := range c.words {
 			isRecent = isRecent || s.since(w.atMs) < keepClosed

@@ -17,6 +17,7 @@ import (
 func Musters(t *testing.T, config Config) *Network {
 	config.RollCalls = true
 	m := &musters{watches: newWatches(t, config), saidSafe: make(map[string]bool), reported: make(map[string]bool)}
+	m.safeAt, m.forgotSafe = make(map[*Device]time.Duration), make(map[*Device]bool)
 	m.caller = m.Bearers[m.desks[0]]
 	for _, d := range m.callers {
 		m.people = append(m.people, d.Address())
@@ -31,6 +32,8 @@ func Musters(t *testing.T, config Config) *Network {
 type musters struct {
 	*watches
 	saidSafe, reported map[string]bool
+	safeAt             map[*Device]time.Duration // when she gave her last answer, if that was "safe"
+	forgotSafe         map[*Device]bool          // her device has been restored from before that
 }
 
 func (m *musters) callRoll() {
@@ -51,7 +54,15 @@ func (m *musters) answerRoll() {
 			m.Must(err)
 			m.saidSafe[d.Address()] = m.saidSafe[d.Address()] || !help
 		}
-		d.Endpoint.Sync(func() {})
+		d.Endpoint.Sync(func() {
+			if err != nil {
+				return
+			}
+			delete(m.forgotSafe, d)
+			if delete(m.safeAt, d); !help {
+				m.safeAt[d] = m.Elapsed()
+			}
+		})
 	})
 }
 
@@ -72,6 +83,10 @@ func (m *musters) reportSafe() {
 
 func (m *musters) restoreCaller() {
 	if d := m.pick(func(d *Device) bool { return !m.isSeat(d) && m.backups[d].Disk != nil }); d != nil {
+		for _, text := range m.wrote {
+			text.forgotten = text.forgotten || (text.by == d && text.at >= m.backups[d].at)
+		}
+		m.forgotSafe[d] = m.forgotSafe[d] || m.safeAt[d] >= m.backups[d].at
 		d.Restore(m.backups[d].Backup)
 		delete(m.backups, d)
 		delete(m.latest, d)
@@ -117,8 +132,8 @@ func (m *musters) unshared() error {
 			own, _ := d.RollCalls.Find(m.call)
 			_, isCalling := d.Endpoint.Duty().Calling()
 			saysHelp := len(own.Answers) > 0 && own.Answers[len(own.Answers)-1].State == rollcall.Help
-			if saysHelp && d.Restored && row.Answer != nil && row.Answer.Time.After(own.Answers[len(own.Answers)-1].Time) {
-				saysHelp = row.Answer.State == rollcall.Help // she has answered since, and her phone has forgotten that
+			if saysHelp && m.forgotSafe[d] && row.Answer != nil && row.Answer.Time.After(own.Answers[len(own.Answers)-1].Time) {
+				saysHelp = row.Answer.State == rollcall.Help // the storm has seen her answer "safe" since
 			}
 			if (isCalling && row.State != rollcall.Help) || (saysHelp && (row.State == rollcall.Safe || (row.State != rollcall.Help && !call.Stale))) {
 				return fmt.Errorf("%s shows %+v, and her phone has %+v", seat, row, own)

@@ -23,7 +23,7 @@ func Watches(t *testing.T, config Config) *Network {
 func newWatches(t *testing.T, config Config) *watches {
 	config.Cells, config.Devices, config.Life = 3, 3, 30*24*time.Hour
 	w := &watches{households: &households{Network: New(t, config), backups: make(map[*Device]keptBackup)}, desks: []string{"security", "hq"}}
-	w.callers, w.latest, w.wrote = slices.Clone(w.Devices), make(map[*Device]string), make(map[string]time.Time)
+	w.callers, w.latest, w.wrote = slices.Clone(w.Devices), make(map[*Device]string), make(map[string]*helpText)
 	for _, of := range w.desks {
 		w.AddDuty(of, 1+w.IntN(3))
 	}
@@ -59,7 +59,20 @@ type watches struct {
 	callers []*Device
 	latest  map[*Device]string // the id of each caller's last call that is on disk
 	touches []touch
-	wrote   map[string]time.Time // when each text was
+	wrote   map[string]*helpText
+}
+
+// A helpText is what the storm knows of one text of a call.
+type helpText struct {
+	by        *Device
+	at        time.Duration
+	forgotten bool // her device has been restored from before it
+}
+
+// isKept reports whether a seat may show one text while her device shows another: she wrote it later, and a restore has taken it from her.
+func (w *watches) isKept(d *Device, shown, hers string) bool {
+	kept, own := w.wrote[shown], w.wrote[hers]
+	return kept != nil && kept.by == d && kept.forgotten && (own == nil || kept.at > own.at)
 }
 
 // A touch is a dispatcher's.
@@ -78,7 +91,7 @@ func (w *watches) press() {
 	}
 	if w.OneIn(2) {
 		text = fmt.Sprint("at ", w.Elapsed())
-		w.wrote[text] = w.Time()
+		w.wrote[text] = &helpText{by: d, at: w.Elapsed()}
 	}
 	w.On(d, func() {
 		call, err := d.Endpoint.Duty().Call(text, nil)
@@ -164,7 +177,7 @@ func (w *watches) unheard() error {
 		}
 		for _, seat := range slices.DeleteFunc(w.living(), func(d *Device) bool { return !w.isSeat(d) }) {
 			c := callFrom(seat, d)
-			hasText := c.Text == hers.Text || (d.Restored && w.wrote[c.Text].After(w.wrote[hers.Text])) // a seat keeps what she has forgotten
+			hasText := c.Text == hers.Text || w.isKept(d, c.Text, hers.Text)
 			if rings = rings || c.Ringing; c.ID != hers.ID || !hasText || isRevoked(c) || (c.By == "" && !c.Ringing) {
 				return fmt.Errorf("%s shows %+v, and %s shows %+v", d, hers, seat, c)
 			}

@@ -1,6 +1,6 @@
 // What someone who is asked in a roll call sees: the question, two large buttons, and how far her answer has come.
 
-import { address, call, post, rollCallPath } from "./api.js";
+import { address, call, post, Refusal, rollCallPath } from "./api.js";
 import { textBody } from "./content.js";
 import { arrange, box, button, element, text } from "./dom.js";
 import { fill } from "./format.js";
@@ -68,9 +68,20 @@ export function question(roll, hasCalled = false) {
       hasCalled && { key: ["called"], make: () => box("reason", words.calledElsewhere) },
       state !== "open" && { key: [state], make: () => box("", ending(roll)) },
       { key: ["text", roll.text], make: () => textBody(roll.text) },
-      { key: ["verdicts"], make: () => verdicts(roll) },
+      { key: ["verdicts"], make: () => verdicts(roll), update: (buttons) => followOwed(buttons, roll) },
     ]),
   };
+}
+
+/**
+ * Takes a refusal of "safe" away once she is asked again, since her call has then been closed.
+ * @param {HTMLElement} buttons
+ * @param {RollCall} roll
+ */
+function followOwed(buttons, { owed }) {
+  const progress = buttons.querySelector(".problem");
+  if (owed && buttons.dataset.owed === "false" && progress?.textContent === words.errors.help_call_open) progress.textContent = "";
+  buttons.dataset.owed = String(!!owed);
 }
 
 /** @param {RollCall} roll */
@@ -83,7 +94,8 @@ function verdicts(roll) {
     try {
       await answer(roll, state);
     } catch (error) {
-      [pending, progress.textContent] = ["", fill(words.answerFailed, { reason: explain(error) })];
+      const mustWait = error instanceof Refusal && error.code === "help_call_open"; // giving it again would not help
+      [pending, progress.textContent] = ["", mustWait ? explain(error) : fill(words.answerFailed, { reason: explain(error) })];
       if (!made.isConnected) toast(progress.textContent);
       return;
     }
