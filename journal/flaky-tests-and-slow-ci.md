@@ -55,6 +55,6 @@ Next is `e2e` under the detector, at 700 s. The load stays behind `release`, sin
 | `mail-repeated-post-says-delivered` | Its trigger is gone: a member whose cell is down now really gets the post. With that member's phone stopped too, it passes. |
 | `jam-polls-for-absent-recipient-block-thin-link` | The text took a second minute at 2 kbit/s, at a load above 200. It passed when run again, and we did not trace it. |
 | `roster-one-honest-relay-on-a-lossy-thin-link`, `roster-one-lost-packet-costs-a-minute` | The disk was full: each needs 4 GB. The first then passed. In the second one phone of 40 took 68 s, which is not traced. None did in a third run, half an hour's commits later. |
-| `stuck-mail-for-the-revoked-never-rests` | **A cost that 4.0.0 did not have,** in two runs of two. After 200 recipients are revoked, their sender spends 149 kB over 145 s and then idles, where 4.0.0 spent 9 kB. In the simulation these are look-ups at the background's pace, which end within eight minutes. We did not find the change that causes them. |
+| `stuck-mail-for-the-revoked-never-rests` | **A cost that 4.0.0 did not have,** in two runs of two. After 200 recipients are revoked, their sender spends 149 kB over 145 s and then idles, where 4.0.0 spent 9 kB. In the simulation these are look-ups at the background's pace, which end within eight minutes. The cause was [the looks for further devices](bugs/looks-at-the-revoked-overspent.md). |
 
 The 28 `v4-` scripts also passed on those later commits.

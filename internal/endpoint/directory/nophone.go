@@ -10,3 +10,6 @@ func (d *Directory) HasNoPhone(name string) bool {
 	s := d.searches[name]
 	return s != nil && s.denial != "" && !s.unadopted
 }
+
+// Awaits reports whether the name's next card is being searched for, and will therefore come without another question.
+func (d *Directory) Awaits(name string) bool { return d.searches[name] != nil }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/recent"
@@ -182,7 +183,12 @@ func (s *Set) ask(l *look, n int, inUse bool) {
 	switch known := s.Cards.Known(name); {
 	case s.Cards.Usable(name) != nil || (!known && !inUse && !l.hinted.Has(n)):
 		s.ask(l, n+1, inUse)
+	case known && s.Cards.Awaits(name) && !l.closed.Has(n): // only a slot's retirement needs two relays' word afresh
+		s.ask(l, n+1, inUse)
 	case known:
+		if l.haste == routine {
+			s.Links.Budget().Charge(budget.Background, links.LookupBytes)
+		}
 		s.Cards.Refresh(name, func(fresh bool) {
 			l.whole = l.whole && fresh
 			s.env.Host.After(0, func() { s.ask(l, n+1, inUse) })

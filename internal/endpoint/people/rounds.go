@@ -81,8 +81,21 @@ func (s *Set) WentBack() {
 
 // lookAfterBreak is for an address that only the lost store may have written to.
 func (s *Set) lookAfterBreak(of string) {
+	s.followClock()
 	if at := s.rounds.row.breakMs; at != 0 && s.nowMs()-at < tellAgain.Milliseconds() && s.lookedMs(of) < at {
 		s.want(of, routine, 0)
+	}
+}
+
+// followClock brings back the times that looks must pass, if the clock has been put back since. No look could pass them otherwise.
+func (s *Set) followClock() {
+	r, now := &s.rounds.row, s.nowMs()
+	before := *r
+	if r.underWay && r.beganMs > now {
+		r.beganMs, r.sinceMs = now, max(r.sinceMs-(r.beganMs-now), 0)
+	}
+	if r.breakMs = min(r.breakMs, now); *r != before {
+		s.saveRound()
 	}
 }
 
@@ -91,6 +104,7 @@ func (s *Set) goRound() {
 		return
 	}
 	r, wait := &s.rounds.row, roundCheck
+	s.followClock()
 	if age := s.nowMs() - r.beganMs; !r.underWay && (age >= roundEvery.Milliseconds() || age < -roundEvery.Milliseconds()) {
 		const clocksApart = 24 * time.Hour // letters are dated by the relays'
 		r.beganMs, r.sinceMs, r.underWay, r.after = s.nowMs(), max(min(r.beganMs, s.nowMs())-clocksApart.Milliseconds(), 0), true, ""
