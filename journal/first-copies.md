@@ -22,7 +22,10 @@ Sending the copy after 2 ms, and not 60, lost. With 5% of packets lost in fades,
 
 `TestAWithholderCostsNoRoundTripWhileDisksStall` passed at its own seed, and failed at 10 of the first 14. In each run that we read, one text's first copy had waited a round trip for
 checks. Only handshakes time the downlink, so a link of 30 kbit/s often passes for a thin one, and two texts with their copies then pass for a queue.
-A first copy now waits only if both directions are thin, and 2 of 24 seeds fail. Those two show the same wait, and are not traced further.
+A first copy now waits only if both directions are thin, and 2 of 24 seeds fail. Those two show the same wait.
+
+There both directions were rated just under 10 kbit/s, and the queue was reckoned at 2 kbit/s, so that two texts with their copies came to over 3 s. For a first copy it is now reckoned
+at the uplink's measured rate. The thinnest link is treated as before, and a late check still holds the copy back. 5 of 48 seeds failed before, and none after.
 
 ## The two links that missed 70 ms
 

@@ -111,8 +111,15 @@ func (l *Set) Behind() bool {
 	return l.Queued() || l.budget.Thin() && (l.gauge.lateCheck() != nil || l.budget.FreeAt() > l.env.Now()+timers.LongestTrip)
 }
 
-// MailIsBehind is Behind, unless the link only seems thin because its downlink is underrated.
-func (l *Set) MailIsBehind() bool { return l.Queued() || l.Behind() && l.budget.ThinForMail() }
+// MailIsBehind is Behind, unless the link only seems thin because its downlink is underrated, or its queue only seems
+// long because it is reckoned at the thinnest link's rate.
+func (l *Set) MailIsBehind() bool {
+	if l.Queued() || !l.Behind() || !l.budget.ThinForMail() {
+		return l.Queued()
+	}
+	queue := (l.budget.FreeAt() - l.env.Now()) * pace.LeastRate / time.Duration(max(l.budget.Rate(), pace.LeastRate))
+	return l.gauge.lateCheck() != nil || queue > timers.LongestTrip
+}
 
 // Yielding reports whether mail waits for the search. It does not once the link has turned out not to be thin.
 func (l *Set) Yielding() bool { return l.env.Now() < l.room.yieldUntil && l.budget.ThinForMail() }
