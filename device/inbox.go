@@ -157,17 +157,17 @@ func (d *Device) Gaps() (all []Gap, err error) {
 	return all, nil
 }
 
-// Receiving reports whether mail, or an attachment, may be on its way to the device. It asks a home relay, so it takes
-// a round trip and the time of whatever is ahead on the link. With none to ask, it reports true.
+// Receiving reports whether mail, or an attachment, may be on its way to the device. It asks the home relays, so it takes
+// two round trips and the time of whatever is ahead on the link. Without two to ask, it reports true.
 func (d *Device) Receiving(ctx context.Context) (bool, error) {
 	return d.arriving(ctx, d.core.WatchArrivals)
 }
 
-// CatchUp returns true once a home relay has shown that it has no more texts for the device, and all that came are taken.
-// It does not wait for files. While the device is cut off, or its own cell is down, nobody can show that, so it returns false.
+// CatchUp returns true once two home relays have shown that they have no more texts for the device, and all that came are taken.
+// It does not wait for files. While the device is cut off, copied or revoked, or its own cell is down, nobody can show that, so it returns false.
 func (d *Device) CatchUp(ctx context.Context) (bool, error) {
 	for {
-		if status, err := d.Status(); err != nil || status.HomeDown || (status.CutOff && len(status.Connected) == 0) {
+		if status, err := d.Status(); err != nil || status.HomeDown || status.Copied || status.Revoked || (status.CutOff && len(status.Connected) == 0) {
 			return false, err
 		}
 		if arriving, err := d.arriving(ctx, d.core.WatchTexts); err != nil || !arriving {

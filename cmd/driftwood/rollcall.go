@@ -169,11 +169,42 @@ func (c *rollCallStart) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.NotSafeIn != "" {
+		if err := c.takeInAnswers(ctx); err != nil {
+			return err
+		}
+	}
 	err = c.change(ctx, "the roll call", "/v1/rollcalls?"+query.Encode(), body, func(r localapi.RollCall) string { return r.ID })
 	if c.stored.NoAlarm {
 		cli.Remarkf("Warning: %s.", noAlarm)
 	}
 	return c.reportStuck(ctx, "question", asked.To, err)
+}
+
+// takeInAnswers comes before a list is drawn from a table, in which someone may be safe whose call for help waits at the relays.
+func (c *rollCallStart) takeInAnswers(ctx context.Context) error {
+	const longest = 10 * time.Second // the question is urgent too
+	behind := true
+	if c.Wait != "queued" {
+		err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
+			behind, err = catchUp(ctx, client, min(c.Timeout, longest))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if behind {
+		cli.Remarkf("Newer answers may wait at the relays. Keep 'driftwood run' going, and look at 'driftwood rollcall show %s' too.", c.NotSafeIn)
+	}
+	return nil
+}
+
+// catchUp has the device take in the texts that wait at its relays, and reports whether some may be left.
+func catchUp(ctx context.Context, client *localapi.Client, within time.Duration) (behind bool, err error) {
+	query := url.Values{"catch_up": {"true"}, "timeout": {within.String()}}
+	status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status?"+query.Encode(), nil)
+	return status.Behind, err
 }
 
 // reportStuck follows a caller's change, and names those who were not waited for, even if the wait has failed. As with a

@@ -162,6 +162,7 @@ func (c *callsClose) Run(ctx context.Context) error { return c.answer(cli.UntilS
 
 func (c *callsAnswer) answer(ctx context.Context, verb string) error {
 	var call localapi.HelpCall
+	var behind bool
 	moving, deadline := 0, time.Now().Add(c.Timeout)
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
 		if call.ID == "" {
@@ -171,17 +172,36 @@ func (c *callsAnswer) answer(ctx context.Context, verb string) error {
 			}
 		}
 		moving, _, err = awaitAutomatic(ctx, client, device.Saved.String(), deadline, func(o localapi.Outgoing) bool { return o.TeamID == "" })
-		return err
+		if err != nil {
+			return err
+		}
+		if behind, err = catchUp(ctx, client, time.Until(deadline)); err != nil {
+			return err
+		}
+		return localapi.Each(ctx, client, http.MethodGet, "/v1/help", nil, func(now localapi.HelpCall) error {
+			if now.Device == call.Device {
+				call = now
+			}
+			return nil
+		})
 	})
 	if err != nil && call.ID != "" {
 		return unwaited("your word is stored", err)
 	} else if err != nil {
 		return err
 	}
-	if err := c.printCall(call); err != nil || moving == 0 {
-		return err
+	if behind {
+		cli.Remarkf("She may have called again. Keep 'driftwood run' going, and look at 'driftwood calls'.")
 	}
-	return cli.WithStatus(cli.TimedOut, errors.New("your word is stored, but is not saved yet. It goes on whenever the device is connected, as with 'driftwood run'"))
+	switch err := c.printCall(call); {
+	case err != nil:
+		return err
+	case verb == "close" && call.State != "closed":
+		return errors.New("the call is OPEN, because she has called again: read that first")
+	case moving > 0:
+		return cli.WithStatus(cli.TimedOut, errors.New("your word is stored, but is not saved yet. "+goesOn))
+	}
+	return nil
 }
 
 func (f format) printCall(c localapi.HelpCall) error {

@@ -158,6 +158,7 @@ type Status struct {
 	Expired       bool            `json:"expired"`
 	CutOff        bool            `json:"cut_off"`
 	HomeDown      bool            `json:"home_down,omitempty"`
+	Behind        bool            `json:"behind,omitempty"` // it was to catch up, and texts may still wait at the relays
 	CellsDown     []string        `json:"cells_down,omitempty"`
 	ClockWrong    bool            `json:"clock_wrong"`
 	ClockOffsetMS int64           `json:"clock_offset_ms"`

@@ -223,19 +223,16 @@ func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollC
 		if waited != nil && !errors.Is(waited, context.DeadlineExceeded) {
 			return waited
 		}
-		var caughtUp bool
-		if catchUp {
-			caughtUp, err = s.device.CatchUp(ctx)
-			if err != nil && !errors.Is(err, context.DeadlineExceeded) {
-				return err
-			}
+		behind, err := s.catchUp(c, t.deadline)
+		if err != nil {
+			return err
 		}
 		r, err = s.device.RollCalls().Find(r.ID)
 		if err != nil {
 			return err
 		}
 		shown := rollCallOf(r)
-		shown.Code, shown.Behind = CodeFor(waited), catchUp && !caughtUp
+		shown.Code, shown.Behind = CodeFor(waited), behind
 		return c.line(shown)
 	}, append(parameters, "wait", "timeout", "catch_up")...)
 }

@@ -6,12 +6,14 @@
 package localapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/roster"
@@ -41,7 +43,7 @@ func Handler(d *device.Device) http.Handler {
 	s.routeDirectory(mux)
 	s.routeAttachments(mux)
 	s.routeCamp(mux)
-	mux.Handle("GET /v1/status", route(s.status))
+	mux.Handle("GET /v1/status", route(s.status, "catch_up", "timeout"))
 	mux.Handle("POST /v1/send", route(s.attaching(s.send), "attach", "to", "team", "id", "wait", "timeout", "lookup", "expires_in", "reply_to", "location", "ends_draft"))
 	mux.Handle("POST /v1/alert", route(s.attaching(s.alert), "attach", "id", "wait", "timeout", "expires_in", "location"))
 	mux.Handle("POST /v1/outbox/{pos}/cancel", route(takeBack(s.device.Cancel)))
@@ -80,13 +82,35 @@ func Handler(d *device.Device) http.Handler {
 }
 
 func (s *server) status(c *call) error {
+	t, err := c.terms()
+	if err != nil {
+		return err
+	}
+	behind, err := s.catchUp(c, t.deadline)
+	if err != nil {
+		return err
+	}
 	status, err := s.device.Status()
 	if err != nil {
 		return err
 	}
 	line := StatusOf(status)
-	line.Lending = s.device.Lending()
+	line.Lending, line.Behind = s.device.Lending(), behind
 	return c.line(line)
+}
+
+// catchUp takes in the texts that wait at the relays, if the call asks for that, and reports whether some may be left.
+func (s *server) catchUp(c *call, deadline time.Time) (behind bool, err error) {
+	if asked, err := c.flag("catch_up"); err != nil || !asked {
+		return false, err
+	}
+	ctx, cancel := context.WithDeadline(c.Context(), deadline)
+	defer cancel()
+	caughtUp, err := s.device.CatchUp(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return true, nil
+	}
+	return !caughtUp, err
 }
 
 func (c *call) span() (after, limit uint64, err error) {

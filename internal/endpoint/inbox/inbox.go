@@ -82,11 +82,13 @@ type Inbox struct {
 	arrivals
 	waiting
 	lost, stranded *survey
+	handed         *handedQuestion
 
 	trail  trail
 	runs   runs
 	synced uint64 // the last position that is on disk
 	taken  uint64 // letters, in this run
+	pushed uint64 // the same, with repeats
 }
 
 // New opens the inbox. It sends nothing until Start.
@@ -128,11 +130,13 @@ func (in *Inbox) Files() *Files { return in.files }
 func (in *Inbox) Received(way Way, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Deliver:
+		in.pushed++
 		in.files.noteCarrier(f.Letter.From, way)
 		in.takeLetter(way, f)
 	case *wire.Offer:
 		in.takeNotice(way, f)
 	case *wire.Reply:
+		in.takeHanded(way, f)
 		in.takeReply(way, f)
 	case *wire.ClaimNotice:
 		in.files.noteCarrier(f.From, way)
@@ -176,6 +180,9 @@ func (in *Inbox) Last() uint64 { return in.synced }
 
 // Taken counts the letters that this run has taken, whether or not they are on disk.
 func (in *Inbox) Taken() uint64 { return in.taken }
+
+// Pushed counts those that have come. A repeat counts too, since more may wait behind it for room in its relay's window.
+func (in *Inbox) Pushed() uint64 { return in.pushed }
 
 // now is the relays' time. While that is unknown it is the earlier of the device's clock and a relay's, and within
 // the roster's life. Owners do not keep an answer that is dated beyond that, and one relay may lie.

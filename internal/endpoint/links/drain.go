@@ -5,12 +5,16 @@ import (
 	"time"
 )
 
+// toBegin is how long a new path's relay is given to begin its mail.
+const toBegin = time.Second
+
+func (p *Path) hasBegun() bool { return p.set.env.Now()-p.since >= toBegin }
+
 // AskLead sends the home lead a check, whose answer comes behind all the mail that it has pushed. The result reports whether
 // there is no more to wait for, and whether that answer came. Only a lead that has had time to begin its mail can give one.
 func (l *Set) AskLead() func() (over, answered bool) {
-	const toBegin = time.Second
 	p := l.mailLead()
-	if p == nil || !p.Ready() || l.env.Now()-p.since < toBegin {
+	if p == nil || !p.Ready() || !p.hasBegun() {
 		return func() (bool, bool) { return true, false }
 	}
 	p.ask()

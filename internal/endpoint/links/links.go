@@ -183,6 +183,7 @@ func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 	} else if p.checkedAt != 0 {
 		l.notePassed(p, p.checkedAt)
 		p.observeCheck()
+		p.endSounding()
 	}
 	if f.Refused != wire.None {
 		l.env.Log.Warn("a relay refused this device", "relay", p.relay.Name, "reason", f.Refused.String())

@@ -38,6 +38,7 @@ type Path struct {
 	heardAt   time.Duration
 	beatDue   time.Duration // by then the relay must have spoken again
 	checkedAt time.Duration // when it was asked for one, until that has come
+	sounded   bool          // it is a standby that leads too until then; see sounding.go
 	checkMark budget.Mark
 	livelyAt  time.Duration // when any path was first heard after that
 	passedAt  time.Duration // when the latest Hello that the relay has answered left

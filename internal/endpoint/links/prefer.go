@@ -81,6 +81,9 @@ func (pr *preferences) tellBelow(share float64) {
 			standbyRank = min(standbyRank+1, 2)
 			now.Rank = standbyRank
 		}
+		if p.sounded {
+			now.Rank = 0
+		}
 		if pr.budget.TwoWays() && !pr.budget.Cramped() {
 			now.CopyDelay = pr.budget.CopyDelayAt(now.Rank)
 		}
