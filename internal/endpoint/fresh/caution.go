@@ -31,6 +31,21 @@ func (s *sweep) spares() bool {
 	return s.fitsThinLink() && s.mayHaveSlowed() && s.env.Now() < s.rolledAt+timers.Unbroken
 }
 
+// lastChance is the time that is left for the first dials that a silent link has put off, and how many those are. One word from
+// a liar ends the silence and clears no other relay, so they must still leave in time. There are none once a roll has come.
+func (s *sweep) lastChance() (left time.Duration, dials int) {
+	now, budget := s.env.Now(), s.links.Budget()
+	if s.sparedAt <= s.rolledAt || now >= s.rolledAt+timers.Unbroken || budget.Thin() {
+		return 0, 0
+	}
+	for _, t := range s.targets {
+		if t.state == asked && !t.home {
+			dials++
+		}
+	}
+	return s.rolledAt + timers.RushEnd - 4*budget.RoundTrip() - now, dials
+}
+
 // spareFor keeps knocks and dials off the link while a datagram is about to leave, unless one has just been answered.
 func (s *sweep) spareFor(ask visit) {
 	if now := s.env.Now(); ask.target != nil && ask.by < now+2*timers.ThinTurn && s.spares() && s.answeredAt < now-timers.LongestTrip {

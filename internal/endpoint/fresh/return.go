@@ -32,6 +32,9 @@ func (s *sweep) lookForReturn() {
 	if slow || s.returnedAt != 0 && now < s.returnedAt+timers.Unbroken {
 		return
 	}
+	if left, dials := s.lastChance(); dials > 0 && left < timers.AfterBlackout+time.Duration(dials)*linkTime(s.links, dialBytes) {
+		return
+	}
 	s.returnedAt = now
 	for _, p := range s.links.Guests() {
 		p.LetHomeGoFirst()

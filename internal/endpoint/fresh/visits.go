@@ -20,8 +20,9 @@ const (
 	relaysAVisit        = 12 // beyond those, for each further visit in a volley
 	few                 = 3  // relays, whose visits leave a thin link room for more
 	probeBytes          = 52
-	handshakeBytes      = 1150   // what a dial sends, if the relay answers
-	thinAsks, thinDials = 160, 8 // are what the minute has room for, at a thin link's pace
+	dialBytes           = 3 * probeBytes // with the kernel's repeats, if the relay is silent
+	handshakeBytes      = 1150           // what a dial sends, if the relay answers
+	thinAsks, thinDials = 160, 8         // are what the minute has room for, at a thin link's pace
 	// A silent relay is sent quickAsks datagrams before it is left for a later pass, or blindAsks on a slow
 	// link on which no other relay has answered them.
 	quickAsks, blindAsks = 4, 2
@@ -46,6 +47,9 @@ func (s *sweep) visit() {
 		for _, p := range s.links.Ranked() {
 			s.scout(p)
 		}
+	}
+	if s.spares() {
+		s.sparedAt = now
 	}
 	s.links.Budget().NeedRush(s.needsRush())
 	ask, dial := s.nextAsk(), s.nextDial()
@@ -441,6 +445,9 @@ func (s *sweep) askGap() time.Duration {
 func (s *sweep) dialGap() time.Duration {
 	if s.spares() {
 		return s.askGap() // hardly any will connect
+	}
+	if left, dials := s.lastChance(); dials > 0 {
+		return min(max(left/time.Duration(dials), linkTime(s.links, probeBytes)), s.handshakeGap())
 	}
 	return s.handshakeGap()
 }
