@@ -22,7 +22,7 @@ const (
 	mostLetters = 2
 	// afterDials lets the dials' packets go first, which the host sends from other goroutines.
 	afterDials = 5 * time.Millisecond
-	// patience is how long after a start new mail goes this way, and how long a greeting's answer may take.
+	// patience is how long after a start new mail goes this way.
 	patience = 15 * time.Second
 )
 
@@ -84,19 +84,20 @@ func (s *Sender) greet() {
 	relay := s.env.Home().Relays[s.env.Chance.IntN(len(roster.Cell{}.Relays))]
 	g := s.Greeting(relay.Key)
 	greeting := &probe.Early{Name: s.env.Identity.Name, Version: s.env.Roster().Version, Serial: g.Serial, Leaps: g.Leaps}
-	askedAt := s.env.Host.Clock().Uptime // which goes on in a sleep
+	askedAt := s.env.Now()
+	mayGo := func() bool { return s.Outbox.StillClear(askedAt) && s.mayUse(relay) }
 	s.asked = s.send(relay, greeting, func(answer probe.EarlyAnswer) {
 		s.stop()
-		if !answer.Clear || s.env.Host.Clock().Uptime > askedAt+patience || !s.mayUse(relay) {
+		if !answer.Clear || !mayGo() {
 			return
 		}
 		most := 1
 		if !s.Links.Narrow() { // on which mail that left with Hello would hold up the mail that waits for the device
 			most = mostLetters
-			s.Outbox.TakeClearance()
+			s.Outbox.TakeClearance(askedAt)
 		}
 		s.Outbox.SendEarly(most, func(f *wire.Upload) bool {
-			if !s.mayUse(relay) {
+			if !mayGo() {
 				return false
 			}
 			sent := s.send(relay, &probe.Early{Upload: f, Greeted: answer.Now}, func(probe.EarlyAnswer) {})

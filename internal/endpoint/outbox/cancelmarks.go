@@ -77,11 +77,11 @@ func (o *Outbox) holdForWelcome(m *message) {
 
 // takeWelcome frees the mail that another copy of the store could have cancelled. A folder that was put back by hand, or has slept
 // beside its standby, finds that out from its greeting, which an owner answers just before its welcome.
-// Another cell's relay cannot tell. But it shows that the link is back, so the owners have one try's time to answer.
-func (o *Outbox) takeWelcome(p *links.Path) {
+// Another cell's relay cannot tell, nor can one that is catching up. But it shows that the link is back, so the owners have one try's time to answer.
+func (o *Outbox) takeWelcome(p *links.Path, f *wire.Welcome) {
 	switch {
 	case len(o.marks.unwelcomed) == 0:
-	case p.AtHome():
+	case p.AtHome() && f.Ready:
 		o.freeUnwelcomed()
 	default:
 		o.marks.ownersLate.NoLater(o.env.Host, o.env.Now()+2*o.parts.Links.Budget().RetryTimeout()+time.Second, o.freeUnwelcomed)

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -26,10 +27,13 @@ func (o *Outbox) earlyMessage(s *stream) *message {
 // HasEarlyLetter reports whether a name has mail that could go in a datagram.
 func (o *Outbox) HasEarlyLetter(name string) bool { return o.earlyMessage(o.streams[name]) != nil }
 
-// TakeClearance follows an owner's word, ahead of any link, that no other copy of the store has run. It stands for that owner's
-// welcome, for as long as no copy could have started and cancelled a message since.
-func (o *Outbox) TakeClearance() {
-	o.marks.clearUntil = o.env.Now() + quickestStandby
+// StillClear reports whether an owner's word that no other copy of the store has run still holds: no copy could have started and
+// cancelled a message since. That counts from the question, since whoever carries the answer can hold it back.
+func (o *Outbox) StillClear(askedAt time.Duration) bool { return o.env.Now() < askedAt+quickestStandby }
+
+// TakeClearance follows such a word ahead of any link. It stands for that owner's welcome for as long as it holds.
+func (o *Outbox) TakeClearance(askedAt time.Duration) {
+	o.marks.clearUntil = askedAt + quickestStandby
 	o.freeUnwelcomed()
 }
 

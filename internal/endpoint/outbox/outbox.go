@@ -226,7 +226,7 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 	}
 	switch f := frame.(type) {
 	case *wire.Welcome:
-		o.takeWelcome(p)
+		o.takeWelcome(p, f)
 	case *wire.Receipts:
 		o.transmitter.takeReceipts(p, f)
 	case *wire.BundleAnswers:
