@@ -32,18 +32,19 @@ func (s *sweep) spares() bool {
 }
 
 // lastChance is the time that is left for the first dials that a silent link has put off, and how many those are. One word from
-// a liar ends the silence and clears no other relay, so they must still leave in time. There are none once a roll has come.
+// a liar ends the silence and clears no other relay, so they must still leave in time.
 func (s *sweep) lastChance() (left time.Duration, dials int) {
 	now, budget := s.env.Now(), s.links.Budget()
-	if s.sparedAt <= s.rolledAt || now >= s.rolledAt+timers.Unbroken || budget.Thin() {
+	if s.sparedAt == 0 || now >= s.sparedAt+timers.Unbroken || budget.Thin() {
 		return 0, 0
 	}
+	oldest := now
 	for _, t := range s.targets {
-		if t.state == asked && !t.home {
-			dials++
+		if t.state == asked && !t.home && t.clearAt < s.sparedAt && now < t.clearAt+timers.Unbroken {
+			oldest, dials = min(oldest, t.clearAt), dials+1
 		}
 	}
-	return s.rolledAt + timers.RushEnd - 4*budget.RoundTrip() - now, dials
+	return oldest + timers.RushEnd - 4*budget.RoundTrip() - now, dials
 }
 
 // spareFor keeps knocks and dials off the link while a datagram is about to leave, unless one has just been answered.

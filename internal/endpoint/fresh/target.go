@@ -24,12 +24,13 @@ const (
 // A target is a relay, as the search knows it. A new roster keeps all of this, or liars could put off an
 // honest relay's turn with each roster that they dole out.
 type target struct {
-	relay    *roster.Relay
-	lot      uint32 // orders targets that are due together, differently on each device
-	cell     int    // its place in the roster
-	home     bool
-	short    bool          // it answers short questions
-	listedAt time.Duration // when a roster last added it, moved it, or made it a home relay
+	relay     *roster.Relay
+	lot       uint32 // orders targets that are due together, differently on each device
+	cell      int    // its place in the roster
+	home      bool
+	short     bool          // it answers short questions
+	doubtedBy roster.Key    // the first entry relay that has since brought an older release's word from it
+	listedAt  time.Duration // when a roster last added it, moved it, or made it a home relay
 
 	state   targetState
 	heardAt time.Duration // as of then it had nothing newer; zero if it has not said so in this run
