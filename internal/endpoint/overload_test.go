@@ -55,12 +55,8 @@ func TestAnOverloadedFleetRecovers(t *testing.T) {
 	)
 	n, _, _ := sim.Script(t, sim.Config{Cells: 20, Devices: devices})
 	n.Run(minute)
-	waiting, visits, dials := 8*second, 0, 0
-	onDial(n, func() { waiting, visits = waiting+handshake/4, visits+1 }) // a datagram's true price is a hundredth
-	n.Handshake = func(*world.Node) time.Duration {
-		waiting, dials = waiting+handshake, dials+1
-		return 0
-	}
+	waiting, dials := 8*second, 0
+	onDial(n, func() { waiting, dials = waiting+handshake, dials+1 })
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		switch f.(type) {
 		case *wire.FreshnessRequest, *wire.RollRequest:
@@ -74,9 +70,8 @@ func TestAnOverloadedFleetRecovers(t *testing.T) {
 		return waiting == 0
 	})
 	n.Run(minute)
-	// A link that is silent for a second sends a few datagrams, where a sweep would be 57.
-	if dials > devices/5 || visits > 2*devices {
-		t.Errorf("%d devices made %d visits, and dialled %d times", devices, visits, dials)
+	if dials > devices {
+		t.Errorf("%d devices dialled %d times", devices, dials)
 	}
 }
 

@@ -415,7 +415,7 @@ func (s *sweep) rollDue(t *target) time.Duration {
 	case s.quickAt <= t.clearAt, s.slow() && s.blocksDatagrams(): // its dials need all the time that is left
 		return t.clearAt + usual
 	case s.links.Budget().Thin():
-		return t.clearAt + max(usual, timers.ThinLateRoll)
+		return t.clearAt + max(usual, timers.ThinLateRoll+s.shortSaving)
 	}
 	return t.clearAt + min(timers.LateRoll, max(usual, timers.LateRoll-s.headStart()))
 }
