@@ -33,4 +33,14 @@ The datagrams still begin 5 s after a late roll, since four passes over 300 rela
 **Test.** `TestADeviceInALargeNetworkComesBackFromABlackoutWithFewHandshakes`.
 
 `TestAnOverloadedFleetRecovers` counted each datagram as a dial, and priced it as one. A link whose answers are 2 s late seems silent, and sends a few. So the test failed at one seed in four before these changes, and
-ran away at 2 of 26 after them, since short questions leave 18% faster. It now prices a datagram at a quarter of a handshake, and bounds datagrams and dials apart. Sixteen seeds had 24 to 94 datagrams, and no dial.
+ran away at 2 of 26 after them, since short questions leave 18% faster. For a while it priced a datagram at a quarter of a handshake, which hid the cause. It has its old price and bound again.
+
+Answers that are 2 s late make a link seem thin, and a thin link's pass began at 32 s, a second before such a roll is complete. Short questions shorten that pass by 1.8 s among 60 relays, so it now begins that much later, and ends when it used to.
+
+| At the old price and bound | Seeds that fail | Visits, where it recovers |
+| --- | --- | --- |
+| Before | 4 of 8, of which 3 run away | 43 to 135 |
+| With no early pass on a silent link, which was the first suspect | 4 of 8, of which 2 run away | 37 to 170 |
+| With the later pass | 0 of 16 | 0 to 27 |
+
+Under that lag devices still ask for rolls and proofs about three times as often as usual, which is what the budget's share of questions allows.
