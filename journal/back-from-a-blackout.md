@@ -43,4 +43,5 @@ Answers that are 2 s late make a link seem thin, and a thin link's pass began at
 | With no early pass on a silent link, which was the first suspect | 4 of 8, of which 2 run away | 37 to 170 |
 | With the later pass | 0 of 16 | 0 to 27 |
 
+That costs a link that falls to 2 kbit/s behind lying home relays a second or two: with one datagram lost, the worst of 24 runs took 55 s, and not 53.
 Under that lag devices still ask for rolls and proofs about three times as often as usual, which is what the budget's share of questions allows.
