@@ -164,7 +164,7 @@ func (r *rig) crash() {
 	r.stopped = true
 	r.Outbox = New(r.Env, r.parts)
 	r.Load()
-	r.Received(r.parts.Links.Lead(), new(wire.Welcome))
+	r.Received(r.parts.Links.Lead(), &wire.Welcome{Ready: true})
 	r.sent()
 	r.Resume()
 }
