@@ -16,3 +16,6 @@ func (e *Endpoint) Bring(f *wire.Deliver) {
 		e.inbox.Received(p, f)
 	}
 }
+
+// BringByOne has one of the device's relays send it a frame.
+func (e *Endpoint) BringByOne(f wire.Frame) { e.inbox.Received(e.links.Ranked()[0], f) }

@@ -1,89 +1,105 @@
 package endpoint_test
 
 import (
+	"slices"
 	"testing"
-	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-// The relays lack the rest of the file, as they would if the lost folder had fetched it.
-func TestARestoredPhoneWaitsForTheFileOfASenderThatIsAway(t *testing.T) {
-	for _, when := range []string{"before the text", "after the text"} {
-		t.Run(when, func(t *testing.T) {
-			n, from, to, _ := sim.StartOnRadio(t, sim.Config{Cells: 2}, "sender")
-			n.ByCommand, n.Life = true, func(*sim.Message) time.Duration { return 10 * second }
-			if when == "before the text" {
-				to.Restore(sim.BackUpAndRestart(to))
-				n.Run(sim.Soon)
+// takeTextOnly has a phone take a message after its backup, and put its files off.
+func takeTextOnly(n *sim.Network, to *sim.Device, send func() *sim.Message) (*sim.Message, sim.Backup) {
+	backup := sim.BackUpAndRestart(to)
+	to.SetFetchLimit(5000)
+	m := send()
+	n.AwaitSaved(minute, m)
+	n.AwaitReceived(minute, m)
+	n.Run(sim.Soon) // The acks reach the owners.
+	return m, backup
+}
+
+// alterNotices has one owner lie.
+func alterNotices(n *sim.Network, liar *sim.Relay, alter func(*wire.ClaimNotice)) {
+	sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
+		if notice, is := f.(*wire.ClaimNotice); is && from == liar.Node {
+			alter(notice)
+		}
+		return 0
+	})
+}
+
+func TestASavedFileOutlivesARestoreToBeforeItsText(t *testing.T) {
+	lies := map[string]func(*wire.ClaimNotice){
+		"no owner lies":         func(*wire.ClaimNotice) {},
+		"one denies the letter": func(f *wire.ClaimNotice) { f.HasCover, f.Cover = false, nil },
+		"one spoils it": func(f *wire.ClaimNotice) {
+			if f.Cover != nil {
+				f.Cover.Letter.Sig[0]++
 			}
-			photo := from.SendFile(to, sim.PhotoSize)
-			n.Run(4 * second)
-			from.Kill()
-			n.Run(minute)
-			if backup := sim.BackUpAndRestart(to); when == "after the text" {
+		},
+	}
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			for seat, textSize := range []int{100, 100, 3 * wire.MaxPart} {
+				n, from, to := sim.Script(t, sim.Config{Cells: 2})
+				m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendLongWithFile(to, textSize, sim.PhotoSize) })
+				from.Destroy()
+				alterNotices(n, to.Home()[seat], lie)
 				to.Restore(backup)
+				n.Await("the saved file", 2*minute, func() bool { return to.HasFiles(m) })
+				n.Run(10 * minute)
+				if in := to.Endpoint.Inbox(0, 9); len(in) != 1 || !in[0].MayRepeat || len(to.Gaps()) != 1 {
+					t.Errorf("it shows %+v, and the gaps %v", in, to.Gaps())
+				}
+				if on := m.Letters[0].On; len(on) > 0 {
+					t.Errorf("%v still have the letter", on)
+				}
 			}
-			n.Run(5 * minute)
-			if inbox := to.Endpoint.Inbox(1, 9); len(inbox) != 1 || inbox[0].Attachments[0].State != report.Pending {
-				t.Fatalf("the inbox is %+v", inbox)
-			}
-			from.Start()
-			sim.AwaitFiles(n, 5*minute, photo)
 		})
 	}
 }
 
-func TestAJumpOfTheClockEndsNoWaitForAFile(t *testing.T) {
-	for _, restart := range []bool{false, true} {
-		n, from, to, _ := sim.StartOnRadio(t, sim.Config{Cells: 2}, "sender")
-		n.Life = func(*sim.Message) time.Duration { return 10 * second }
-		photo := from.SendFile(to, sim.PhotoSize)
-		n.Run(4 * second)
-		from.Kill()
-		to.Skew = 4 * day
-		if restart {
-			to.Kill()
-			to.Start()
-		}
-		n.Run(2 * minute)
-		to.Skew = 0
-		n.Run(2 * minute)
-		if inbox := to.Endpoint.Inbox(1, 9); len(inbox) != 1 || inbox[0].Attachments[0].State != report.Pending {
-			t.Fatalf("the inbox is %+v", inbox)
-		}
-		from.Start()
-		sim.AwaitFiles(n, 5*minute, photo)
+func TestAMessageThatComesAgainAfterARestoreSaysWhatIsMissingAndIsLate(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendFiles([]int{1000, sim.PhotoSize}, to)[0] })
+	to.Restore(backup)
+	n.AwaitReceived(sim.Soon, from.Send(to, 100))
+	n.Await("one file to come, and the other to be lost", 2*minute, func() bool {
+		files := to.Attachments(m)
+		return files != nil && files[0].State == report.Lost && files[1].State == report.Complete
+	})
+	sim.AwaitDelivered(n, m)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	in := to.Endpoint.Inbox(0, 9)
+	if !in[1].Late || in[2].Late || in[2].OrderUnknown || in[2].MayRepeat || len(to.Gaps()) != 1 {
+		t.Errorf("it shows %+v, and the gaps %v", in, to.Gaps())
+	}
+	if files := m.Outgoing().Attachments; slices.ContainsFunc(files, func(a report.Attachment) bool { return a.State != report.Complete }) {
+		t.Errorf("the sender shows %+v", files)
 	}
 }
 
-func TestNewOwnersThatLackASavedFileDoNotMakeItLost(t *testing.T) {
-	n, from, to := timed(t, 20*second)
-	limit := func(bytes int64) { to.Do(func() { to.Endpoint.Attachments().SetLimit(bytes) }) }
-	limit(1000)
-	photo := from.SendFile(to, sim.PhotoSize)
-	n.AwaitSaved(minute, photo)
+func TestOneOwnerCannotReplayAMessageWhoseFilesCame(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup := sim.BackUpAndRestart(to)
+	m := from.SendFile(to, 5000)
+	sim.AwaitDelivered(n, m)
+	n.Run(sim.Soon)
+	to.Restore(backup)
 	n.Run(minute)
-	from.Destroy()
-	to.CutPower()
-	to.Skew = 4 * day // as if it had been off so long
-	old := to.Home()
-	for _, r := range old {
-		r.Kill()
+	l := m.Letters[0].Sent
+	for range 3 {
+		n.On(to, func() {
+			to.Endpoint.BringByOne(&wire.ClaimNotice{
+				From: l.From, Sender: from.Card.Key, Message: l.ID, Blob: m.Blobs()[0], HasCover: true, Cover: &wire.Deliver{Letter: l, Card: from.Card.Bytes()},
+			})
+		})
+		n.Run(minute)
 	}
-	n.ReplaceCell(n.Bundle.Roster.Cells[n.Bundle.Roster.Home(to.Identity.Name)].Name)
-	n.Publish()
-	to.Start()
-	limit(1000)
-	n.Await("the roster", 2*minute, to.Current)
-	limit(0)
-	n.Run(5 * minute)
-	if inbox := to.Endpoint.Inbox(0, 9); len(inbox) != 1 || inbox[0].Attachments[0].State != report.Pending {
-		t.Fatalf("the inbox is %+v", inbox)
+	if in := to.Endpoint.Inbox(0, 9); len(in) > 0 {
+		t.Errorf("it shows %+v", in)
 	}
-	for _, r := range old {
-		r.Start()
-	}
-	n.Await("the file", 10*minute, func() bool { return to.Endpoint.Inbox(0, 9)[0].Attachments[0].State == report.Complete })
 }

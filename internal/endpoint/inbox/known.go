@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -72,7 +73,17 @@ func (l ledger) noteLost(from string, id wire.ID) {
 	l.store.Put(l.knownKey(from, id), []byte{lostMark})
 }
 
-// followsLost reports whether the message just before a letter is one of those.
+// lacks reports whether a message is one of those, and has not been taken again for its files.
+func (l ledger) lacks(from string, id wire.ID) bool {
+	return bytes.Equal(l.store.Get(l.knownKey(from, id)), []byte{lostMark})
+}
+
+// noteReopened leaves the mark, since the message has not come in its place.
+func (l ledger) noteReopened(from string, id wire.ID) {
+	l.store.Put(l.knownKey(from, id), []byte{lostMark, 1})
+}
+
+// followsLost reports whether the message just before a letter has that mark.
 func (l ledger) followsLost(next *wire.Letter) (lost bool) {
 	before := cmp.Or(next.Follows, next.After.ID.Short())
 	l.store.Scan(l.knownPrefix(next.From, before), nil, func(_, value []byte) bool { lost = value[0] == lostMark; return false })

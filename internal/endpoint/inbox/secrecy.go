@@ -31,7 +31,7 @@ func (in *Inbox) expectsSoundSealing(q *queue, h *held) bool {
 // eraseKeyOf follows a letter whose id is known, at the latest in this transaction.
 func (in *Inbox) eraseKeyOf(h *held) {
 	l := h.letter
-	if h.contents != opened || !letter.IsTicked(l) {
+	if h.contents != opened || !letter.IsTicked(l) || in.mayNeedCover(l, &h.message) {
 		return
 	}
 	if kept := in.grants.Erase(h.from.Key, l, in.now()); kept {
@@ -51,7 +51,7 @@ func (in *Inbox) eraseKeyOfRepeat(f *wire.Deliver) {
 	if from == nil || in.grants.KeyOf(from.Key, l).IsZero() || !in.env.Store.Take(forSending) {
 		return
 	}
-	if _, err := in.openBoxed(l, from); err == nil {
+	if m, err := in.openBoxed(l, from); err == nil && !in.mayNeedCover(l, &m) {
 		in.grants.Erase(from.Key, l, in.now())
 	}
 }

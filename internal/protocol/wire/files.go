@@ -97,6 +97,9 @@ type ClaimNotice struct {
 	Message ID
 	Blob    Blob
 	Ack     *Answer // of the message, which a restored recipient may not know; nil if the owner has none
+	// HasCover says that the owner has kept the message's letter. Cover is that letter in the answer to a WantCover, and otherwise nil.
+	HasCover bool
+	Cover    *Deliver
 }
 
 func (f *ClaimNotice) Code(c *Coder) {
@@ -105,7 +108,20 @@ func (f *ClaimNotice) Code(c *Coder) {
 	c.Fixed(f.Message[:])
 	f.Blob.Code(c)
 	codeOptional(c, &f.Ack)
+	covered := f.Cover != nil
+	if c.More() && (c.reading || f.HasCover || covered) {
+		c.Flags(&f.HasCover, &covered)
+		optional(c, &f.Cover, covered)
+	}
 }
+
+// WantCover is from a restored recipient that lacks a message whose files the owners still keep.
+type WantCover struct {
+	From    string
+	Message ID
+}
+
+func (f *WantCover) Code(c *Coder) { c.Name(&f.From); c.Fixed(f.Message[:]) }
 
 // ClaimManifest offers held claims to another owner, which fetches the blobs that it lacks on the same link.
 type ClaimManifest struct {

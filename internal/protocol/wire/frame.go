@@ -68,6 +68,7 @@ var frameTypes = [...]func() Frame{
 	57: blank[SlowDown],
 	58: blank[Echo],
 	59: blank[Readers],
+	62: blank[WantCover],
 	63: blank[Wake],
 	64: blank[Syncing],
 	67: blank[MailboxesRequest],

@@ -48,7 +48,7 @@ func (t *Table) HeldFor(to mailbox.Address, link *mesh.Contact) (first, others [
 		return claims[:min(len(claims), mostClaims)]
 	}
 	for _, c := range draw(alone) {
-		t.sendNotice(link, c)
+		link.Send(t.noticeOf(c))
 	}
 	fitting = slices.DeleteFunc(fitting, func(c *claim) bool {
 		head := heads[c.Route.From]

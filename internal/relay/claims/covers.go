@@ -13,7 +13,7 @@ import (
 
 // A file's key is in its message's letter, which the text's ack deletes. If that phone is then lost, only the letter and its
 // backup can open the file. So the letter stays, as the cover of the message's claims, until the last of those ends.
-// It is never delivered again, and is listed only for a recovery.
+// It is given only to a recovery, and to a restored phone that asks for it.
 
 // coverTable has those letters, in the order in which a recovery lists them.
 const coverTable = node.ClaimTable + 1
@@ -126,4 +126,25 @@ func (t *Table) StrandedCover(lost mailbox.Address, at wire.Bookmark) *wire.Lett
 		return nil
 	}
 	return t.coverOf(message)
+}
+
+// SendCover implements mailbox.Pins. The store that took the text may only be switched off, so its files will be set aside for it.
+func (t *Table) SendCover(to mailbox.Address, f *wire.WantCover) {
+	message := subject{to, f.From, f.Message}
+	claims := t.bySubject.Of(message)
+	if len(claims) == 0 || t.linkTo(claims[0]) == nil {
+		return
+	}
+	for _, c := range claims[:min(len(claims), claimsATurn)] {
+		if c.promised() && !c.reopened {
+			c.reopened = true
+			t.save(c)
+		}
+	}
+	notice := t.noticeOf(claims[0])
+	if notice.Cover = t.Mail.AsCover(t.coverOf(message)); notice.Cover != nil {
+		t.linkTo(claims[0]).Send(notice)
+	} else {
+		t.deleteCover(message) // if it cannot be read, the next notice must not promise it
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"tideline.example/driftwood/internal/relay/node"
 )
 
-// A restored device gives up the files of messages that it lacks. It cannot know that the store which has those messages
+// A restored device fetches, or gives up, the files of messages that it lacked. It cannot know that the store which has those messages
 // is lost, and not only switched off. So the claim ends, and the file is set aside for that store to fetch:
 // for a roster's longest life, unless its room is needed.
 
@@ -41,7 +41,8 @@ func (t *Table) loadMissed() {
 
 // end drops a claim whose acks have come.
 func (t *Table) end(c *claim, acks []wire.KeptAnswer) {
-	if c.forked && c.held && acks[len(acks)-1].Answer.Kind == wire.FileMissed && len(t.missed) < mostMissed {
+	missed := c.forked && acks[len(acks)-1].Answer.Kind == wire.FileMissed
+	if (missed || c.reopened) && c.held && len(t.missed) < mostMissed {
 		f := missedFile{t.Node.Host.Clock().Wall, c.Blob, t.blobs.Use(c.Blob)}
 		record.Put(t.Node.Store, f.key(), &f)
 		t.missed = append(t.missed, f)

@@ -32,12 +32,13 @@ func (t *Table) linkTo(c *claim) *mesh.Contact {
 
 func (t *Table) isAskedFor(c *claim) bool { return t.blobs.AskedOn(c.Blob, t.linkTo(c)) }
 
-func (t *Table) sendNotice(link *mesh.Contact, c *claim) {
+func (t *Table) noticeOf(c *claim) *wire.ClaimNotice {
 	notice := &wire.ClaimNotice{From: c.Route.From, Sender: c.sender, Message: c.Message, Blob: c.Blob}
 	if k := t.messageAck(c); k != nil {
 		notice.Ack = &k.Answer
 	}
-	link.Send(notice)
+	_, notice.HasCover = t.covers[c.subject(c.Message)]
+	return notice
 }
 
 // Questions take the recipient's link, so those that bring no ack are rationed.
@@ -61,7 +62,7 @@ func (t *Table) askRecipient(c *claim) {
 		return
 	}
 	c.asked = true
-	t.sendNotice(link, c)
+	link.Send(t.noticeOf(c))
 }
 
 // RecipientAsked follows a device's request for its mail.
@@ -85,7 +86,7 @@ func (t *Table) awaitAck(c *claim, notices int) {
 			return
 		}
 		if device != nil && (c.message == acknowledged || c.message == notNeeded) && !t.isAskedFor(c) {
-			t.sendNotice(device, c)
+			device.Send(t.noticeOf(c))
 			t.awaitAck(c, notices+1)
 		} else {
 			t.awaitAck(c, min(notices+1, 2))

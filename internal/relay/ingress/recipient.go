@@ -62,6 +62,8 @@ func (s *session) fromRecipient(frame wire.Frame) {
 		s.serveSenders(f)
 	case *wire.Leftovers:
 		s.serveLeftovers(f)
+	case *wire.WantCover:
+		s.in.mail.SendCover(s.address(), f)
 	}
 }
 

@@ -14,8 +14,8 @@ func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 		q, e := m.letterAfter(page.Through)
 		if at, found := s.pins.CoverAfter(m.address, page.Through); found && (q == nil || at.Compare(wire.Bookmark{From: q.from, Ref: e.Ref}) < 0) {
 			page.Through = at
-			if l := s.pins.StrandedCover(m.address, at); l != nil && s.sender(l.From, l.FromKey) != nil {
-				size += s.addLeftover(page, l, Entry{from: s.sender(l.From, l.FromKey)}, true)
+			if cover := s.AsCover(s.pins.StrandedCover(m.address, at)); cover != nil {
+				size += addLeftover(page, cover)
 			}
 			continue
 		}
@@ -32,16 +32,31 @@ func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 			page.NotYet = true
 			return
 		}
-		size += s.addLeftover(page, l, e, acked)
+		size += addLeftover(page, s.asLeftover(l, e, acked))
 	}
 }
 
-func (s *Store) addLeftover(page *wire.Leftovers, l *wire.Letter, e Entry, acked bool) (size int) {
-	item := wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e), Acked: acked}
-	item.GivenUp, _ = s.acksOf(l.To, l.From, letter.GivenUpMark(l.FromKey, l.ID))
-	page.Letters = append(page.Letters, item)
-	return len(wire.Marshal(nil, &item))
+func addLeftover(page *wire.Leftovers, item *wire.Deliver) (size int) {
+	page.Letters = append(page.Letters, *item)
+	return len(wire.Marshal(nil, item))
 }
+
+func (s *Store) asLeftover(l *wire.Letter, e Entry, acked bool) *wire.Deliver {
+	item := &wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e), Acked: acked}
+	item.GivenUp, _ = s.acksOf(l.To, l.From, letter.GivenUpMark(l.FromKey, l.ID))
+	return item
+}
+
+// AsCover adds its sender's records to a letter that was kept for its files. It returns nil if either is missing.
+func (s *Store) AsCover(l *wire.Letter) *wire.Deliver {
+	if l == nil || s.sender(l.From, l.FromKey) == nil {
+		return nil
+	}
+	return s.asLeftover(l, Entry{from: s.sender(l.From, l.FromKey)}, true)
+}
+
+// SendCover answers a phone that lacks such a letter.
+func (s *Store) SendCover(to Address, f *wire.WantCover) { s.pins.SendCover(to, f) }
 
 // letterAfter finds the next letter, waiting or refused. The queue is nil if there is none.
 func (m *Mailbox) letterAfter(mark wire.Bookmark) (first *Queue, next Entry) {

@@ -17,6 +17,8 @@ type Pins interface {
 	CoverAfter(Address, wire.Bookmark) (at wire.Bookmark, found bool)
 	// StrandedCover returns such a letter of a lost phone if nobody has sent its files again, and otherwise nil.
 	StrandedCover(Address, wire.Bookmark) *wire.Letter
+	// SendCover gives such a letter to the phone that it was sealed for.
+	SendCover(Address, *wire.WantCover)
 	// Forked says that a device has been shown answers which another copy of its store has given.
 	Forked(Address)
 }
@@ -33,6 +35,7 @@ func (noPins) PinsAck(Address, string, wire.ID) bool { return false }
 func (noPins) StrandedFiles(Address) []wire.Sender   { return nil }
 func (noPins) Forked(Address)                        {}
 func (noPins) Purged(Address)                        {}
+func (noPins) SendCover(Address, *wire.WantCover)    {}
 func (noPins) Acknowledged(*Queue, wire.Ref)         {}
 
 func (noPins) CoverAfter(Address, wire.Bookmark) (at wire.Bookmark, found bool) { return at, false }

@@ -66,6 +66,9 @@ func frames() map[string]wire.Frame {
 		"ClaimStatus":  &wire.ClaimStatus{Claim: ref.ID, State: wire.ClaimHeld, Vouch: proved[0]},
 		"ClaimNotice":  &wire.ClaimNotice{From: "amina", Sender: key, Message: ref.ID, Blob: blob, Ack: &answer},
 
+		"WantCover":         &wire.WantCover{From: "amina", Message: ref.ID},
+		"ClaimNotice.cover": &wire.ClaimNotice{From: "amina", Sender: key, Message: ref.ID, Blob: blob, HasCover: true, Cover: &wire.Deliver{Letter: sealed, Card: cards[0], Acked: true}},
+
 		"Hello.greeting": &wire.Hello{Greeting: &wire.Greeting{Start: wire.StartID{1}, Previous: wire.StartID{2}, Serial: 3, Leaps: []wire.Leap{leap}}},
 		"Manifest":       &wire.Manifest{Lists: []wire.LetterList{{From: "amina", To: "bilal", ToKey: route.ToKey, Refs: refs}}},
 		"Parcel":         &wire.Parcel{Letters: []wire.HandedLetter{{Letter: sealed, Before: &kept}}, Cards: cards},

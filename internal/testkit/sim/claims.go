@@ -72,6 +72,8 @@ func (n *Network) checkClaimAck(d *Device, c *claim, missed bool) {
 	case d.Unwatched || c.acked() || !slices.Contains(n.Devices, d) || m.From.stolen || n.formerPhoneAcked(c):
 	case missed && !d.Restored && !m.declined(d, c.file):
 		n.Failf("files: %s says that it missed %s, and has neither declined it nor been restored", d, c)
+	case missed && d.couldReopen(c):
+		n.Failf("P2: %s gives up %s, which is saved, and whose letter its owners have", d, c)
 	case !missed && !d.Restored && m.declined(d, c.file) && !m.Files[c.file].cameTo(d):
 		n.Failf("files: %s says that it has %s, which it declined before it had come", d, c)
 	case missed || c.file < 0 || slices.Contains(m.filesHad, fileAt{d, c.file}):

@@ -73,6 +73,7 @@ type Device struct {
 	emptiedOf    map[*Message]bool // it had received these when it lost its store
 	takenUnaware map[uint64]bool   // by position
 	lost         map[*Message]*witness
+	filesLeft    map[*Message]bool // see noteFilesLeft
 }
 
 // memory is what the user has seen on the device, and so what its disk must hold.

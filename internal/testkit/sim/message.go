@@ -146,7 +146,7 @@ func (d *Device) reread() {
 	for i, in := range inbox {
 		if i >= len(d.Inbox) {
 			d.read(in)
-		} else if in.Pos != d.Places[i] || !bytes.Equal(in.Body, d.Inbox[i].Body()) {
+		} else if in.Pos != d.Places[i] || !d.showsText(d.Inbox[i], in) {
 			d.Net.Failf("P2: place %d of %s's inbox no longer holds %s", in.Pos, d, d.Inbox[i])
 		} else {
 			d.checkFiles(d.Inbox[i], in)
@@ -162,7 +162,7 @@ func (d *Device) reread() {
 
 // read checks P2 at the recipient: intact, once and in order.
 func (d *Device) read(in report.Incoming) {
-	n, m := d.Net, d.Net.Marked(in.Body).forName(d.Identity.Name)
+	n, m := d.Net, d.messageIn(in)
 	last := uint64(0)
 	if len(d.Places) > 0 {
 		last = d.Places[len(d.Places)-1]
@@ -171,12 +171,17 @@ func (d *Device) read(in report.Incoming) {
 	switch {
 	case n.byThief(in):
 		return
-	case m == nil || !bytes.Equal(in.Body, m.Body()) || in.From != m.From.Identity.Name || m.To != d.Identity.Name:
+	case m == nil || !d.showsText(m, in) || in.From != m.From.Identity.Name || m.To != d.Identity.Name:
 		n.Failf("P2: %s received %d bytes from %s that were never sent to it (%v)", d, len(in.Body), in.From, m)
 	case in.Pos <= last || in.Pos > last+1 && !maySkip:
 		n.Failf("P2: %s put %s in place %d, after %d", d, m, in.Pos, last)
 	case slices.Contains(d.Inbox, m):
 		n.Failf("P2: %s received %s twice", d, m)
+	case d.cameForFiles(m, in):
+		d.checkPositionByName(m, in.Pos)
+		d.checkFiles(m, in)
+		d.noteReceived(m, in)
+		return
 	}
 	for _, earlier := range d.Inbox {
 		// A recovery cannot wait for a sender that may be gone. Whether a message may come again at all is for checkOnceByName.
@@ -209,6 +214,11 @@ func (d *Device) read(in report.Incoming) {
 	} else if m.recoveredBy == d { // that was in a store which has since been lost
 		m.recoveredBy = nil
 	}
+	d.noteReceived(m, in)
+}
+
+func (d *Device) noteReceived(m *Message, in report.Incoming) {
+	n := d.Net
 	n.Logf("%s is received", m)
 	script := n.cursorOf(m.To)
 	script.new, m.receivedAt = append(script.new, m), n.Elapsed()

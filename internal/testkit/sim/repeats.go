@@ -29,6 +29,7 @@ func (n *Network) noteWitness(r *Relay, a *wire.Answer) {
 // A running device's backup can hold mail that its user has not seen yet, which is not lost either.
 func (d *Device) noteLost(b Backup) {
 	d.takenUnaware, d.Put = make(map[uint64]bool), func(key string) { d.noteTaken(key, b) }
+	d.noteFilesLeft()
 	d.restoredAt, d.lost = d.Net.Elapsed(), make(map[*Message]*witness)
 	for i, m := range d.Inbox {
 		_, kept := b.Disk.Table()[string(rows.PositionKey(rows.InboxTable, d.Places[i]))]

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+)
+
+// A restored phone must fetch the saved files that its lost store left, and may show their message again only for that.
+
+// noteFilesLeft follows a restore. It notes the acknowledged messages with a file that an honest relay has, or may yet be offered.
+func (d *Device) noteFilesLeft() {
+	n := d.Net
+	d.filesLeft = make(map[*Message]bool)
+	for _, m := range n.Messages {
+		d.filesLeft[m] = slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
+			return c.file >= 0 && c.letter.Sent.ToKey == d.Card.KeyID() && c.letter.acknowledged() && (!c.acked() || slices.ContainsFunc(c.on, (*Relay).Honest))
+		})
+	}
+}
+
+// cameForFiles reports whether a message is one of those, with all that the manual promises for it: both marks, and a gap.
+func (d *Device) cameForFiles(m *Message, in report.Incoming) bool {
+	overtook := func(other *Message) bool { return other.follows(m) }
+	isPlaced := in.OrderUnknown || in.Late && (slices.ContainsFunc(d.Inbox, overtook) || m.From.Restored || m.From.stolen || d.Net.namesakes(m.From) > 1)
+	return d.filesLeft[m] && in.MayRepeat && isPlaced && slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == in.From })
+}
+
+// messageIn returns nil for an entry that nobody has sent. One that lacks its long text is known by its files' names.
+func (d *Device) messageIn(in report.Incoming) *Message {
+	if in.Unreadable != report.Incomplete || len(in.Attachments) == 0 {
+		return d.Net.Marked(in.Body).forName(d.Identity.Name)
+	}
+	for _, m := range d.Net.Messages {
+		if m.To == d.Identity.Name && len(m.Files) > 0 && m.Files[0].name == in.Attachments[0].Name && m.Begun() {
+			return m
+		}
+	}
+	return nil
+}
+
+// showsText allows a long text to be missing only from a marked repeat, and if it was acknowledged.
+func (d *Device) showsText(m *Message, in report.Incoming) bool {
+	if in.Unreadable != report.Incomplete {
+		return bytes.Equal(in.Body, m.Body())
+	}
+	return in.MayRepeat && slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool { return c.file < 0 && c.letter.acknowledged() })
+}
+
+// couldReopen reports whether a restored phone lacks the message of a saved file, whose letter two honest owners have kept.
+func (d *Device) couldReopen(c *claim) bool {
+	m := c.letter.Message
+	keepers := slices.DeleteFunc(d.Home(), func(r *Relay) bool {
+		return !r.Honest() || !slices.Contains(c.letter.On, r) || !slices.Contains(c.on, r)
+	})
+	return d.filesLeft[m] && c.file >= 0 && c.saved && !c.mayBeLost() && len(m.Letters) == 1 && !c.letter.garbled() &&
+		len(keepers) >= 2 && !slices.Contains(d.Inbox, m) && !m.declined(d, c.file)
+}
