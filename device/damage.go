@@ -21,12 +21,13 @@ func (d *Device) passOnDamage() {
 	if damage := d.files.Damage(); !damage.At.Equal(d.damagedAt) {
 		d.damagedAt = damage.At
 		d.core.Attachments().Shelf().NoteLost(damage.Lost)
+		d.core.NoteLostGists(damage.Lost)
 	}
 }
 
 func (d *Device) loss() index.Loss {
 	found := d.files.Damage()
-	return index.Loss{At: found.At, Keys: found.Lost, Full: len(found.Lost) == sqlitekv.MostReported}
+	return index.Loss{At: found.At, Keys: found.Lost, Unnamed: found.Unnamed, Full: len(found.Lost) == sqlitekv.MostReported}
 }
 
 // damage describes the store's report, and ends one that is old.

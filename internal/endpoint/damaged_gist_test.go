@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -36,6 +38,52 @@ func TestARepeatIsHiddenOrMarkedThoughDamageTookItsGist(t *testing.T) {
 	for _, m := range her.Endpoint.Inbox(8, math.MaxInt) {
 		if !m.MayRepeat {
 			t.Errorf("%q is shown again, unmarked", m.Body)
+		}
+	}
+}
+
+// A phone that has never gone back asks its owners for hardly any marks, so only its store's report can tell.
+func TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost(t *testing.T) {
+	for _, itsReport := range []string{"names it", "names nothing", "has ended"} {
+		n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+		hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
+		send := func(key string) {
+			n.On(hq, func() {
+				hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
+			})
+			n.Run(2 * minute) // She has given its mark by then.
+		}
+		standby := sim.BackUpAndRestart(hq)
+		send("order")
+		her.Kill()
+		var lost [][]byte
+		for key := range her.Disk.Table() {
+			if key[0] == rows.GistTable {
+				lost = append(lost, []byte(key))
+				delete(her.Disk.Table(), key)
+			}
+		}
+		her.Start()
+		n.Run(minute)
+		n.On(her, func() {
+			switch itsReport {
+			case "names it":
+				her.Endpoint.Index().Loss = func() index.Loss { return index.Loss{Keys: lost} }
+			case "names nothing":
+				her.Endpoint.Index().Loss = func() index.Loss { return index.Loss{Unnamed: true} }
+			default:
+				her.Endpoint.NoteLostGists(lost)
+			}
+		})
+		hq.Restore(standby)
+		send("another") // She asks about the first letter after a break anyway.
+		send("order")
+		var marks []bool
+		for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {
+			marks = append(marks, m.MayRepeat)
+		}
+		if !slices.Equal(marks, []bool{false, itsReport == "names nothing", true}) {
+			t.Errorf("if the report %s, the marks are %v", itsReport, marks)
 		}
 	}
 }

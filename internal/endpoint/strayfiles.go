@@ -21,6 +21,9 @@ func (e *Endpoint) GiveUpLost(positions []uint64) {
 	e.inbox.Files().ReleaseLost(positions)
 }
 
+// NoteLostGists has the repeats of some messages marked, since damage has taken what they would be known by.
+func (e *Endpoint) NoteLostGists(keys [][]byte) { e.inbox.NoteLostGists(keys) }
+
 // SweepFiles starts a sweep.
 func (e *Endpoint) SweepFiles() *FileSweep {
 	e.shelf.BeginCensus()

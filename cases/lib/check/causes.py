@@ -153,7 +153,12 @@ class Traced(Findings):
             for n in range(len(q["files"])) if arrivals and "saved" in self.shown[key] and "delivered" not in self.shown[key] and key not in dropped and "expires_in" not in q["query"] else []:
                 if (*key, n) not in self.declined and not self.had_file(key, n):
                     case = key, n, q["life"], self.shown[key], [a[:3] for a in arrivals]
-                    self.judge(self.went_with_a_restore(key, arrivals), "a saved file is lost: its text fell in a restored phone's gap", "ATT-2 a saved file reached no phone", case)
+                    self.judge(self.came_before_covers(arrivals) and self.went_with_a_restore(key, arrivals),
+                               "a saved file is lost: an earlier release took its text, which then fell in a restored phone's gap", "ATT-2 a saved file reached no phone", case)
+
+    def came_before_covers(self, arrivals):
+        """Release 4.0.0 keeps no letter for its files, and asks for none. Some machine still ran it when the text was taken."""
+        return self.of["upgraded"] and min(t for _, _, t, _ in arrivals) < self.of["upgraded"][-1]["t"]
 
     def went_with_a_restore(self, key, arrivals):
         """Each folder that took the text went back to before it, and the folder that followed has named a gap from its sender."""
@@ -167,5 +172,5 @@ class Traced(Findings):
             for life, pos, t, m in arrivals:
                 for mark, end in (("order_unknown", m["from"]), ("may_repeat", key[1])):
                     self.counts[mark] += bool(m.get(mark))
-                    if m.get(mark) and len(self.by_name[end]) == 1 and not self.damaged(end):
+                    if m.get(mark) and len(self.by_name[end]) == 1 and not self.damaged(end) and not self.came_for_files(life, m):
                         self.broken[f"{mark}, though that end never changed"].append((key, life, pos, t, m["from"]))

@@ -14,7 +14,7 @@ LIMITS = {
     "saved mail is lost: its recipient was replaced and its sender is gone": REACHES,
     "saved mail is lost: its recipient was replaced and its sender was restored": REACHES,
     "saved mail is lost: its recipient's store was damaged and its sender is gone": REACHES,
-    "a saved file is lost: its text fell in a restored phone's gap": REACHES,
+    "a saved file is lost: an earlier release took its text, which then fell in a restored phone's gap": REACHES,
     "mail came again to a later folder; the ack may not have left": ONCE,
     "mail came again to a replacement; the old phone lacked a file of it": ONCE,
     "mail came to both running copies": ONCE,
@@ -226,7 +226,9 @@ class Findings:
                     got[key].append((life, pos, t, m))
                     if self.ids[key] and m["id"] not in self.ids[key]:
                         broken["MSG-1 the id differs at the two ends"].append((key, m["id"], sorted(self.ids[key])))
-                    if m.get("late"):
+                    if self.came_for_files(life, m):
+                        self.counts["came again for its files"] += 1
+                    elif m.get("late"):
                         why = "it was cancelled, and sent by a restored folder" if "cancelled" in shown[key] else "its sender ran twice" if self.changed(m["from"], "copy") else "its sender was restored or replaced"
                         self.judge(self.changed(m["from"], "restored", "replacement") or self.damaged(m["from"]), f"mail came late: {why}",
                                    "BAK-6 late, though its sender was never restored or replaced", (key, life, pos, t, q["life"], shown[key]))
@@ -251,6 +253,13 @@ class Findings:
                            "MAIL-9 a cancelled message arrived", (key, shown[key], [a[:3] for a in arrivals]))
             if key in self.refused and key not in self.stored_by and self.tries[key[0]] == 1:
                 broken["MAIL-10/API-6 a refused message arrived"].append((key, self.refused[key]))
+
+    def came_for_files(self, life, m):
+        """A folder that went back shows a message out of its gap, with both marks, and the sender had not been told of all its files by then."""
+        went_back = [self.lives[folder]["t"] for folder in self.line(life) if "source" in self.lives[folder]] + [f["t"] for f in self.suffered(life, "damage")] + [e["t"] for e in self.changed(self.name(life), "copy")]
+        sent, told = self.first_try.get(m["tag"], NEVER), self.shown.get((m["tag"], self.name(life)), {}).get("delivered", (NEVER,))[0]
+        has_gap = any(g["from"] == m["from"] for e in self.of["gaps"] + self.of["final"] if e["life"] == life for g in e["gaps"]) or life in self.buried
+        return m.get("attachments") and m.get("may_repeat") and (m.get("late") or m.get("order_unknown")) and has_gap and any(t < told and (sent < t or self.changed(self.name(life), "copy")) for t in went_back)
 
     def losses(self):
         held, buried, final = self.held, self.buried, self.final
@@ -288,7 +297,7 @@ class Findings:
             latest = {}
             for pos, (t, m) in sorted(box.items()):
                 key = m["tag"], self.name(life)
-                if key not in self.place or m.get("late"):
+                if key not in self.place or m.get("late") or self.came_for_files(life, m):
                     continue
                 mine = self.requests[m["tag"]]["life"]
                 for sender, other in latest.get(m["from"], {}).items():

@@ -18,12 +18,34 @@ class Strict(Traced):
         for e in [e for e in record if e["k"] == "born" and "source" in e]:
             e["inbox"] += [m for pos, m in timed[e["life"]].items() if timed[e["source"]].get(pos, {}).get("cursor") == m["cursor"] and not any(o["pos"] == pos for o in e["inbox"])]
         self.allowed = []
+        self.name_textless(record)
         super().__init__(record)
         given_up = {(e["life"], e["pos"]) for e in self.of["cancel"]}
         self.drop("MSG-6 abandoned without damage", lambda case: any((life, case[1]) in given_up for life in self.line(case[0])))
         self.drop("API-14 status says clock_wrong without cause", lambda case: any(e["life"] == case[0] and abs(e["seconds"]) > 60 for e in self.of["skew"]))
-        for part in (self.each_gap, self.timely_gaps, self.allowance, self.true_marks, self.fields, self.sent_files, self.sent_timers, self.unread, self.orders):
+        for part in (self.each_gap, self.timely_gaps, self.allowance, self.true_marks, self.fields, self.sent_files, self.sent_timers, self.unread, self.orders, self.textless):
             part()
+
+    def name_textless(self, record):
+        """A long text that comes again only for its files has no body, so its id must name it."""
+        requests = {e["tag"]: e for e in record if e["k"] == "request" and e["size"] > 4096 and e["files"]}
+        listed = [(e["life"], m) for e in record for m in ([e["it"]] if e["k"] == "read" else e["rows"] if e["k"] == "inbox" else e.get("inbox", []) if e["k"] == "born" else [])]
+        tags = {line.get("id"): e["tag"] for e in record if e["k"] == "answer" for line in e["lines"]} | {m["id"]: m["tag"] for _, m in listed if m.get("tag")}
+        named = {}
+        for life, m in listed:
+            if m.get("unreadable") == "incomplete" and m.get("may_repeat") and (q := requests.get(tags.get(m["id"]))):
+                m["tag"], m["sha"], m["textless"], named[life, m["pos"]] = q["tag"], q["sha"], True, q["tag"]
+        for e in [e for e in record if e["k"] in ("file", "decline", "delete") and e.get("box", "inbox") == "inbox" and (e["life"], e["pos"]) in named]:
+            e["tag"] = named[e["life"], e["pos"]]
+        record[:] = [e for e in record if not (e["k"] == "again" and (e["box"], e["part"]) == ("inbox", "body") and (e["life"], e["pos"]) in named)]
+
+    def textless(self):
+        """Some other folder of its recipient must have acknowledged the text."""
+        for key, arrivals in self.got.items():
+            for life, pos, _, m in arrivals:
+                self.counts["came without its long text"] += bool(m.get("textless"))
+                if m.get("textless") and not self.came_for_files(life, m) and not self.recovered_by(life, pos):
+                    self.broken["MAIL-11 a long text is missing from its message"].append((life, pos, key))
 
     def drop(self, rule, excused):
         if left := [case for case in self.broken.pop(rule, []) if not excused(case)]:
@@ -37,7 +59,7 @@ class Strict(Traced):
     def fell_in_a_gap(self, order, made, arrivals):
         """Its text was taken by a folder that then went back to before it. That folder reports the gap, and the sender shows the file as lost."""
         taken = min(t for _, _, t, _ in arrivals)
-        return all(life in self.buried for life, *_ in arrivals) and \
+        return self.came_before_covers(arrivals) and all(life in self.buried for life, *_ in arrivals) and \
             any(e["backup"][0] < taken and not any(m["tag"] == order["tag"] for _, m in self.held[e["life"]].values()) and
                 any(g["kind"] == "gap" and (g["life"], g["it"]["from"]) == (e["life"], order["from"]) for g in self.of["event"])
                 for e in self.changed(order["to"], "restore", after=taken)) and \

@@ -76,6 +76,15 @@ func (in *Inbox) noteGist(key []byte, pos uint64, first firstSend) {
 	}
 }
 
+// NoteLostGists leaves an empty trace for each gist among some rows that damage has taken, since the store's report of that ends after a week.
+func (in *Inbox) NoteLostGists(keys [][]byte) {
+	for _, key := range keys {
+		if key[0] == rows.GistTable && in.env.Store.Get(key) == nil && in.env.Store.Take(forSending) {
+			in.env.PutTrace(key, rows.Trace{}, nil)
+		}
+	}
+}
+
 // absorbResend reports whether a whole message only repeats one that has been shown.
 func (in *Inbox) absorbResend(h *held) bool {
 	var trace rows.Trace
@@ -87,7 +96,8 @@ func (in *Inbox) absorbResend(h *held) bool {
 	if key == nil {
 		return false
 	}
-	if !record.Get(in.env.Store, key, &trace) {
+	if found := record.Get(in.env.Store, key, &trace); !found || len(trace.Positions) == 0 {
+		m.MayRepeat = m.MayRepeat || (h.keyMark.resent && (found || in.index.MayHaveLost(key)))
 		return in.lostStoreShowed(h)
 	}
 	record.Read(trace.Note, &note)

@@ -13,9 +13,20 @@ import (
 
 // A Loss is the store's report of the rows that damage has taken.
 type Loss struct {
-	At   time.Time // of the latest; zero if there is no report
-	Keys [][]byte  // in order
-	Full bool      // further rows may be lost
+	At      time.Time // of the latest; zero if there is no report
+	Keys    [][]byte  // in order
+	Full    bool      // further rows may be lost
+	Unnamed bool      // so may rows that the store could not name
+}
+
+// MayHaveLost reports whether the store's report may cover a row that reads as absent.
+func (x *Index) MayHaveLost(key []byte) bool {
+	if x.Loss == nil {
+		return false
+	}
+	loss := x.Loss()
+	_, named := slices.BinarySearchFunc(loss.Keys, key, slices.Compare)
+	return named || loss.Full || loss.Unnamed
 }
 
 // lostUnread remembers, for one report, which unread messages of each conversation it may cover.
