@@ -42,19 +42,25 @@ func TestARepeatIsHiddenOrMarkedThoughDamageTookItsGist(t *testing.T) {
 	}
 }
 
-// A phone that has never gone back asks its owners for hardly any marks, so only its store's report can tell.
+// A gist outlasts its mark at the owners, and then only its store's report can tell.
 func TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost(t *testing.T) {
 	for _, itsReport := range []string{"names it", "names nothing", "has ended"} {
-		n, hq, her := sim.Script(t, sim.Config{Cells: 1})
+		n, hq, her := sim.Script(t, sim.Config{Cells: 1, Life: 30 * day})
 		hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
 		send := func(key string) {
 			n.On(hq, func() {
 				hq.Endpoint.SendWith(her.Identity.Name, []byte(key), report.Terms{Key: key}, func(_ report.Outgoing, err error) { n.Must(err) })
 			})
-			n.Run(2 * minute) // She has given its mark by then.
+			n.Run(2 * minute)
 		}
 		standby := sim.BackUpAndRestart(hq)
 		send("order")
+		for range 2 {
+			n.Skip(16 * day)
+			n.Renew()
+			n.Publish()
+			n.Run(minute)
+		}
 		her.Kill()
 		var lost [][]byte
 		for key := range her.Disk.Table() {
@@ -76,7 +82,8 @@ func TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost(t *testing.T) {
 			}
 		})
 		hq.Restore(standby)
-		send("another") // She asks about the first letter after a break anyway.
+		n.Run(minute)
+		send("another")
 		send("order")
 		var marks []bool
 		for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {

@@ -103,3 +103,15 @@ func TestOneOwnerCannotReplayAMessageWhoseFilesCame(t *testing.T) {
 		t.Errorf("it shows %+v", in)
 	}
 }
+
+// Owners that name no letter stand for those of release 4.0.0.
+func TestARestoredPhoneGivesUpAFileWhoseLetterIsGone(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendFile(to, sim.PhotoSize) })
+	to.Unwatched = true
+	for _, r := range to.Home() {
+		alterNotices(n, r, func(f *wire.ClaimNotice) { f.HasCover = false })
+	}
+	to.Restore(backup)
+	n.Await("the sender to show it as lost", minute, func() bool { return m.Outgoing().Attachments[0].State == report.Lost })
+}

@@ -5,14 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-// awaitMissedFile requires the living copy to be asked about a file within a limit. It gives the file up only
+// awaitLeftFile requires the living copy to be asked about a file within a limit. It fetches the file only
 // once the other copy has been gone for a day, since that may just be asleep.
-func awaitMissedFile(n *sim.Network, from, living *sim.Device, limit time.Duration) {
+func awaitLeftFile(n *sim.Network, from, living *sim.Device, limit time.Duration) {
 	notices := sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
 		if _, isNotice := f.(*wire.ClaimNotice); isNotice && to == living.Node {
 			return 1
@@ -21,7 +22,11 @@ func awaitMissedFile(n *sim.Network, from, living *sim.Device, limit time.Durati
 	})
 	n.Await("the living copy to be asked", limit, func() bool { return *notices > 0 })
 	living.Skew = 25 * time.Hour
-	n.Await("the sender to hear that the file was missed", limit, func() bool { return from.Status().Undelivered == 0 })
+	living.SetFetchLimit(0)
+	n.Await("the sender to hear that the file has come", limit, func() bool { return from.Status().Undelivered == 0 })
+	if in := living.Endpoint.Inbox(0, 2); len(in) != 1 || !in[0].MayRepeat || in[0].Attachments[0].State != report.Complete {
+		n.Failf("the living copy shows %+v", in)
+	}
 }
 
 // The copy that has the text dies before it fetches the file, and the owners' reminders have slowed by then.
@@ -40,7 +45,7 @@ func TestTheLivingCopyIsAskedAboutAFileAsSoonAsItHasTheMail(t *testing.T) {
 		n.Await("one copy to have the text", sim.Soon, func() bool { return slices.ContainsFunc(copies, hasText) })
 		n.Run(lived)
 		copies[slices.IndexFunc(copies, hasText)].Destroy()
-		awaitMissedFile(n, from, copies[slices.IndexFunc(copies, (*sim.Device).Up)], limit)
+		awaitLeftFile(n, from, copies[slices.IndexFunc(copies, (*sim.Device).Up)], limit)
 	}
 }
 
@@ -67,7 +72,7 @@ func TestSeveralDeadCopiesDoNotEachKeepTheLivingOneWaiting(t *testing.T) {
 				c.Destroy()
 			}
 		}
-		awaitMissedFile(n, from, others[living], 100*second)
+		awaitLeftFile(n, from, others[living], 100*second)
 	}
 }
 

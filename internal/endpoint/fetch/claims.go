@@ -90,8 +90,9 @@ func (f *Fetcher) Claims(from Cursor, onlyLacked bool) (claims []Claim, next Cur
 
 // Answered takes the news that a lost store had answered a claim that is owed. The relays have then deleted the blob,
 // unless another claim keeps it. So it shows as lost at once, and is still fetched if they have it. They may have set aside
-// one that was missed, so that is lost only once they say so.
-func (f *Fetcher) Answered(id wire.ID, kind wire.AnswerKind) Claim {
+// one that was missed or reopened, so that is lost only once they say so.
+func (f *Fetcher) Answered(a *wire.Answer) Claim {
+	id, mayBeSetAside := a.Ref.ID, a.Kind == wire.FileMissed || a.RunSum == wire.Reopened
 	w := f.owed[id]
 	at := slices.IndexFunc(w.claims, func(c Claim) bool { return c.ID == id })
 	claim := w.claims[at]
@@ -99,7 +100,7 @@ func (f *Fetcher) Answered(id wire.ID, kind wire.AnswerKind) Claim {
 	delete(f.owed, id)
 	if len(w.claims) == 0 && w.waiters > 0 {
 		w.answered = true
-		f.setLapsed(w, w.lapsed || kind != wire.FileMissed || f.downloads.Lacked(w.blob))
+		f.setLapsed(w, w.lapsed || !mayBeSetAside || f.downloads.Lacked(w.blob))
 		f.show(w)
 	}
 	f.save(w)

@@ -25,7 +25,7 @@ type subject struct {
 	kind wire.AnswerKind
 	from string
 	ref  wire.Ref
-	sum  wire.ID // of a keyMark
+	sum  wire.ID // of a keyMark, or wire.Reopened
 }
 
 // A batch is what waits for one sync.

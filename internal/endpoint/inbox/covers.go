@@ -48,10 +48,8 @@ func (f *Files) mayReopen(way Way, n *wire.ClaimNotice) bool {
 			return true
 		}
 		search[owner] = false
-	case search.without() < 2:
-		for _, way := range in.owners.ways() { // each is asked, since it must then set the files aside
-			way.Send(&want)
-		}
+	case n.HasCover && isLink(way):
+		way.Send(&want)
 	}
 	return search.without() < 2
 }

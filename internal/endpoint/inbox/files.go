@@ -43,21 +43,24 @@ func newFiles(in *Inbox, s *shelf.Shelf) *Files {
 	f.covers = recent.New[wire.WantCover, coverSearch](4096)
 	f.Fetcher = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
 		Changed: f.changed, Awaited: in.reviewLife, BodyMoved: f.bodyMoved,
-		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c.From, c.ID, kind, nil) },
+		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c, kind, nil) },
 	})
 	return f
 }
 
 // answer ends a claim. Unless one relay has asked, the answer takes two ways to the owners, and those of its carriers.
-func (f *Files) answer(from string, claim wire.ID, kind wire.AnswerKind, asker Way) {
-	ways := []Way{asker}
+func (f *Files) answer(claim fetch.Claim, kind wire.AnswerKind, asker Way) {
+	ways, says := []Way{asker}, subject{kind: kind, from: claim.From, ref: wire.Ref{ID: claim.ID}}
+	if f.in.ledger.wasReopened(claim.From, claim.Message) {
+		says.sum = wire.Reopened
+	}
 	if asker == nil {
 		owners := f.in.owners.ways()
-		carriers, _ := f.carriers.Get(from)
+		carriers, _ := f.carriers.Get(claim.From)
 		ways = slices.Concat(owners[:min(len(owners), 2)], carriers)
-		f.noteUnderWay(subject{kind: kind, from: from, ref: wire.Ref{ID: claim}}, ways)
+		f.noteUnderWay(says, ways)
 	}
-	f.in.answers.give(subject{kind: kind, from: from, ref: wire.Ref{ID: claim}}, 0, ways)
+	f.in.answers.give(says, 0, ways)
 }
 
 // fillBody puts a large body into its message, and reports false while that is still to come.
@@ -164,9 +167,9 @@ func (f *Files) took(h *held, shown bool) {
 			}
 		case h.predecessorHad:
 			f.in.ledger.noteClaimAnswer(claim.From, claim.ID, wire.FileCame)
-			f.answer(claim.From, claim.ID, wire.FileCame, nil)
+			f.answer(claim, wire.FileCame, nil)
 		default:
-			f.answer(claim.From, claim.ID, wire.FileMissed, nil)
+			f.answer(claim, wire.FileMissed, nil)
 		}
 	}
 	f.dropBody(h)
@@ -198,26 +201,26 @@ func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
 	kind, answered := in.ledger.claimAnswer(n.From, claim.ID)
 	switch {
 	case answered:
-		f.answer(n.From, claim.ID, kind, way)
+		f.answer(claim, kind, way)
 	case f.Wants(n.Blob):
 		if !isLink(way) {
 			f.AwaitUpload(n.Blob)
 		}
 		f.Remind(claim, n.Blob)
 	case named:
-		f.answer(n.From, claim.ID, f.Outcome(n.Blob), way)
+		f.answer(claim, f.Outcome(n.Blob), way)
 	case f.mayReopen(way, n):
 	case in.history.isOnlyStore(): // its message fell in a gap, and no store that has it will ask for the file
-		f.answer(n.From, claim.ID, wire.FileMissed, way)
+		f.answer(claim, wire.FileMissed, way)
 	}
 }
 
 // answeredElsewhere takes the lost store's answer to a claim. It gives the owners that again with the message's ack, since
 // they keep a file until they have both.
 func (f *Files) answeredElsewhere(a *wire.Answer) {
-	c := f.Answered(a.Ref.ID, a.Kind)
+	c := f.Answered(a)
 	f.in.ledger.noteClaimAnswer(c.From, c.ID, a.Kind)
-	f.answer(c.From, c.ID, a.Kind, nil)
+	f.answer(c, a.Kind, nil)
 	if f.in.ledger.knows(c.From, c.Message) {
 		f.in.answers.ack(c.From, wire.Ref{ID: c.Message}, f.in.owners.ways()...)
 	}

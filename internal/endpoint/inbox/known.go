@@ -78,9 +78,15 @@ func (l ledger) lacks(from string, id wire.ID) bool {
 	return bytes.Equal(l.store.Get(l.knownKey(from, id)), []byte{lostMark})
 }
 
-// noteReopened leaves the mark, since the message has not come in its place.
+// reopenedMark starts with the same mark, since such a message has not come in its place.
+var reopenedMark = []byte{lostMark, 1}
+
 func (l ledger) noteReopened(from string, id wire.ID) {
-	l.store.Put(l.knownKey(from, id), []byte{lostMark, 1})
+	l.store.Put(l.knownKey(from, id), reopenedMark)
+}
+
+func (l ledger) wasReopened(from string, id wire.ID) bool {
+	return bytes.Equal(l.store.Get(l.knownKey(from, id)), reopenedMark)
 }
 
 // followsLost reports whether the message just before a letter has that mark.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -260,7 +261,7 @@ func (in *Inbox) answerAsFormerPhone(q *queue, h *held, ofClaims []wire.Answer) 
 	in.answers.ack(q.name, h.ref, h.carriers()...)
 	for _, a := range ofClaims {
 		in.ledger.noteClaimAnswer(q.name, a.Ref.ID, a.Kind)
-		in.files.answer(q.name, a.Ref.ID, a.Kind, nil)
+		in.files.answer(fetch.Claim{From: q.name, Message: h.ref.ID, ID: a.Ref.ID}, a.Kind, nil)
 	}
 }
 

@@ -77,7 +77,7 @@ func (r *unreportedRow) Code(c *wire.Coder) {
 	wire.Int(c, &r.kind, wire.FileMissed)
 	r.ref.Code(c)
 	r.date.Code(c)
-	if r.ref.ID.IsMark() && c.More() {
+	if (r.ref.ID.IsMark() || r.kind == wire.FileCame || r.kind == wire.FileMissed) && c.More() {
 		c.Fixed(r.sum[:])
 	}
 }

@@ -115,6 +115,10 @@ func (f *ClaimNotice) Code(c *Coder) {
 	}
 }
 
+// Reopened is the RunSum of an answer to a claim whose message was taken from its cover. The store that first took it may
+// only be switched off, so the owners set the file aside.
+var Reopened = ID{3}
+
 // WantCover is from a restored recipient that lacks a message whose files the owners still keep.
 type WantCover struct {
 	From    string

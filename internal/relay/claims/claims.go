@@ -91,7 +91,6 @@ type row struct {
 	body       bool // its blob is said to be a text, and no attachment
 	carried    bool // it was last offered in a pouch, so its sender may have no link for weeks
 	forked     bool // its message may be in another copy of the recipient's store than the one that answers it
-	reopened   bool // such another copy has asked for its cover
 	sender     roster.Key
 	offeredAt  time.Time // or when it fell short
 	orphanedAt time.Time // when it was found to have neither its message's letter nor that ack, or zero
@@ -99,7 +98,7 @@ type row struct {
 
 func (r *row) Code(c *wire.Coder) {
 	r.Claim.Code(c)
-	c.Flags(&r.held, &r.short, &r.body, &r.carried, &r.forked, &r.reopened)
+	c.Flags(&r.held, &r.short, &r.body, &r.carried, &r.forked)
 	c.Fixed(r.sender[:])
 	c.Time(&r.offeredAt)
 	c.Time(&r.orphanedAt)

@@ -128,18 +128,12 @@ func (t *Table) StrandedCover(lost mailbox.Address, at wire.Bookmark) *wire.Lett
 	return t.coverOf(message)
 }
 
-// SendCover implements mailbox.Pins. The store that took the text may only be switched off, so its files will be set aside for it.
+// SendCover implements mailbox.Pins.
 func (t *Table) SendCover(to mailbox.Address, f *wire.WantCover) {
 	message := subject{to, f.From, f.Message}
 	claims := t.bySubject.Of(message)
 	if len(claims) == 0 || t.linkTo(claims[0]) == nil {
 		return
-	}
-	for _, c := range claims[:min(len(claims), claimsATurn)] {
-		if c.promised() && !c.reopened {
-			c.reopened = true
-			t.save(c)
-		}
 	}
 	notice := t.noticeOf(claims[0])
 	if notice.Cover = t.Mail.AsCover(t.coverOf(message)); notice.Cover != nil {

@@ -41,8 +41,8 @@ func (t *Table) loadMissed() {
 
 // end drops a claim whose acks have come.
 func (t *Table) end(c *claim, acks []wire.KeptAnswer) {
-	missed := c.forked && acks[len(acks)-1].Answer.Kind == wire.FileMissed
-	if (missed || c.reopened) && c.held && len(t.missed) < mostMissed {
+	own := &acks[len(acks)-1].Answer
+	if (c.forked && own.Kind == wire.FileMissed || own.RunSum == wire.Reopened) && c.held && len(t.missed) < mostMissed {
 		f := missedFile{t.Node.Host.Clock().Wall, c.Blob, t.blobs.Use(c.Blob)}
 		record.Put(t.Node.Store, f.key(), &f)
 		t.missed = append(t.missed, f)
