@@ -37,12 +37,29 @@ func TestASavedFileOutlivesThePhoneThatTookItsText(t *testing.T) {
 			return 0
 		})
 	}
+	// lie has the relay that is first given a claim alter what is not signed.
+	lie := func(n *sim.Network, afterAck bool, alter func(*wire.OfferClaim)) {
+		var liar *world.Node
+		sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
+			if offer, is := f.(*wire.OfferClaim); is && (offer.Ack != nil || !afterAck) && (liar == nil || liar == to) {
+				liar = to
+				alter(offer)
+			}
+			return 0
+		})
+	}
+	strip := func(f *wire.OfferClaim) { f.HasCover, f.Cover = false, nil }
 	for name, c := range map[string]struct {
 		before, after func(*sim.Network, *sim.Device)
 	}{
 		"the claim came first":        {},
 		"the ack came first":          {before: func(n *sim.Network, _ *sim.Device) { withhold(n, false) }},
 		"the letter is lost at first": {before: func(n *sim.Network, _ *sim.Device) { withhold(n, true) }},
+		"a relay calls it a body":     {before: func(n *sim.Network, _ *sim.Device) { lie(n, false, func(f *wire.OfferClaim) { f.Body = true }) }},
+		"a relay strips the letter": {before: func(n *sim.Network, _ *sim.Device) {
+			withhold(n, false)
+			lie(n, true, strip)
+		}},
 		"the owners restart": {after: func(n *sim.Network, to *sim.Device) {
 			for _, r := range to.Home() {
 				r.Kill()
@@ -114,4 +131,21 @@ func TestAFileIsRecoveredWithoutTheLongTextThatTheLostPhoneHad(t *testing.T) {
 	if in := next.Endpoint.Inbox(0, 1)[0]; in.Unreadable != report.Incomplete || !in.MayRepeat {
 		t.Errorf("it is shown as %+v", in)
 	}
+}
+
+// Release 4.0.0 never shows the letter again.
+func TestAFileIsSavedWithoutItsLetterIfItsSenderHasNone(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.SetFetchLimit(1)
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if offer, is := f.(*wire.OfferClaim); is {
+			if offer.HasCover, offer.Cover = false, nil; offer.Ack == nil {
+				offer.Claim.Sig[0]++
+			}
+		}
+		return 0
+	})
+	m := from.SendFile(to, sim.PhotoSize)
+	n.Await("it to be saved", minute, func() bool { return m.Outgoing().State == report.Saved })
+	t.Logf("that took %v", n.Elapsed())
 }

@@ -129,7 +129,8 @@ type claim struct {
 	asked  bool         // it was refused, and its recipient has just been reminded of it
 	notice host.Alarm
 
-	hasCover bool // by its sender's latest offer
+	uncovered bool       // its sender cannot show the letter; see noteCover
+	deniedVia roster.Key // the entry relay that has said so
 }
 
 func newClaim(terms *wire.Claim, sender roster.Key) *claim {

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
 )
 
 // A file's key is in its message's letter, which the text's ack deletes. If that phone is then lost, only the letter and its
@@ -48,11 +49,11 @@ func (t *Table) loadCovers() {
 	}
 }
 
-// isFile is false for a large body, since the recipient has that before it acknowledges the letter.
-func (c *claim) isFile() bool { return !c.body && c.Form != wire.Converted }
+// takesCover holds for a large body too, since only the entry relay says that a blob is one.
+func (c *claim) takesCover() bool { return c.Form != wire.Converted }
 
 func (t *Table) hasFiles(message subject) bool {
-	return slices.ContainsFunc(t.bySubject.Of(message), (*claim).isFile)
+	return slices.ContainsFunc(t.bySubject.Of(message), (*claim).takesCover)
 }
 
 func (t *Table) deleteCover(message subject) {
@@ -102,10 +103,22 @@ func (t *Table) coverOf(message subject) *wire.Letter {
 	return l
 }
 
+// noteCover follows an offer. An entry relay can pass a sender off as one of release 4.0.0, which shows no letter. So that takes the word of two.
+func (c *claim) noteCover(from node.Origin, hasCover bool) {
+	switch {
+	case hasCover:
+		c.uncovered = false
+	case from.Entry == nil, c.deniedVia != roster.Key{} && c.deniedVia != from.Entry.Peer():
+		c.uncovered = true
+	default:
+		c.deniedVia = from.Entry.Peer()
+	}
+}
+
 // awaitsCover reports whether a claim gets no receipt yet, since its text was acknowledged before it came and its sender can show the letter.
 func (t *Table) awaitsCover(c *claim) bool {
 	_, kept := t.covers[c.subject(c.Message)]
-	return c.hasCover && c.isFile() && c.message == acknowledged && !kept
+	return !c.uncovered && c.takesCover() && c.message == acknowledged && !kept
 }
 
 // CoverAfter implements mailbox.Pins.
@@ -122,7 +135,7 @@ func (t *Table) CoverAfter(lost mailbox.Address, after wire.Bookmark) (at wire.B
 // StrandedCover implements mailbox.Pins.
 func (t *Table) StrandedCover(lost mailbox.Address, at wire.Bookmark) *wire.Letter {
 	message := subject{lost, at.From, at.Ref.ID}
-	if !slices.ContainsFunc(t.bySubject.Of(message), func(c *claim) bool { return c.isFile() && t.isStranded(c) }) {
+	if !slices.ContainsFunc(t.bySubject.Of(message), func(c *claim) bool { return c.takesCover() && t.isStranded(c) }) {
 		return nil
 	}
 	return t.coverOf(message)

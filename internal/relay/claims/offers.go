@@ -46,7 +46,7 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	if refused == wire.None {
 		c.heardFrom(from)
 		if !from.IsCarried() {
-			c.hasCover = f.HasCover
+			c.noteCover(from, f.HasCover)
 		}
 		if c.message != acknowledged && c.isMessageAck(f.Ack) && t.signed(f.Ack) {
 			t.takeAck(c, f.Ack, mailbox.Arrival{})
@@ -73,7 +73,9 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	case refused != wire.None:
 		t.Node.Counters.Refused[refused]++
 	case t.awaitsCover(c) && !from.IsCarried():
-		t.fetch(c, from, sender)
+		if t.fetch(c, from, sender); !f.HasCover { // silence has the sender try another relay
+			return c
+		}
 		if status.State = wire.LacksLetter; f.Ack == nil {
 			t.Reply(from, &wire.Delivered{Answer: t.messageAck(c).Answer})
 		}
