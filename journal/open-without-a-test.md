@@ -13,7 +13,6 @@ Independent tests left these. Those that were only read may be no bugs.
 | --- | --- |
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
 | A relay's link to a cellmate stayed silent for 70 s after that one's line was no longer throttled, while the link the other way worked. `status --check` warned, rightly, and no mail was late. | `FAULTS=all cases/load`, seed 1010102, once. A silent link is kept for three minutes if its peer shows that it runs. Whether TCP or the relay held it up is not known, so the rig now keeps each relay's sockets when this happens. |
-| If damage takes the gist of a keyed message from a phone that has not been new or restored for 30 days, a restored sender's repeat may be shown unmarked. | Read, after [a case within those days](bugs/damage-took-a-gist-and-a-repeat-was-unmarked.md). |
 | If a relay's commits take over a second, a stamp can wait for the next packet. | Read |
 | A restored phone that gets a pouch reports a gap, and marks that sender's next message `late`, with nothing later in its inbox. | `Harsh` 7210413, once in 1,000, on a build just before 4dd23fac. The seed draws another run now. The mark is needless, and nothing is lost. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept. Five later runs did not show it. |

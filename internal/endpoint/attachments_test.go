@@ -252,21 +252,6 @@ func TestAnAttachmentThatDoesNotFitWaitsAndSaysSo(t *testing.T) {
 	sim.AwaitFiles(n, minute, large)
 }
 
-func TestARestoredRecipientSaysWhichPhotoItMissed(t *testing.T) {
-	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	backup := to.Backup()
-	to.SetFetchLimit(1)
-	photo := from.SendFile(to, sim.PhotoSize)
-	n.AwaitSaved(sim.Soon, photo)
-	n.AwaitReceived(sim.Soon, photo)
-	n.Run(second)
-	to.Restore(backup)
-	n.Await("the sender to be told", minute, func() bool { return photo.Delivered })
-	if shown := photo.Outgoing().Attachments[0]; shown.State != report.Lost || len(to.Gaps()) == 0 {
-		t.Errorf("the sender shows %+v, and the recipient's gaps are %v", shown, to.Gaps())
-	}
-}
-
 func TestARestoredSenderFinishesItsPhoto(t *testing.T) {
 	n, from, to, _ := sim.StartOnRadio(t, sim.Config{Cells: 2}, "sender")
 	photo := from.SendFile(to, sim.PhotoSize)

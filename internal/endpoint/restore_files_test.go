@@ -113,5 +113,8 @@ func TestARestoredPhoneGivesUpAFileWhoseLetterIsGone(t *testing.T) {
 		alterNotices(n, r, func(f *wire.ClaimNotice) { f.HasCover = false })
 	}
 	to.Restore(backup)
-	n.Await("the sender to show it as lost", minute, func() bool { return m.Outgoing().Attachments[0].State == report.Lost })
+	n.Await("the sender to be told", minute, func() bool { return m.Delivered })
+	if shown := m.Outgoing().Attachments[0]; shown.State != report.Lost || len(to.Gaps()) == 0 {
+		t.Errorf("the sender shows %+v, and the recipient's gaps are %v", shown, to.Gaps())
+	}
 }

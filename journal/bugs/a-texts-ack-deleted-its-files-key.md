@@ -40,11 +40,22 @@ A long text's body is gone by then. Its files come all the same, in a message th
 | The key travels in the claim. | Every claim would pay for it, and it would need forward secrecy of its own. |
 | The owners keep the body for as long as the files. | A body's claim can end before the file's is offered. |
 
-**What remains.** A sender, entry relay or owner on 4.0.0 passes no cover on. A lying entry relay can pass for one, if the ack came before the claim.
+**What remains.** A sender or an owner on 4.0.0 passes no cover on, nor do two entry relays on it.
 The new phone is then told of a gap, as before. The letter also stays on the relays for longer, where a stolen backup opens it.
 
 **Tests.** `TestASavedFileOutlivesThePhoneThatTookItsText`, `TestAFileIsRecoveredWithoutTheLongTextThatTheLostPhoneHad`, and
 `TestTheOwnersKeepAnAcknowledgedLetterOnlyUntilItsFilesAreAnswered`. In every simulation, a saved file's letter must be on an honest disk that is to stay.
 
-**Not built: the same for a restore.** A phone that goes back to before a text gives up that text's files, though it never fetched them (seed 1010208). It names the gap, and a living sender shows the file as lost.
-The owners now have the letter, so a `ClaimNotice` could bring it, and the phone could show it again as a possible repeat. That changes what a restored phone may repeat, which many checks rest on.
+## One entry relay could remove the cover
+
+An independent test found two ways, since nothing signs an offer's flags. The relay called the file a body, which got no cover. Or it held the claim until the text's ack,
+and then passed the sender off as one of 4.0.0. Either way the file was `saved` with its key on no honest disk.
+
+Owners now keep the cover for a body too. And they believe that a sender has no letter only from the sender itself, or from two entry relays. Until then they are silent, so it tries another.
+In the simulation that costs a sender on 4.0.0 half a second for a file whose claim follows the ack (3.6 s against 3.1 s).
+
+A receipt cannot say it in their place: it has no spare bit, and a liar could strip any addition, as if the owner ran 4.0.0.
+
+**Tests.** Two more cases of `TestASavedFileOutlivesThePhoneThatTookItsText`, and `TestAFileIsSavedWithoutItsLetterIfItsSenderHasNone`.
+
+[A restore lost such files too.](a-restore-gave-up-a-saved-file.md)

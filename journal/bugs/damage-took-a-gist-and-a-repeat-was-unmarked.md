@@ -9,6 +9,7 @@ and its own word of arrears counts only after a restore. We first guessed that i
 
 **Fix.** A resend whose gist is missing is marked `may_repeat` if the phone still owes that very mark.
 
-**Still open, by reading.** A phone asks for key marks only for 30 days after it was new or went back. After that, damage to a gist may still leave a repeat unmarked. It could ask whenever its store has reported damage.
+**A month later.** The owners keep a mark for 30 days, and a gist serves for 150. A script showed the repeat unmarked in between. So a resend is also marked if the store's report of damage names its gist, or may have left it out.
+That report ends after a week, so each gist that it names is replaced by an empty trace. Rows that the store could not name are covered for that week only, unless the repair counts as going back.
 
-**Test.** `TestARepeatIsHiddenOrMarkedThoughDamageTookItsGist`.
+**Tests.** `TestARepeatIsHiddenOrMarkedThoughDamageTookItsGist` and `TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost`.

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -14,11 +15,14 @@ import (
 //
 // One owner decides nothing. A liar could otherwise replay any message that had a file, or have a saved file given up.
 
-// A coverSearch says, of each owner that has given notice of a claim on one such message, whether it has a cover of use.
-type coverSearch map[roster.Key]bool
+// A coverSearch is what this run has heard of one such message.
+type coverSearch struct {
+	has    map[roster.Key]bool // of each owner that has given notice of a claim, whether it has a cover of use
+	opened bool                // some cover has been read
+}
 
-func (s coverSearch) without() (owners int) {
-	for _, has := range s {
+func (s *coverSearch) without() (owners int) {
+	for _, has := range s.has {
 		if !has {
 			owners++
 		}
@@ -26,32 +30,46 @@ func (s coverSearch) without() (owners int) {
 	return owners
 }
 
-// mayReopen takes the notice of a file that this store does not know, and reports false if that is to be given up.
+// mayReopen takes the notice of a blob that this store does not know, and reports false if that is to be given up.
 func (f *Files) mayReopen(way Way, n *wire.ClaimNotice) bool {
 	in, want := f.in, wire.WantCover{From: n.From, Message: n.Message}
-	if !in.ledger.lacks(n.From, n.Message) {
-		return false
+	owner, isOwner := way.Owner()
+	if lacks := in.ledger.lacks(n.From, n.Message); !lacks || !isOwner {
+		return lacks
 	}
 	search, found := f.covers.Get(want)
 	if !found {
-		search = make(coverSearch)
+		search = &coverSearch{has: make(map[roster.Key]bool)}
 		f.covers.Put(want, search)
 	}
-	owner, isOwner := way.Owner()
-	if isOwner {
-		search[owner] = n.HasCover
-	}
-	switch {
-	case !isOwner, len(search) < 2, !in.history.isOnlyStore():
-	case n.Cover != nil:
-		if in.reopen(way, n) {
-			return true
+	search.has[owner] = n.HasCover
+	mayTake := len(search.has) >= 2 && in.history.isOnlyStore()
+	if n.Cover == nil {
+		if n.HasCover && isLink(way) && (mayTake || !search.opened) {
+			way.Send(&want)
 		}
-		search[owner] = false
-	case n.HasCover && isLink(way):
-		way.Send(&want)
+		return search.without() < 2
 	}
-	return search.without() < 2
+	h := in.openCover(way, n)
+	if h == nil {
+		search.has[owner] = false
+		return search.without() < 2
+	}
+	search.opened = true
+	f.answerForBody(h)
+	if mayTake && len(h.message.Fields.Attachments()) > 0 {
+		in.reopen(h, n.Cover.GivenUp)
+	}
+	return true
+}
+
+// answerForBody need not wait for another copy of this store. That had the long text before it acknowledged the letter.
+func (f *Files) answerForBody(h *held) {
+	if body, isLong := h.message.Fields.LargeBody(); isLong {
+		claim := fetch.Claim{From: h.letter.From, Message: h.ref.ID, ID: letter.ClaimID(h.from.Key, h.ref.ID, body.Blob)}
+		f.in.ledger.noteClaimAnswer(claim.From, claim.ID, wire.FileCame)
+		f.answer(claim, wire.FileCame, nil)
+	}
 }
 
 // mayNeedCover reports whether a letter's key must outlast a repeat of it. It is then erased like the lost store's other keys.
@@ -59,25 +77,31 @@ func (in *Inbox) mayNeedCover(l *wire.Letter, m *rows.Message) bool {
 	return len(m.Fields.Attachments()) > 0 && in.ledger.lacks(l.From, l.ID)
 }
 
-// reopen reports false if a notice's cover is of no use. One that has no room yet is asked for again at the next notice.
-func (in *Inbox) reopen(way Way, n *wire.ClaimNotice) (isOfUse bool) {
+// openCover returns nil if a notice's cover is false, does not open, or holds no message for the user.
+func (in *Inbox) openCover(way Way, n *wire.ClaimNotice) *held {
 	l := &n.Cover.Letter
 	if l.From != n.From || l.ID != n.Message || l.To != in.env.Identity.Name || l.ToKey != in.keyID {
-		return false
+		return nil
 	}
 	in.learnEnds(n.Cover)
 	sender := in.senderOf(l.Route, n.Cover.Card)
 	if sender == nil || !letter.Signed(sender.Key, l) {
-		return false
+		return nil
 	}
 	h := &held{letter: l, ref: letter.RefOf(l), from: sender, ways: []carrier{{Way: way}}, since: in.env.Now()}
 	m := &h.message
-	if in.open(h); h.contents != opened || h.isLegacy || !readable(m) || m.Fields.Automatic() || len(m.Fields.Attachments()) == 0 {
-		return false
+	if in.open(h); h.contents != opened || h.isLegacy || !readable(m) || m.Fields.Automatic() || len(m.Fields.Blobs()) == 0 {
+		return nil
 	}
+	return h
+}
+
+// reopen shows a cover's message. One that has no room yet is asked for again at the next notice.
+func (in *Inbox) reopen(h *held, givenUp bool) {
+	l, m, sender := h.letter, &h.message, h.from
 	if !in.hasRoom(h) {
 		in.followRoom()
-		return true
+		return
 	}
 	in.ledger.noteReopened(l.From, l.ID)
 	in.eraseKeyOf(h)
@@ -95,10 +119,9 @@ func (in *Inbox) reopen(way Way, n *wire.ClaimNotice) (isOfUse bool) {
 		in.add(m)
 	}
 	in.files.took(h, show)
-	if in.followNotice(h); n.Cover.GivenUp {
+	if in.followNotice(h); givenUp {
 		in.files.StopAwaiting(sender.Key, l.ID)
 	}
 	in.files.checkAgain() // the lost store may have fetched some of them
 	in.answers.commit()
-	return true
 }

@@ -32,7 +32,7 @@ type Files struct {
 	checks     map[roster.Key]*claimCheck // by owner
 	// carriers are the ways other than relays by which each name's mail has lately come.
 	carriers *recent.Map[string, []Way]
-	covers   *recent.Map[wire.WantCover, coverSearch]
+	covers   *recent.Map[wire.WantCover, *coverSearch]
 	judging  judging
 	underWay []givenAnswer
 	arrival  host.Alarm // for the last of those
@@ -40,7 +40,7 @@ type Files struct {
 
 func newFiles(in *Inbox, s *shelf.Shelf) *Files {
 	f := &Files{in: in, shelf: s, judging: newJudging(), checks: make(map[roster.Key]*claimCheck), carriers: recent.New[string, []Way](1024)}
-	f.covers = recent.New[wire.WantCover, coverSearch](4096)
+	f.covers = recent.New[wire.WantCover, *coverSearch](4096)
 	f.Fetcher = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
 		Changed: f.changed, Awaited: in.reviewLife, BodyMoved: f.bodyMoved,
 		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c, kind, nil) },

@@ -4,15 +4,13 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-// A copy of her folder takes a long text, and is destroyed between the letter's ack and the body's. The other copy gives no
-// answer for that body for a day.
-func TestKnownALongTextIsDeliveredOnceItsLetterIsAcknowledged(t *testing.T) {
-	known.Bug(t, "A long text that has arrived can show as saved for a day", "in vain for its sender to show it as delivered")
+// A copy of her folder takes a long text, and is destroyed between the letter's ack and the body's. The other copy
+// answers for no attachment of its twin's for a day, and must learn from the letter that this is none.
+func TestALongTextIsDeliveredOnceItsLetterIsAcknowledged(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	twin := to.Copy(sim.BackUpAndRestart(to))
 	from.Unwatched = true
