@@ -1,6 +1,6 @@
-# A long text that had arrived stays `saved`
+# A long text that had arrived stayed `saved`
 
-**Open.** It is a delay: the state is true, and nothing is lost.
+It was a delay: the state was true, and nothing was lost.
 
 **Who found it.** `UPGRADE_FROM` with `FAULTS=all cases/load`, seed 950205, once.
 
@@ -14,4 +14,6 @@ then fail, because they hold rule 25 for a body's claim too, and a new phone als
 
 **Not safe.** An owner's notice could say that the claim is on a body, and the other copy then answer at once. A liar would say so of an attachment, and have it deleted.
 
-**Test.** `TestKnownALongTextIsDeliveredOnceItsLetterIsAcknowledged`.
+**Fix.** The owners keep the letter while the claim lasts, and give it to [a store that lacks its message](a-restore-gave-up-a-saved-file.md). The letter is signed, and says which blob is its body. So the other copy answers for that one at once.
+
+**Test.** `TestALongTextIsDeliveredOnceItsLetterIsAcknowledged`.

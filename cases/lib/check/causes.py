@@ -49,6 +49,11 @@ class Traced(Findings):
             due = max(due, e["t"] + RESEND_TIME) if e["t0"] < due else due
         return "`doctor` ended its links as it took it, and it was lost before it gave the ack again" if due > max(ended, came + ACK_TIME) else None
 
+    def had_no_cell(self, life, first, last):
+        homes = {home(self.name(life), list(r["cells"])) for r, later in zip(self.of["roster"], self.of["roster"][1:] + [{"at": NEVER}]) if r["at"] <= last and later["at"] > first}
+        faults = [f for f in self.of["fault"] if {f["who"]} == homes and f["t"] <= last]
+        return faults and faults[-1]["what"] == "blackout" and faults[-1]["t"] <= first
+
     def was_disowned(self, came, ended):
         """Whether a roster made all cards void just after a message came, and they stayed so until some time."""
         for f in [f for f in self.of["fault"] if f["what"] == "disown-enroller"]:
@@ -96,6 +101,8 @@ class Traced(Findings):
         read = {e["n"] for e in self.of["file"] + self.of["decline"] if (e["life"], e["pos"]) == (first, pos) and e["code"] in (200, 204) and e["t"] < ended - ACK_TIME}
         if len(read) < len(self.requests[key[0]]["files"]):
             return "the first folder had not fetched all its files"
+        if self.had_no_cell(first, came, ended):
+            return "its whole cell was down from when it took it until its folder ended, so no relay had the ack"
         later, at = case[4:6]
         if self.held[later][at][1].get("may_repeat") or self.line(later)[-1] == self.line(first)[-1]:
             return self.ack_was_held_up(first, came, ended)
