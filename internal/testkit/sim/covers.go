@@ -54,6 +54,6 @@ func (d *Device) couldReopen(c *claim) bool {
 	keepers := slices.DeleteFunc(d.Home(), func(r *Relay) bool {
 		return !r.Honest() || !slices.Contains(c.letter.On, r) || !slices.Contains(c.on, r)
 	})
-	return d.filesLeft[m] && c.file >= 0 && c.saved && !c.mayBeLost() && len(m.Letters) == 1 && !c.letter.garbled() &&
+	return d.filesLeft[m] && c.file >= 0 && c.saved && !c.mayBeLost() && len(m.Letters) == 1 && !c.letter.garbled() && !d.lacksKeyOf(c.letter) &&
 		len(keepers) >= 2 && !slices.Contains(d.Inbox, m) && !m.declined(d, c.file)
 }

@@ -49,13 +49,16 @@ func (d *Device) noteKeyless(sent *wire.Letter) {
 	if !letter.IsTicked(sent) {
 		return
 	}
-	l := d.Net.Letters[letter.RefOf(sent)]
-	if l != nil && l.To.Key == d.Key && (d.Disk.Table()[seedMark] == nil || d.emptiedOf[l.Message]) {
+	if l := d.Net.Letters[letter.RefOf(sent)]; l != nil && d.lacksKeyOf(l) {
 		l.keyless, l.Message.damaged = true, true
 		if l.Message.garbledAt == nil {
 			l.Message.garbledAt = make(map[*Device]time.Duration)
 		}
 	}
+}
+
+func (d *Device) lacksKeyOf(l *Letter) bool {
+	return letter.IsTicked(&l.Sent) && l.To.Key == d.Key && (d.Disk.Table()[seedMark] == nil || d.emptiedOf[l.Message])
 }
 
 func (n *Network) enterKeyLetter(from *Device, l *wire.Letter) {
