@@ -36,6 +36,28 @@ func TestTimersRunInOrderUnlessStopped(t *testing.T) {
 	})
 }
 
+// Long work goes in slices, and the pause after each is what leaves the loop to live mail.
+func TestAPauseBeginsWhenATimersWorkHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const work, pause = 10 * time.Millisecond, 5 * time.Millisecond
+		h := New(Config{})
+		defer h.Close()
+		rang := make(chan time.Duration, 1)
+		h.Do(func() {
+			h.After(time.Second, func() {
+				h.inRound.Store(true) // as on a busy relay, whose poller rings the timers
+				time.Sleep(work)
+				var next host.Alarm
+				next.Set(h, h.Now()+pause, func() { rang <- h.Now() })
+				h.inRound.Store(false)
+			})
+		})
+		if rested := <-rang - time.Second - work; rested != pause {
+			t.Errorf("the pause was %v", rested)
+		}
+	})
+}
+
 func TestSleepCountsAndWakesTimers(t *testing.T) {
 	h := New(Config{})
 	defer h.Close()

@@ -12,6 +12,9 @@ const (
 	longestNap  = 10 * time.Second
 	timersATurn = 256
 
+	// A short wait that a timer's call sets is the pause after a slice of work, so it counts from the end of that work.
+	longestPause = 100 * time.Millisecond
+
 	// A crowded host has a heartbeat for each link, and waking up costs far more than sending one.
 	// So its long timers may ring a little late, together.
 	longTimer      = 10 * time.Second
@@ -25,6 +28,7 @@ type timers struct {
 	alarm   *time.Timer
 	armed   bool
 	armedAt time.Duration // when the alarm rings
+	ringing bool          // a call is running, and the clock is stopped for it
 }
 
 type timer struct {
@@ -38,6 +42,10 @@ type timer struct {
 // After implements host.Host.
 func (h *Host) After(d time.Duration, f func()) host.Timer {
 	const century = 100 * 365 * 24 * time.Hour
+	if h.timers.ringing && d > 0 && d <= longestPause {
+		h.clock.resume()
+		h.clock.stop(h.Now())
+	}
 	now := h.Now()
 	h.timers.serial++
 	t := &timer{heap: &h.timers.heap, due: now + min(max(d, 0), century), serial: h.timers.serial, call: f}
@@ -86,7 +94,9 @@ func (h *Host) ring() {
 		call := ts.heap[0].call
 		ts.heap[0].Stop()
 		h.clock.stop(h.Now())
+		ts.ringing = true
 		call()
+		ts.ringing = false
 		h.clock.resume()
 	}
 	h.arm(h.Now())
