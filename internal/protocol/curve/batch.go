@@ -19,14 +19,22 @@ type Signed struct {
 	Sig  [ed25519.SignatureSize]byte
 }
 
-// VerifyEach says what Verify would of each signature, at a fraction of the cost if all are true.
+// VerifyEach says what Verify would of each signature, at a fraction of the cost if nearly all are true.
 func VerifyEach(all []Signed) []bool {
 	if len(all) > 1 && VerifyAll(all) {
 		return slices.Repeat([]bool{true}, len(all))
 	}
-	good := make([]bool, len(all))
-	for i, s := range all {
-		good[i] = Verify(s.Key, s.Text, s.Sig[:])
+	// A device can have its owners store false signatures. One of those must not have thousands of others checked singly.
+	const part = 128
+	good := make([]bool, 0, len(all))
+	if len(all) > 2*part {
+		for some := range slices.Chunk(all, part) {
+			good = append(good, VerifyEach(some)...)
+		}
+		return good
+	}
+	for _, s := range all {
+		good = append(good, Verify(s.Key, s.Text, s.Sig[:]))
 	}
 	return good
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha512"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -122,13 +123,13 @@ func signedBy(keys, n int) (all []Signed) {
 func TestABatchOfAnySizeFindsOneFalseSignature(t *testing.T) {
 	for _, keys := range []int{1, 5, 256} {
 		all := signedBy(keys, 1024)
-		for _, n := range []int{1, 2, 64, 100, 256, 512, 1024} {
+		for _, n := range []int{1, 2, 64, 100, 256, 300, 512, 1024} {
 			for _, spoilt := range []int{-1, 0, n / 2, n - 1} {
 				batch, want := slices.Clone(all[:n]), slices.Repeat([]bool{true}, n)
 				if spoilt >= 0 {
 					batch[spoilt].Text, want[spoilt] = []byte("another text"), false
 				}
-				if VerifyAll(batch) != (spoilt < 0) || (n <= 100 && !slices.Equal(VerifyEach(batch), want)) {
+				if VerifyAll(batch) != (spoilt < 0) || !slices.Equal(VerifyEach(batch), want) {
 					t.Errorf("a batch of %d by %d keys, with number %d spoilt, is misjudged", n, keys, spoilt)
 				}
 			}
@@ -160,5 +161,22 @@ func TestABatchRefusesAScalarThatIsTooLarge(t *testing.T) {
 	}
 	if Verify(batch[0].Key, batch[0].Text, batch[0].Sig[:]) || VerifyAll(batch) {
 		t.Error("it passes")
+	}
+}
+
+// BenchmarkVerifyEach checks as many signatures as a refill joins, of which some are false.
+func BenchmarkVerifyEach(b *testing.B) {
+	const n = 1888
+	for _, spoilt := range []int{0, 1, 8, 32} {
+		b.Run(fmt.Sprint(spoilt, " false"), func(b *testing.B) {
+			batch := signedBy(40, n)
+			for i := range spoilt {
+				batch[(2*i+1)*n/spoilt/2].Text = []byte("another text")
+			}
+			for b.Loop() {
+				VerifyEach(batch)
+			}
+			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*n), "µs/signature")
+		})
 	}
 }
