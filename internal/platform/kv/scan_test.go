@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/platform/kv"
@@ -20,6 +22,7 @@ type failingDisk struct {
 func (d *failingDisk) Scan(from, limit []byte, visit func(key, value []byte) bool) (failure error) {
 	d.reading.Add(1)
 	defer d.reading.Add(-1)
+	time.Sleep(time.Millisecond)
 	err := d.Backend.Scan(from, limit, func(key, value []byte) bool {
 		if binary.BigEndian.Uint32(key) >= d.badRow {
 			failure = errors.New("a bad block")
@@ -37,6 +40,10 @@ func (*failureLoop) Later(func())     {}
 func (l *failureLoop) Fail(err error) { l.failed = err }
 
 func TestALongScanGivesEachRowOnceAndStopsOrFailsLikeAShortOne(t *testing.T) {
+	synctest.Test(t, scanLong)
+}
+
+func scanLong(t *testing.T) {
 	const rows = 20_000
 	backend := new(diskless.Backend)
 	var writes []kv.Write
@@ -56,6 +63,7 @@ func TestALongScanGivesEachRowOnceAndStopsOrFailsLikeAShortOne(t *testing.T) {
 			visited++
 			return visited < c.wanted
 		})
+		synctest.Wait()
 		if fails := c.badRow < rows; fails != (loop.failed != nil) || !fails && visited != min(c.wanted, rows) || disk.reading.Load() != 0 {
 			t.Errorf("%+v: %d rows, %d reads still under way, and the error %v", c, visited, disk.reading.Load(), loop.failed)
 		}

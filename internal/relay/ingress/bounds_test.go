@@ -47,16 +47,18 @@ func TestPastTheBoundOnAwaitedNamesTheLongestListLosesItsLink(t *testing.T) {
 
 func TestEachSessionThatAwaitsANameIsToldWhoeverElseHasLeft(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	phones := []sim.Thief{sim.Steal(n, from), sim.Steal(n, to), sim.Steal(n, sim.Bystander(n, from, to))}
+	phones := []sim.Thief{sim.Steal(n, from), sim.Steal(n, to), sim.Steal(n, sim.Bystander(n)), sim.Steal(n, sim.Bystander(n))}
 	for _, phone := range phones {
 		phone.Say(&wire.Lookup{Name: "newcomer"}, &wire.Lookup{Name: "nobody"}, &wire.Lookup{Name: "newcomer"})
 	}
 	phones[0].Link.Close()
 	n.Run(sim.Soon)
+	phones[3].Link.Close() // which has taken the first one's place
+	n.Run(sim.Soon)
 	phones[1].Heard, phones[2].Heard = nil, nil
 	n.PublishCards(n.NewDevice("newcomer", 1).Card)
 	n.Run(sim.Soon)
-	for _, phone := range phones[1:] {
+	for _, phone := range phones[1:3] {
 		if told := len(heard[*wire.Cards](phone)); told != 1 {
 			t.Errorf("a phone was told %d times", told)
 		}

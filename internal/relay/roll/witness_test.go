@@ -74,4 +74,6 @@ func TestOnlyAShortCallAboutKnownDevicesIsAnsweredOnTheLoop(t *testing.T) {
 	r.Expect(atOnce(0, mostAtOnce), "a short call left the loop")
 	r.Expect(!atOnce(0, mostAtOnce+1), "a long one did not")
 	r.Expect(!atOnce(mostAtOnce, mostAtOnce+2), "a key was derived on the loop")
+	r.answer(r.Roster().Cells[1].Relays[0].Key, &wire.RollQuery{Version: r.Roster().Version, Askers: make([]wire.Asker, 1)}, func(*wire.RollAnswer) {})
+	r.Expect(!atOnce(0, 1), "the loop used the keys while a job had them")
 }
