@@ -42,6 +42,7 @@ type Directory struct {
 	table    table
 	placed   placement
 	wants    wants
+	checks   checks
 
 	unreported [][]byte // cached cards that their owners have not been shown
 

@@ -2,14 +2,11 @@ package cards
 
 import (
 	"slices"
-	"sync"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
-	"tideline.example/driftwood/roster"
 )
 
 // urgentCards is the most records of a frame that are passed on unasked. A larger batch spreads by comparison.
@@ -23,39 +20,22 @@ func (d *Directory) Take(from *mesh.Contact, f *wire.Cards) {
 		size += len(data)
 	}
 	d.mesh.Enqueue(from, size, func(done func()) {
-		var news []*card.Card
+		c := &check{from: from, done: done}
 		for _, data := range f.Cards {
 			if d.table.has(data) {
 				continue
 			}
-			if c, err := card.Parse(data); err == nil && (d.counts(c) || d.Provable(c) && bringsVoid(from)) {
-				news = append(news, c)
+			if news, err := card.Parse(data); err == nil && (d.counts(news) || d.Provable(news) && bringsVoid(from)) {
+				c.news = append(c.news, news)
 			}
 		}
-		if len(news) == 0 {
+		if len(c.news) == 0 {
 			done()
 			return
 		}
-		wide, good := d.wide, card.Good
-		if !d.Complete() && from.MayHandIn() {
-			good = goodOnTwoCores
-		}
-		d.node.Host.InLane(host.TrustLane, func() { news = good(news, wide) }, func() {
-			d.spread(from, news)
-			done()
-		})
+		d.checks.waiting = append(d.checks.waiting, c)
+		d.checkWaiting()
 	})
-}
-
-// goodOnTwoCores is for a relay that delivers nothing until it has checked every end.
-func goodOnTwoCores(records []*card.Card, r *roster.Roster) []*card.Card {
-	half := len(records) / 2
-	var first []*card.Card
-	var checking sync.WaitGroup
-	checking.Go(func() { first = card.Good(records[:half], r) })
-	second := card.Good(records[half:], r)
-	checking.Wait()
-	return slices.Concat(first, second)
 }
 
 // spread learns verified records. It passes an end to every relay, and a first card to its keepers.
