@@ -28,7 +28,7 @@ type syncCommand struct {
 	RevokeMissing bool          `help:"Also revoke everyone who is missing. It is for an export that has only present staff."`
 	UnseenFor     time.Duration `default:"30d" help:"List the further devices that no home relay has seen for so long."`
 	Link          bool          `help:"Link those who were enrolled without an id to their rows, by the spelling of their names."`
-	Renamed       bool          `help:"Everyone whose name has changed wholly is the same person, and no newcomer with her id."`
+	Renamed       bool          `help:"Everyone whose name has changed is the same person, and no newcomer with her id."`
 
 	IDColumn      string   `group:"Unusual exports" placeholder:"HEADING" help:"The column with the employees' ids."`
 	NameColumn    string   `group:"Unusual exports" placeholder:"HEADING" help:"The column with their whole names."`

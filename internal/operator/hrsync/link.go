@@ -23,10 +23,16 @@ func (p *planner) linkAll() {
 		}
 	}
 	p.index()
+	ids := make(map[string]bool, len(p.export.Employees))
+	for _, row := range p.export.Employees {
+		ids[row.ID] = true
+	}
 	spellers := make(map[string][]staff.Employee)
 	for _, row := range p.export.Employees {
+		p.checkVacated(row)
 		p.linkDrawn(row)
-		if len(p.byID[row.ID]) == 0 && p.Present[row.Spelled] && lines[row.Spelled] == 0 && (p.byName[row.Spelled] == nil || p.Renumbered) {
+		// A name whose id still has a row does not pass to a namesake.
+		if e := p.byName[row.Spelled]; len(p.byID[row.ID]) == 0 && p.Present[row.Spelled] && lines[row.Spelled] == 0 && (e == nil || p.Renumbered && !ids[e.ID]) {
 			spellers[row.Spelled] = append(spellers[row.Spelled], row)
 		}
 	}
@@ -41,6 +47,15 @@ func (p *planner) linkAll() {
 		}
 	}
 	p.index()
+}
+
+// checkVacated keeps a renumbered row from also speaking for the last bearer of its id.
+func (p *planner) checkVacated(row staff.Employee) {
+	for _, e := range p.byID[row.ID] {
+		if p.renumbered[row.Name] && e.Name != row.Name && p.holdings(e) != nil {
+			p.doubt(row, `the id %s is still that of %s (%s): write that name in her own row, in the column "device", or revoke it`, row.ID, e.Name, e.DisplayName)
+		}
+	}
 }
 
 func (p *planner) index() {
@@ -62,6 +77,7 @@ func (p *planner) linkNamed(row staff.Employee) {
 	case e != nil && !p.Renumbered:
 		p.doubt(row, "%s was given to the person with the id %s. If this is the same person, add --renumbered, and if not, leave her device empty", row.Name, e.ID)
 	case met || e != nil:
+		p.renumbered[row.Name] = e != nil
 		p.link(row.Name, row, "")
 	case row.Left:
 	case working >= 0:

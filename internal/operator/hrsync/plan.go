@@ -36,7 +36,7 @@ type Network struct {
 type Choices struct {
 	Link          bool     // a row may be linked to a name by its spelling
 	Renumbered    bool     // a name may pass to another id
-	Renamed       bool     // an id may pass to a wholly different display name
+	Renamed       bool     // an id may pass to another display name
 	Revoke        []string // some of those that are missing or unseen
 	RevokeMissing bool
 }
@@ -102,11 +102,14 @@ type planner struct {
 	Network
 	Choices
 	Plan
-	export   *staff.Export
-	byName   map[string]*desk.Employee
-	byID     map[string][]*desk.Employee
-	listed   map[string]bool // the names that a row accounts for
-	problems []error
+	export     *staff.Export
+	byName     map[string]*desk.Employee
+	byID       map[string][]*desk.Employee
+	seatsOf    map[string][]string
+	newcomers  map[string]staff.Employee // by display name
+	renumbered map[string]bool
+	listed     map[string]bool // the names that a row accounts for
+	problems   []error
 }
 
 const mostProblems = 1000
@@ -114,7 +117,11 @@ const mostProblems = 1000
 // New makes the plan, or names the rows whose meaning is in doubt.
 func New(export *staff.Export, network Network, choices Choices) (*Plan, error) {
 	p := &planner{Network: network, Choices: choices, export: export, byName: make(map[string]*desk.Employee), listed: make(map[string]bool)}
-	p.DisplayNames = make(map[string]string)
+	p.newcomers, p.renumbered = make(map[string]staff.Employee), make(map[string]bool)
+	p.DisplayNames, p.seatsOf = make(map[string]string), make(map[string][]string)
+	for _, seat := range slices.Sorted(maps.Keys(p.Seats)) {
+		p.seatsOf[p.Seats[seat]] = append(p.seatsOf[p.Seats[seat]], seat)
+	}
 	for _, e := range network.Employees {
 		p.byName[e.Name] = &e
 	}
@@ -153,16 +160,32 @@ func (p *planner) step(kind Kind, e *desk.Employee, detail string) {
 	p.Steps = append(p.Steps, Step{kind, e.Name, e.ID, e.DisplayName, detail})
 }
 
-// isAnother reports whether a row seems to be of someone else than the person who had its id.
+var separators = strings.NewReplacer(",", " ", "-", " ")
+
+// wordsOf overlooks a name's order, case and accents.
+func wordsOf(name string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(text.NewQuery(separators.Replace(name)))))
+}
+
+// isAnother reports whether a row may be of someone else than the person who had its id. Many people share a word of their names,
+// so one name must have all of the other's. While ids change too, a new name is no mere renaming.
 func (p *planner) isAnother(row staff.Employee, e *desk.Employee) bool {
-	words := func(name string) text.Query {
-		return text.NewQuery(strings.NewReplacer(",", " ", "-", " ").Replace(name))
-	}
-	if p.Renamed || row.Name == e.Name || row.DisplayName == e.DisplayName || row.DisplayName == "" || e.DisplayName == "" {
+	if p.Renamed && !p.Renumbered || row.Name == e.Name || row.DisplayName == e.DisplayName || row.DisplayName == "" || e.DisplayName == "" {
 		return false
 	}
-	earlier := words(e.DisplayName)
-	return !slices.ContainsFunc(words(row.DisplayName), func(word string) bool { return slices.Contains(earlier, word) })
+	short, long := wordsOf(e.DisplayName), wordsOf(row.DisplayName)
+	if len(short) > len(long) {
+		short, long = long, short
+	}
+	return !slices.Equal(short, long) && (len(short) < 2 || slices.ContainsFunc(short, func(word string) bool { return !slices.Contains(long, word) }))
+}
+
+// holdings lists what can be revoked of a person: her name, and her seats.
+func (p *planner) holdings(e *desk.Employee) []string {
+	if p.Present[e.Name] {
+		return append([]string{e.Name}, p.seatsOf[e.Name]...)
+	}
+	return p.seatsOf[e.Name]
 }
 
 // own returns the names of a row's person. It retires one of an earlier bearer of her id.
@@ -171,8 +194,10 @@ func (p *planner) own(row staff.Employee) (own []*desk.Employee) {
 		switch p.listed[e.Name] = true; {
 		case e.Left && !p.Present[e.Name] || !p.isAnother(row, e):
 			own = append(own, e)
-		case p.Present[e.Name]:
-			p.doubt(row, "the id %s was that of %s (%s), and is now that of %s. If that is one person, add --renamed, and if not, revoke %[3]s", row.ID, e.DisplayName, e.Name, row.DisplayName)
+		case p.holdings(e) != nil && p.Renumbered:
+			p.doubt(row, `the id %s was that of %s (%s), and is now that of %s: give both their names from people.csv, in a column headed "device"`, row.ID, e.DisplayName, e.Name, row.DisplayName)
+		case p.holdings(e) != nil:
+			p.doubt(row, "the id %s was that of %s (%s), and is now that of %s. If that is one person, add --renamed, and if not, revoke %s", row.ID, e.DisplayName, e.Name, row.DisplayName, strings.Join(p.holdings(e), " and "))
 		default:
 			p.retire(e, "her id has gone to someone else")
 		}
@@ -193,8 +218,8 @@ func (p *planner) retire(e *desk.Employee, why string) {
 		p.People = append(p.People, e.Name)
 		p.step(Revoke, e, why)
 	}
-	for seat, person := range p.Seats {
-		if person == e.Name && !slices.Contains(p.Devices, seat) {
+	for _, seat := range p.seatsOf[e.Name] {
+		if !slices.Contains(p.Devices, seat) {
 			p.Devices = append(p.Devices, seat)
 			p.Steps = append(p.Steps, Step{Revoke, seat, e.ID, e.DisplayName, "her dispatcher's device"})
 		}
@@ -208,7 +233,7 @@ func (p *planner) stay(row staff.Employee) {
 		current = slices.DeleteFunc(current, func(e *desk.Employee) bool { return !p.Present[e.Name] && !e.Synced && e.Name != row.Name })
 	}
 	if len(current) == 0 {
-		current = append(current, p.add(p.unusedName(row.ID), row))
+		current, p.newcomers[row.DisplayName] = append(current, p.add(p.unusedName(row.ID), row)), row
 	}
 	for _, e := range current {
 		changes := p.describe(e, row)
@@ -218,7 +243,11 @@ func (p *planner) stay(row staff.Employee) {
 			person := row.Person
 			person.Name, e.Told = e.Name, false
 			p.Invited = append(p.Invited, person)
-			p.step(Invite, e, map[string]string{"expired": "her last invitation has expired"}[state])
+			detail := map[string]string{"expired": "her last invitation has expired"}[state]
+			if state == "" && !slices.Contains(own, e) && len(own) > 0 {
+				detail = "her id is a leaver's: check that the export is not an old one"
+			}
+			p.step(Invite, e, detail)
 			continue
 		case !p.Present[e.Name]:
 			p.step(NoDevice, e, "")
@@ -263,8 +292,14 @@ func (p *planner) account() {
 		named[name] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.byName)) {
-		switch e := p.byName[name]; {
-		case p.listed[name] || !p.Present[name] && (e.Left || !e.Synced):
+		e := p.byName[name]
+		switch namesake, isInvited := p.newcomers[e.DisplayName]; {
+		case p.listed[name] || p.holdings(e) == nil && (e.Left || !e.Synced):
+		case e.Left: // a run was cut short, and HR has since dropped her row
+			delete(named, name)
+			p.retire(e, "has left")
+		case isInvited && !named[name] && (p.RevokeMissing || p.Renumbered) && p.holdings(e) != nil:
+			p.doubt(namesake, `%s may be %s, who had the id %s. If so, write that name in a column headed "device", and add --renumbered. If not, add --revoke %[2]s`, namesake.DisplayName, name, e.ID)
 		case named[name] || p.RevokeMissing:
 			delete(named, name)
 			p.retire(e, "is not in the export")

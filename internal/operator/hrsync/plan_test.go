@@ -42,6 +42,10 @@ func plan(t *testing.T, n Network, choices Choices, rows string) (*Plan, string)
 func TestPlans(t *testing.T) {
 	const amina = "1,Amina Yusuf,active\n"
 	gone := func(n *Network) { n.Present["amina"], n.Seats = false, nil }
+	left := func(n *Network) { n.Employees[0].Left = true }
+	two := func(n *Network) {
+		n.Employees = append(n.Employees, desk.Employee{Name: "bilal", ID: "2", DisplayName: "Bilal Said", Synced: true, Told: true})
+	}
 	unseen := func(n *Network) { n.Unseen = map[string]time.Time{"amina--2": {}} }
 	for name, c := range map[string]struct {
 		rows    string
@@ -66,7 +70,20 @@ func TestPlans(t *testing.T) {
 		"unless it is renumbered":            {rows: "9,Amina Yusuf,active,amina", choices: Choices{Renumbered: true}, want: "link amina, no_id bilal"},
 		"an id keeps its name":               {rows: "1,Amina Yusuf,active,yusuf", want: "!cannot change"},
 		"a duty address is nobody's":         {rows: amina + "2,Omar,active,security", want: "!no person's name"},
-		"a new surname is signed":            {rows: "1,Amina Diallo,active", want: "update amina, no_id bilal"},
+		"a further name is signed":           {rows: "1,YUSUF Amina Noor,active", want: "update amina, no_id bilal"},
+		"a new surname needs leave":          {rows: "1,Amina Diallo,active", want: "!--renamed"},
+		"and is then signed":                 {rows: "1,Amina Diallo,active", choices: Choices{Renamed: true}, want: "update amina, no_id bilal"},
+		"one word shows nothing":             {rows: "1,Amina,terminated", want: "!--renamed"},
+		"a new surname costs no seat":        {rows: "1,Amina Diallo,active", change: func(n *Network) { n.Present["amina"] = false }, want: "!if not, revoke security"},
+		"a cut-off run is finished":          {rows: "2,Chen,terminated", change: left, want: "revoke amina, revoke security, no_id bilal"},
+		"though only her seat is left":       {rows: "2,Chen,terminated", change: func(n *Network) { left(n); n.Present["amina"] = false }, want: "revoke security, no_id bilal"},
+		"a new id is no leaving":             {rows: "9,Amina Yusuf,active", choices: Choices{RevokeMissing: true}, want: "!may be amina"},
+		"unless she is named as gone":        {rows: "9,Amina Yusuf,active", choices: Choices{RevokeMissing: true, Revoke: []string{"amina"}}, want: "invite b0009-000000, revoke amina, revoke security, no_id bilal"},
+		"renumbering invites nobody twice":   {rows: "9,Amina Yusuf,active", choices: Choices{Renumbered: true}, want: "!may be amina"},
+		"nor swaps two people":               {rows: "1,Bilal Said,active\n2,Amina Yusuf,active", change: two, choices: Choices{Renumbered: true, Renamed: true}, want: "!was that of Amina Yusuf"},
+		"whom the column tells apart":        {rows: "1,Bilal Said,active,bilal\n2,Amina Yusuf,terminated,amina", change: two, choices: Choices{Renumbered: true}, want: "link amina, link bilal, revoke amina, revoke security"},
+		"nor joins two namesakes":            {rows: "2,Amina Yusuf,terminated,amina", change: func(n *Network) { two(n); n.Employees[1].DisplayName = "Amina Yusuf" }, choices: Choices{Renumbered: true}, want: "!is still that of bilal"},
+		"nor gives her name to a leaver":     {rows: "2,Bilal,active\n7,Bilal,terminated\n" + amina, change: func(n *Network) { two(n); n.Employees[1].DisplayName = "Bilal" }, choices: Choices{Renumbered: true, Link: true}, want: ""},
 		"another person with her id is not":  {rows: "1,Chen Wei,active", want: "!--renamed"},
 		"nor does that one's leaving count":  {rows: "1,Chen Wei,terminated", want: "!--renamed"},
 		"and he gets a name of his own":      {rows: "1,Chen Wei,active", change: gone, want: "invite b0001-000000, no_id bilal"},
@@ -110,7 +127,7 @@ func TestTheHashCoversWhatIsDoneAndNoRemark(t *testing.T) {
 	if later.Unseen = map[string]time.Time{"amina--2": {}}; hash(later, amina) != first {
 		t.Error("a remark changes it")
 	}
-	for _, other := range []string{hash(office(), "1,Amina Yusuf,terminated"), hash(office(), "1,Amina Diallo,active"), hash(office(), amina, true)} {
+	for _, other := range []string{hash(office(), "1,Amina Yusuf,terminated"), hash(office(), "1,Amina Yusuf Diallo,active"), hash(office(), amina, true)} {
 		if other == first {
 			t.Error("another plan has the same")
 		}
