@@ -39,3 +39,20 @@ Two loads ran side by side, at a machine load of 70 to 320, on builds that follo
 | 1010211 | failed | Checker: the unsaved file of an erased text is lost, as that of a given-up one is. |
 
 Seeds 1010109 to 1010115 are seven passes in a row of one of the two loads, but on five builds, and the other load failed four times meanwhile. The last four runs, one of them an upgrade, passed on b30c04ee. **Five in a row on one build is not shown.**
+
+## A third series
+
+Five loads ran side by side on one build, each time. No run was repeated, and none lost a text or a saved file. The first ten sent only 500 to 1,800 messages each, against the usual 2,500.
+
+| Build, and the machine's load | Seeds | As they ran | Cause |
+| --- | --- | --- | --- |
+| With [the restored phone's files](bugs/a-restore-gave-up-a-saved-file.md), 130 to 220 | 1020101 to 1020103, 1020105 | passed | |
+| | 1020104 | failed | Checker: a cell lost power as a phone took a text, and stayed down until that phone was wiped. The next phone's repeat was unmarked, as the threat model allows. The record passes [the mended one](review-of-changed-checks-covers.md). |
+| With the other fixes of covers, 110 to 480 | 1020201, 1020205 | passed | |
+| | 1020202 | failed | Eight needless `may_repeat` marks. A phone had just started, one home relay was catching up, and the third was not reached for 15 s or more. The manual allows the marks, and the checker does not know that cause. Why the third took so long is not traced. |
+| | 1020203 | failed | The rig. Two of a team's three members were restored, and the third was replaced. Both refused to post with `old_list`, which asks for `team accept`. The rig never gives that, so the new phone got no list. |
+| | 1020204 | failed | A restored phone was given a text again. The rig began to kill its folder 1.4 s after it showed that text, and noted the end 2.7 s later. The checker allows 1.5 s for an ack. That the kill came in time is likely, and not shown. |
+| 49a8d42a, 90 to 630 | 1020301, 1020302, 1020304, 1020305 | passed | |
+| | 1020303 | failed | Checker: a long order came again for its file, which it brought whole. The checker knew such a message only if it was no order. The record passes the mended one. |
+
+**Five passes on one build are still not shown.** The best was four, twice.

@@ -8,6 +8,7 @@ def is_order(m):
 
 class Strict(Traced):
     def __init__(self, record):
+        self.name_textless(record)
         for e in record:  # the other checks pass over an order, as they do over a roll call's notes
             for m in [e["it"]] if e["k"] == "read" else e["rows"] if e["k"] == "inbox" else e.get("inbox", []) if e["k"] == "born" else []:
                 m.update({"rollcall": None} if is_order(m) else {})
@@ -18,7 +19,6 @@ class Strict(Traced):
         for e in [e for e in record if e["k"] == "born" and "source" in e]:
             e["inbox"] += [m for pos, m in timed[e["life"]].items() if timed[e["source"]].get(pos, {}).get("cursor") == m["cursor"] and not any(o["pos"] == pos for o in e["inbox"])]
         self.allowed = []
-        self.name_textless(record)
         super().__init__(record)
         given_up = {(e["life"], e["pos"]) for e in self.of["cancel"]}
         self.drop("MSG-6 abandoned without damage", lambda case: any((life, case[1]) in given_up for life in self.line(case[0])))
@@ -30,6 +30,7 @@ class Strict(Traced):
         """A long text that comes again only for its files has no body, so its id must name it."""
         requests = {e["tag"]: e for e in record if e["k"] == "request" and e["size"] > 4096 and e["files"]}
         listed = [(e["life"], m) for e in record for m in ([e["it"]] if e["k"] == "read" else e["rows"] if e["k"] == "inbox" else e.get("inbox", []) if e["k"] == "born" else [])]
+        requests |= {m["tag"]: m for _, m in listed if is_order(m) and m["size"] > 4096 and m.get("attachments")}  # only one that another folder has shown whole
         tags = {line.get("id"): e["tag"] for e in record if e["k"] == "answer" for line in e["lines"]} | {m["id"]: m["tag"] for _, m in listed if m.get("tag")}
         named = {}
         for life, m in listed:
