@@ -18,6 +18,6 @@ A first try counted that deadline from the last roll, and changed nothing on the
 **A second way.** One entry relay could bring every relay's word as 4.0.0 gives it. The device then asked long questions, whose two passes do not fit a link that has fallen to 2 kbit/s. That now takes two entry relays.
 
 **Not fixed.** If the round trip grows to 2 s during a block, and the only home relay in reach answers a check 30 s late, the device takes that for a queue. It then made no dial for a minute, in one run of three.
-The threat model says that liars who have all of a device's connections can make its link look slower.
+[That bug has a file of its own.](a-lying-home-relay-delays-the-dials-on-a-longer-trip.md)
 
 **Tests.** `internal/endpoint/late_sign_test.go`.
