@@ -54,6 +54,16 @@ func TestAQuestionAlertsThoughItComesWhileOneTabTakesOverFromAnother(t *testing.
 	next.alerted(1, "A roll call waits")
 }
 
+func TestARollCallThatIsNoLongerQuietAlerts(t *testing.T) {
+	_, amina, _, p := pair(t)
+	p.awaitEvents(amina)
+	p.recordAlerts()
+	p.run(`const real = fetch;
+		window.fetch = (url, init) => (/waiting/.test(url) ? Promise.resolve(new Response('{"owed":1,"help":0,"ended":0,"alerts":2}\n')) : real(url, init)); 0`)
+	ask(t, amina, device.Question{Text: "Fire", To: []string{"bilal"}}) // any change to a roll call that no message brings
+	p.alerted(1, "A roll call waits")
+}
+
 func TestUrgentMailAlwaysAlerts(t *testing.T) {
 	n, amina, bilal, p := pair(t)
 	p.talkTo("nobody")

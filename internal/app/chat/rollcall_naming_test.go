@@ -108,6 +108,24 @@ func TestASearchHitNamesItsAuthor(t *testing.T) {
 	})
 }
 
+func TestOnlyTheDesksNameComesBeforeADrawnOne(t *testing.T) {
+	atBothWidthsWith(t, func(t *testing.T, n *dt.Network, amina, _ *device.Device, p *page) {
+		const named, other = "k54b9-j2v647", "z00b9-j2v648"
+		dt.Must(amina.Teams().Set(dt.Context(t), "north", []device.Member{{Name: named, DisplayName: "Ali Hassan"}, {Name: other, DisplayName: "Ali Hassan ✓"}}))
+		p.run(`const real = fetch;
+			window.fetch = async (url, init) => {
+				const got = await real(url, init);
+				return /contacts/.test(url) ? new Response((await got.text()).replaceAll('"display_name":"Ali Hassan"', '$&,"desk_name":"Ali Hassan"')) : got;
+			}`)
+		p.home()
+		p.press("#search", "ali")
+		p.shows(".person .named:has(.icon-seal) > :first-child", "Ali Hassan")
+		p.shows(".person .named:has(.icon-seal) > :last-child", named)
+		p.shows(".person .named:not(:has(.icon-seal)) > :first-child", other)
+		p.look("drawn-names")
+	})
+}
+
 func TestSomeoneWhoJoinsATeamDuringItsRollCallIsMissedAndThenAsked(t *testing.T) {
 	atBothWidthsWith(t, func(t *testing.T, n *dt.Network, amina, bilal *device.Device, p *page) {
 		chen := n.Device("chen")

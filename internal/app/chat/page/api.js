@@ -11,7 +11,7 @@ import { host } from "./host.js";
  *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
  * @typedef {Mail & {from: string, device?: string, to?: string, received?: string, late?: boolean, order_unknown?: boolean, may_repeat?: boolean,
  *   key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
- *   display_name?: string, rollcall?: RollCallMark}} Incoming
+ *   display_name?: string, desk_name?: string, rollcall?: RollCallMark}} Incoming
  * @typedef {{id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"] | "deleted", caller: string,
  *   topic?: string, team?: string, started: string, quiet?: boolean}} RollCallMark
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State

@@ -36,7 +36,7 @@ const isIn = ({ state }) => state === "accepted" || state === "invited";
  */
 export function notice(conversation, eraseDraft) {
   const { id, team, draft } = conversation;
-  const name = nameOf(id, conversation.display_name);
+  const name = nameOf(id, conversation.display_name, conversation.desk_name);
   if (conversation.blocked) return box("notice", fill(words.blockedNote, { name }), button(words.unblock, () => choose(id, "accept")));
   if (conversation.key_changed) return box("notice", fill(words.keyChanged, { name }), button(words.checkKey, () => checkKey(conversation)));
   const accept = () => attempt(() => post(`${teamPath(id)}/accept`));
@@ -56,10 +56,10 @@ export function notice(conversation, eraseDraft) {
  * The key is typed and not shown, so that confirming it takes asking for it.
  * @param {Conversation} conversation
  */
-function checkKey({ id, display_name }) {
+function checkKey({ id, display_name, desk_name }) {
   const key = element("input", { id: "key", required: true, dir: "ltr", autocapitalize: "none", spellcheck: false });
   formSheet(words.checkKey, words.confirm, () => post(address(`v1/contacts/${encodeURIComponent(id)}/confirm`, { key: key.value.trim() })),
-    element("p", {}, fill(words.checkKeyNote, { name: nameOf(id, display_name) })), field(words.key, key));
+    element("p", {}, fill(words.checkKeyNote, { name: nameOf(id, display_name, desk_name) })), field(words.key, key));
 }
 
 /** @param {string} id of one that may have only what this tab holds */
@@ -79,7 +79,7 @@ export async function openDetails(conversation, deleted, ...more) {
   const [team] = conversation.team && isIn(conversation.team) ? await call(teamPath(id)) : [];
   const managing = !!team?.managers.includes(status.name);
   const about = box("", conversation.desk_name && fact(words.deskName, conversation.desk_name));
-  sheet(nameOf(id, conversation.display_name), about,
+  sheet(nameOf(id, conversation.display_name, conversation.desk_name), about,
     fact(words.yourMessages, whySending(conversation)), fact(words.theirMessages, whyReceiving(conversation)), element("p", {}, words.protectionNote),
     choices(
       ...more,

@@ -1,8 +1,12 @@
 // Says who someone is. Colleagues choose display names and the names of teams, so neither is ever shown
-// without the name that the operator has given the device, and neither can push that out of sight.
+// without the name that the operator has given the device, and neither can push that out of sight. Only a name that
+// the desk has signed ever comes first, and it does so where the device's name was drawn at random.
 
 import { isTeam } from "./api.js";
 import { element, icon, text } from "./dom.js";
+
+/** @param {string} id */
+const isDrawn = (id) => /^[b-df-hjkmnp-tvwxz]\d[\db-df-hjkmnp-tvwxz]{3}-[\db-df-hjkmnp-tvwxz]{6}$/.test(id);
 
 /** @param {string} chosen */
 const unbracketed = (chosen) => chosen.replace(/\p{Ps}/gu, "(").replace(/\p{Pe}/gu, ")");
@@ -11,11 +15,12 @@ const unbracketed = (chosen) => chosen.replace(/\p{Ps}/gu, "(").replace(/\p{Pe}/
  * Makes the label of a person or a team.
  * @param {string} id
  * @param {string} [displayName]
- * @param {string} [deskName] which alone is shown in square brackets
+ * @param {string} [deskName] which alone is shown in square brackets, or with a seal
  */
 export function who(id, displayName = id, deskName = "") {
   const [name, manager] = id.split("@");
   if (manager) return element("span", { className: "named" }, text("chosen who", name), element("bdi", { className: "device", dir: "ltr" }, `@${manager}`));
+  if (deskName && isDrawn(id)) return element("span", { className: "named sealed" }, text("chosen who", deskName), icon("seal"), " ", text("device", id));
   const isNamed = !!displayName && displayName !== id;
   return element("span", { className: "named" }, text("device who", id), isNamed && " ", isNamed && text("chosen", deskName ? `[${deskName}]` : unbracketed(displayName)));
 }
@@ -24,16 +29,18 @@ export function who(id, displayName = id, deskName = "") {
  * The same, for a sentence or a notification, which may be cut at its end.
  * @param {string} id
  * @param {string} [displayName]
+ * @param {string} [deskName]
  */
-export function nameOf(id, displayName = id) {
+export function nameOf(id, displayName = id, deskName = "") {
   const [name, manager] = id.split("@");
   if (manager) return `${manager} › \u2068${name}\u2069`;
+  if (deskName && isDrawn(id)) return `\u2068${deskName}\u2069 · ${id}`;
   return displayName && displayName !== id ? `${id} (\u2068${unbracketed(displayName)}\u2069)` : id;
 }
 
 /** @param {string} id */
 export function avatar(id) {
-  return tinted(element("span", { className: "avatar", ariaHidden: "true" }, isTeam(id) ? icon("team") : id[0].toUpperCase()), id);
+  return tinted(element("span", { className: "avatar", ariaHidden: "true" }, isTeam(id) ? icon("team") : isDrawn(id) ? icon("person") : id[0].toUpperCase()), id);
 }
 
 /**

@@ -56,7 +56,7 @@ function alertUser(title, options, id) {
 /**
  * Returns a function that asks the device what is urgent, and says so in words. It alerts whenever there is news of that.
  * It works while the page is locked, and needs no events. A page that has those says how many messages it has announced.
- * Any further alert is of a call for help that stands again, which no message brings.
+ * Any further alert is of a call for help that stands again, or of a roll call that is no longer quiet. No message brings those.
  */
 export function urgencyWatch() {
   let known = { owed: 0, help: 0, ended: Infinity, alerts: 0 };
@@ -68,7 +68,7 @@ export function urgencyWatch() {
     const body = [now.owed && words.rollCallWaits, now.help && words.helpWaits, hasEnded && words.rollCallOver].filter(Boolean).join(" ");
     const isNews = announced === undefined
       ? now.alerts > before.alerts || now.owed > before.owed || now.help > before.help
-      : now.help && now.alerts > before.alerts + announced;
+      : (now.help || now.owed > before.owed) && now.alerts > before.alerts + announced;
     if (body && isNews) alertUser("Driftwood", { body, tag: "roll calls", requireInteraction: true });
     return body;
   };
@@ -77,9 +77,9 @@ export function urgencyWatch() {
 /** Each roll call has a notification of its own, which stays until it is touched. No flood of other mail pushes that out. */
 function announceUrgent() {
   const senders = new Set();
-  for (const [tag, { from, display_name, rollcall }] of urgent) {
+  for (const [tag, { from, display_name, desk_name, rollcall }] of urgent) {
     const body = rollcall?.kind === "help" ? words.helpWaits : rollcall?.kind === "close" ? words.rollCallOver : words.rollCallWaits;
-    alertUser(nameOf(from, display_name), { body, tag, requireInteraction: true }, from);
+    alertUser(nameOf(from, display_name, desk_name), { body, tag, requireInteraction: true }, from);
     senders.add(from);
   }
   urgent.clear();
@@ -99,7 +99,7 @@ const announce = paced(async () => {
     if (listIsHidden && route().id !== id) {
       toast(element("a", { className: "row", href: linkTo(id) }, avatar(id), box("lines", who(id, name, desk_name), text("last", body))));
     }
-    if (leading && !alerted.has(id)) alertUser(nameOf(id, name), { body, tag: id }, id);
+    if (leading && !alerted.has(id)) alertUser(nameOf(id, name, desk_name), { body, tag: id }, id);
   }
 });
 

@@ -43,7 +43,7 @@ export class Search {
   /** @param {Conversation} conversation */
   within(conversation) {
     this.#within = conversation;
-    setChildren(this.#scope, box("lines", fill(words.searchingIn, { name: nameOf(conversation.id, conversation.display_name) })), iconButton("close", words.close, () => this.clear()));
+    setChildren(this.#scope, box("lines", fill(words.searchingIn, { name: nameOf(conversation.id, conversation.display_name, conversation.desk_name) })), iconButton("close", words.close, () => this.clear()));
     this.#run();
     this.#input.focus();
   }

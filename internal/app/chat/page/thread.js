@@ -186,7 +186,7 @@ export class Thread {
         newDay && note("day", today, message.order),
         gapNote(id, gapsBefore.get(message), message.order),
         message === firstUnread && (i > 0 || !hasOlder) && note("divider", count(words.unread, unread), 0),
-        message.incoming?.key_changed && note("new-key", fill(words.newKey, { name: nameOf(message.incoming.from, message.display_name) }), message.order),
+        message.incoming?.key_changed && note("new-key", fill(words.newKey, { name: nameOf(message.incoming.from, message.display_name, message.desk_name) }), message.order),
         messagePart(message, !newDay && previous.incoming?.from === message.incoming?.from, this.context),
       ];
     });
