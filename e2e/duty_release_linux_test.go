@@ -92,6 +92,6 @@ func TestDutyAuthorityFollowsHerToEachDevice(t *testing.T) {
 	n.run("driftwood-ops revoke --only amina" + atDesk)
 	n.addDevice("amina", "replacement")
 	n.run("driftwood send --dir replacement bilal 'new phone' --wait delivered")
-	n.acceptTeam("replacement", "north") // see TestKnownAManagerCannotAlarmHerNewPhone
+	n.awaitOutput("driftwood team list --dir replacement", "accepted")
 	ask("replaced", "replacement")
 }

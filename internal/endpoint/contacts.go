@@ -47,6 +47,7 @@ func (e *Endpoint) ConfirmKey(name, key string, done func(error)) {
 func (e *Endpoint) cardChanged(name string) {
 	e.people.CardChanged(name)
 	e.duty.CardChanged(name)
+	e.teams.CardChanged(name)
 	e.rollCalls.CardChanged(name)
 	e.outbox.FollowCard(name)
 	e.members.FollowCard(name)

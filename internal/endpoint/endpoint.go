@@ -287,12 +287,15 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		BreakUndated: func() bool { return e.inbox.History().BreakUndated() },
 	})
 	e.openPeople(counts)
-	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{Devices: e.people.Others, Trusts: e.screen.Trusts, Joined: e.index.Raise, Inbox: func() teams.Inbox {
-		return teams.Inbox{
-			Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy(),
-			Greeted: e.inbox.History().Greeted(),
-		}
-	}})
+	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{
+		Devices: e.people.Others, Trusts: e.screen.Trusts, Screens: e.screen.Enforces, Joined: e.index.Raise, Saved: e.rollCalls.AuthorityChanged,
+		Inbox: func() teams.Inbox {
+			return teams.Inbox{
+				Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy(),
+				Greeted: e.inbox.History().Greeted(),
+			}
+		},
+	})
 	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants}
 	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {

@@ -28,6 +28,7 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 	e.duty = duty.Open(e.env, e.cards, e.outbox, &e.people)
 	e.cards.ProfileChanged = func() {
 		e.duty.Review()
+		e.teams.ProfileChanged()
 		e.env.Store.Sync(func() { e.env.Notify(report.Event{Kind: report.StatusChanged}) })
 	}
 }
@@ -65,6 +66,7 @@ func (e *Endpoint) withDevices(contact report.Contact) report.Contact {
 func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
 	e.people.Take(m, by, e.rollCalls.IsAnswer(m))
 	e.duty.Take(m, by)
+	e.teams.TakeAcceptance(m, by)
 	e.rollCalls.Take(m, by)
 	e.screen.Take(m, func() report.RollCallMark { return e.rollCalls.Mark(m, false) })
 }

@@ -29,6 +29,7 @@ type RollCalls interface {
 	MakeWay(name string) error   // comes before a user's message to the name enters the outbox, and may refuse it
 	CarriedTime(time.Time)       // comes before the mail of a pouch, with a time that relays had reached
 	Review()                     // the device's status may have changed
+	AuthorityChanged()
 }
 
 // Mail is the parts of an endpoint that roll calls use.
@@ -46,6 +47,7 @@ type Mail struct {
 	IsBlocked    func(address string) bool
 	MayAlarm     func(caller string) bool
 	HasAuthority func(name string) bool // as MayAlarm would judge a device that is not blocked
+	Unalarmed    func(name string)      // a device has said that this one may not alarm it
 	Manages      func(team string) bool
 	DisplayName  func(name string) (shown, byDesk string)
 	InCamp       func() bool
@@ -58,7 +60,7 @@ func (e *Endpoint) mail() Mail {
 	return Mail{
 		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Persons: &e.people, Duty: e.duty, Offline: e.offline,
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
-		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages,
+		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages, Unalarmed: e.teams.ReturnAcceptances,
 		DisplayName: func(name string) (string, string) {
 			return e.teams.Person(name).DisplayName, e.cards.Nameplate(name).Text
 		},
@@ -117,5 +119,6 @@ func (noRollCalls) WentBack()                                    {}
 func (noRollCalls) CardChanged(string)                           {}
 func (noRollCalls) Joined(string, string)                        {}
 func (noRollCalls) MakeWay(string) error                         { return nil }
+func (noRollCalls) AuthorityChanged()                            {}
 func (noRollCalls) Review()                                      {}
 func (noRollCalls) CarriedTime(time.Time)                        {}

@@ -1,10 +1,25 @@
-# A manager's roll call is silent on a new phone
+# A manager's roll call was silent on a new phone
 
-**Open.** Where there are duty addresses, only a dispatcher or the manager of an accepted team raises an alarm. A replacement phone gets its teams
-back as `invited`, under Requests. So her manager's roll call is `quiet` there until she accepts each team again. A device that is restored from before
-she joined a team does not know that team at all. A dispatcher's roll call still alarms. A laptop that was added beside a working phone had the team as accepted.
+**Fixed.** Where there are duty addresses, only a dispatcher or the manager of an accepted team raises an alarm. A replacement phone got its teams
+back as `invited`, so her manager's roll call was `quiet` there. A device that was restored from before she joined did not know the team at all.
 
-Seen on the real programs, and held by `TestKnownAManagerCannotAlarmHerNewPhone`.
+The phone cannot tell her team from a stranger's, so it needs her earlier word. A device that screens its mail now signs each acceptance, and sends it
+to the team's managers: one hidden message to each, once. A manager returns it when she meets a new device of that member, when that device says that
+a roll call raised no alarm, and when it asks after an invitation. An open roll call that was quiet then alarms, and its caller's warning ends.
+The page had no notification for that, even when the user accepted the team by hand.
 
-The phone cannot tell a team that she had accepted from a stranger's. Trusting a list that added her before the phone's card would trust dates that its
-manager writes. It needs her earlier word: an acceptance that the old phone signs, and that managers hand to the next.
+| Not chosen | Why |
+| --- | --- |
+| Trusting a list that added her before the phone's card | Its manager writes those dates. |
+| Letting any inviter alarm a phone for a month after a loss | A stranger could. |
+| The acceptance in each question | A question to many goes up once, so its copies cannot differ. |
+| Keeping acceptances at the duty desks | Every seat would get a message for each person and team. |
+
+## What is left
+
+- A restored device alarms only after two round trips to the manager's. If that has gone offline, the question stays quiet until it is back.
+- Nothing is kept by a manager who ran 4.0.0 when it was sent, or was restored from before then, or if both phones are replaced at once.
+  The caller is then warned, as before. A manager's new phone is sent it again.
+- Her phone's thief can accept a friend's team, and a manager who lies can return the acceptance of a team that she has left. She can leave it again.
+
+Held by `TestAManagersRollCallAlarmsAPhoneThatHasLostHerTeam`, `team_acceptances_test.go` and `TestDutyAuthorityFollowsHerToEachDevice`.

@@ -145,7 +145,12 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	}
 	p.askedAgain, p.invited = p.askedAgain || n.again, (p.invited || n.brief && !p.stored) && !n.again && n.era == 0
 	s.savePeer(c, p)
-	if n.again || isStartedAgain || (isUnheard && !s.HasAuthority(m.Peer)) { // or the caller would believe that she has been alarmed
+	isUnalarmed := isUnheard && !s.HasAuthority(m.Peer)
+	if isUnalarmed {
+		c.unalarming = true
+		s.save(c)
+	}
+	if n.again || isStartedAgain || isUnalarmed { // or the caller would believe that she has been alarmed
 		s.oweSparingly(duty{c.id, p.name})
 	}
 	s.helpChanged()
@@ -193,6 +198,9 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	}
 	if by == p.key {
 		p.reached, p.seen = true, p.seen || n.seen || n.kind == answerNote
+		if n.unalarmed {
+			s.Unalarmed(m.Peer)
+		}
 		p.unalarmed, c.unalarming = n.unalarmed, c.unalarming || n.unalarmed
 	} else if isNewRow {
 		s.owe(duty{c.id, p.name}, quietly) // she has a newer phone, which may never have been asked
@@ -323,4 +331,17 @@ func (s *Set) Mark(m *rows.Message, sent bool) report.RollCallMark {
 // isQuiet reports whether someone else's call is kept from alarming the user. One that she has answered never is.
 func (s *Set) isQuiet(c *call) bool {
 	return !c.mine && !s.MayAlarm(c.caller) && len(s.peer(c, c.caller).answers) == 0
+}
+
+// AuthorityChanged implements endpoint.RollCalls. An open call that was quiet now raises its alarm, and its caller is told.
+func (s *Set) AuthorityChanged() {
+	for _, c := range s.calls {
+		if !c.mine && !c.deleted && c.unalarming && s.phase(c) == Open && s.HasAuthority(c.caller) {
+			c.unalarming = false
+			c.alert()
+			s.save(c)
+			s.oweSparingly(duty{c.id, c.caller})
+			s.helpChanged()
+		}
+	}
 }

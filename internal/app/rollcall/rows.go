@@ -48,7 +48,7 @@ type call struct {
 	alerts      int        // how often it has had something urgent for the user
 	outageMs    int64      // when relays found the last outage of its caller's cell that it has allowed for
 	eraOfOutage bool       // its era began with one
-	unalarming  bool       // some device has said that it keeps this caller's questions from its user
+	unalarming  bool       // some device has said that it keeps this caller's questions from its user, or this one does
 	changes     uint64     // the number of the last to any of its rows
 	owners      []ownerID  // the relays that kept its caller's mail, when it last looked
 

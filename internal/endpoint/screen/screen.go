@@ -83,7 +83,8 @@ func (s *Screen) Blocked() (addresses []string) {
 	return addresses
 }
 
-func (s *Screen) enforces() bool { return s.Duty.IsSeat() || len(s.Duty.Addresses()) > 0 }
+// Enforces reports whether authority counts on this device.
+func (s *Screen) Enforces() bool { return s.Duty.IsSeat() || len(s.Duty.Addresses()) > 0 }
 
 // MayAlarm reports whether a device's roll call is put before the user.
 func (s *Screen) MayAlarm(name string) bool {
@@ -92,19 +93,19 @@ func (s *Screen) MayAlarm(name string) bool {
 
 // HasAuthority is MayAlarm but for blocks, which their subjects must not learn of.
 func (s *Screen) HasAuthority(name string) bool {
-	return s.Cards.IsSeat(name) || !s.enforces() || s.Teams.IsManager(s.Cards.AddressOf(name))
+	return s.Cards.IsSeat(name) || !s.Enforces() || s.Teams.IsManager(s.Cards.AddressOf(name))
 }
 
 // Trusts reports whether someone's new team needs no accepting, given whether she manages an accepted one. With authority, an
 // answer to a stranger must not give him that.
 func (s *Screen) Trusts(manager string, managesAnother bool) bool {
 	switch {
-	case s.enforces() && s.isDutyAddress(manager):
+	case s.Enforces() && s.isDutyAddress(manager):
 		return true
 	case s.IsBlocked(manager):
 		return false
 	}
-	return managesAnother || !s.enforces() && s.Index.Wrote(manager)
+	return managesAnother || !s.Enforces() && s.Index.Wrote(manager)
 }
 
 func (s *Screen) isDutyAddress(of string) bool {

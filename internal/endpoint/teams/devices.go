@@ -32,6 +32,12 @@ func (s *Set) devices(addresses []string) (names []string) {
 func (s *Set) NewDevice(address, name string) {
 	s.env.Host.After(0, func() {
 		for _, h := range s.all() {
+			s.returnAcceptance(h, name)
+			if at := slices.Index(h.consent.keepers, name); at >= 0 { // a manager's new phone keeps none
+				h.consent.keepers = slices.Delete(h.consent.keepers, at, at+1)
+				s.deposit(h)
+				s.store(h)
+			}
 			switch {
 			case h.state != report.Accepted || !h.has(address) || h.unsure || s.isFurther():
 			case address == s.self():

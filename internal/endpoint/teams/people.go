@@ -81,9 +81,11 @@ func (s *Set) Person(name string) Person {
 	return person
 }
 
-// IsManager reports whether someone manages an accepted team.
+// IsManager reports whether someone manages a team that the user has accepted, on this device or an earlier one.
 func (s *Set) IsManager(name string) bool {
-	return slices.ContainsFunc(s.all(), func(h *held) bool { return h.state == report.Accepted && h.open() && h.list.Manages(name) })
+	return slices.ContainsFunc(s.all(), func(h *held) bool {
+		return (h.state == report.Accepted || h.consent.earlier) && h.open() && h.list.Manages(name)
+	})
 }
 
 // Names lists at most limit members of accepted teams, in order, from the first that comes after after.

@@ -53,6 +53,7 @@ type saying struct {
 	ref      team.Ref
 	withList bool
 	asks     bool
+	returns  bool // an acceptance
 }
 
 // compare follows word of which list a sender holds. Whichever of the two is behind will ask the other.

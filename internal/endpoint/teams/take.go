@@ -180,18 +180,23 @@ func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) 
 // join takes a first list. One whose last change has an ended key may be a thief's, so the user must accept
 // it. It cannot be refused, or a team would end with its manager's phone.
 func (s *Set) join(h *held, from string, list *team.List) {
-	switch {
+	switch trusted := s.trustedManager(list, from); {
 	case list.Changes == nil || !list.Has(s.self()) || !list.Has(from):
 	case h.hasFarewell() && !h.isKnownTo(list, s.self()): // as when it is from before the farewell's signer was appointed
 	case h.state == report.Removed && !h.hasFarewell() && !list.Manages(from): // release 2 left nothing to tell an old list by
 	case !list.Fits() || !s.mayCarry(list, report.Accepted) || (h.state != report.Accepted && !s.hasRoom(list)):
 		s.env.Log.Warn("ignored a new team, as this device has no room for it", "from", from)
 	case slices.ContainsFunc(list.Heads(), s.hasEndedKey):
-		s.save(report.Invited, list)
-	case h.state == report.Accepted || from == s.self() || s.trusts(list.ID, list.Founder) || (list.Manages(from) && s.trusts(list.ID, from)):
+		s.claim(s.save(report.Invited, list))
+	case h.state == report.Accepted || from == s.self():
+		s.save(report.Accepted, list)
+	case trusted != "":
+		if h.consent.sponsor, s.teams[list.ID] = s.sponsorOf(trusted), h; h.consent.sponsor.name != "" {
+			s.nextSponsorLook.NoLater(s.env.Host, s.env.Now()+sponsorLook, s.watchSponsors)
+		}
 		s.save(report.Accepted, list)
 	default:
-		s.save(report.Invited, list)
+		s.claim(s.save(report.Invited, list))
 	}
 }
 

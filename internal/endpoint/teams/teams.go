@@ -2,7 +2,8 @@
 // how lists spread between members (spread.go) and are asked for (ask.go), the posts that come (posts.go), and the contacts that
 // they give (people.go). Changes that come are stored (news.go), wait for the rest of the mail (mailbox.go), and are then taken
 // (take.go) or shown to the user (doubts.go). Some newcomers wait for a witness (newcomers.go), and some new teams
-// for a member's word (founding.go). What a cut of the history drops unseen is kept (missed.go). Package protocol/team has the rule that merges two lists.
+// for a member's word (founding.go). What a cut of the history drops unseen is kept (missed.go). Managers keep their members' acceptances
+// (acceptances.go), and a dispatcher's team lapses if her device soon ends (sponsors.go). Package protocol/team has the rule that merges two lists.
 package teams
 
 import (
@@ -17,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -28,6 +30,8 @@ type Hooks struct {
 	Joined  func(conversation string)                      // the device is new to a team
 	Inbox   func() Inbox
 	Devices func(address string) []string // that get its mail, but for this one
+	Screens func() bool                   // accepting a team gives its managers authority
+	Saved   func()                        // so who has that may have changed
 }
 
 // Inbox is how far the device's mail has come.
@@ -53,6 +57,8 @@ type Set struct {
 	newsroom
 	reading   reading
 	canvasses map[team.ID]*canvass
+
+	nextSponsorLook host.Alarm
 }
 
 // held is a team's row.
@@ -81,6 +87,7 @@ type held struct {
 	suspects    []span
 	unwitnessed unwitnessed
 	missed      misses
+	consent     consent
 }
 
 func (h *held) Code(c *wire.Coder) {
@@ -104,6 +111,9 @@ func (h *held) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Uint(&h.question)
+	}
+	if c.More() {
+		h.consent.Code(c)
 	}
 }
 
@@ -160,6 +170,8 @@ func (s *Set) Start() {
 	for _, h := range s.all() {
 		s.mend(h)
 	}
+	s.ProfileChanged()
+	s.watchSponsors()
 }
 
 // self is the user's address, under which she is listed.
@@ -232,6 +244,7 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	}
 	wasOpen := h.open()
 	s.followMisses(h, list)
+	s.followList(h, state, list)
 	h.ref, h.state, h.list, h.packed = list.Ref, state, list, team.Batch{Changes: kept}.Bytes()
 	h.weights = weightsOf(list)
 	if !h.open() {
@@ -245,11 +258,13 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	if s.isManagedByAnother(h) && !s.reading.caughtUp && !s.reading.running {
 		s.read()
 	}
+	s.deposit(h)
 	s.store(h)
 	s.teams[list.ID], s.people = h, nil
 	if h.open() && !wasOpen {
 		s.hooks.Joined(list.String())
 	}
+	s.hooks.Saved()
 	s.prefetch()
 	s.notify(list.ID)
 	for _, n := range s.newsOf(list.ID) {

@@ -62,9 +62,11 @@ const (
 	Duty Kind = 38
 	// Finder holds a search of the staff directory, or its answer; see package endpoint/finder. An empty Unread stands beside it.
 	Finder Kind = 44
+	// Acceptance holds a member's word that she has accepted a team; see package endpoint/teams. An empty Unread stands beside it.
+	Acceptance Kind = 46
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices, Duty, Finder}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices, Duty, Finder, Acceptance}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

@@ -1,0 +1,14 @@
+# A stolen dispatcher's teams outlasted it
+
+**Fixed.** A team that a duty address founds needs no accepting. Its thief could found one and appoint a friend, who could alarm its members for good,
+and found further teams that needed no accepting. Worse, the revoked key could go on signing first changes: the friend added one of his own, so the
+list's last change had a working key, and the founder's name was trusted.
+
+Now a founder's name counts only if her working phone has signed some change, on a device that screens its mail. And a team that is accepted on a
+dispatcher's word alone names that device as its sponsor, as do those that its managers found. The sponsor is looked up hourly for a week. If it
+ends in that time, those teams become invitations again. The user's own acceptance ends the doubt.
+
+The week is a guess between two harms. A theft that goes unreported for longer leaves its teams accepted. A dispatcher's first device that is merely
+replaced within a week of founding a team makes its members accept it by hand, and its managers are warned that they raise no alarm.
+
+Held by `TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt` and `TestARevokedDispatchersKeyFoundsNoTeamThatNeedsNoAccepting`.
