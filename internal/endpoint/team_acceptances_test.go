@@ -1,7 +1,6 @@
 package endpoint_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -129,10 +128,12 @@ func TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt(t *testing.T) {
 }
 
 func TestARevokedDispatchersKeyFoundsNoTeamThatNeedsNoAccepting(t *testing.T) {
-	w := startWatch(t)
+	t.Run("sent by a friend", func(t *testing.T) { foundWithAStolenKey(startWatch(t), true) })
+	t.Run("saved before its end", func(t *testing.T) { foundWithAStolenKey(startWatch(t), false) })
+}
+
+func foundWithAStolenKey(w *watch, byFriend bool) {
 	stolen, id := w.first[0], team.ID{Name: "orders", Founder: "security"}
-	w.PublishCards(stolen.Revoke())
-	w.Run(minute)
 	list := team.Merge(id)
 	for _, step := range []struct {
 		by *sim.Device
@@ -145,9 +146,19 @@ func TestARevokedDispatchersKeyFoundsNoTeamThatNeedsNoAccepting(t *testing.T) {
 		}
 		list = list.With(changes...)
 	}
-	w.inject(w.outsider, w.a, team.Batch{Changes: slices.Clone(list.Changes)}.Bytes(), label.TeamField(label.TeamNews, list.Ref))
+	packed, field := team.Batch{Changes: list.Changes}.Bytes(), label.TeamField(label.TeamNews, list.Ref)
+	w.a.Kill()
+	if !byFriend {
+		w.On(stolen, func() { stolen.Endpoint.Inject(w.a.Address(), packed, field) })
+		w.Run(minute)
+	}
+	w.PublishCards(stolen.Revoke())
 	w.Run(minute)
+	if w.a.Start(); byFriend {
+		w.inject(w.outsider, w.a, packed, field)
+	}
+	w.Run(2 * minute)
 	if w.expectAlarm(w.a, w.outsider, false); w.a.Endpoint.Teams().Describe(id).State != report.Invited {
-		t.Errorf("the team is %+v", w.a.Endpoint.Teams().Describe(id))
+		w.T.Errorf("the team is %+v", w.a.Endpoint.Teams().Describe(id))
 	}
 }

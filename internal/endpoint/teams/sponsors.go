@@ -28,15 +28,15 @@ type sponsor struct {
 
 func (p *sponsor) Code(c *wire.Coder) { c.Name(&p.name); c.Fixed(p.key[:]); c.Count(&p.untilMs) }
 
-// trustedManager returns the one, if any, for whose sake a first list needs no accepting. Where that gives authority, it is not the
-// founder if only her ended phone has signed, since its thief could go on founding teams for a friend to send.
-func (s *Set) trustedManager(list *team.List, from string) string {
+// trustedManager returns the one, if any, for whose sake a first list needs no accepting. Where that gives authority, an ended phone's
+// word does not count, since its thief could go on founding teams for a friend to send.
+func (s *Set) trustedManager(list *team.List, from team.Source) string {
 	byWorkingPhone := func(c *team.Change) bool { return c.Signer() == list.Founder && !s.hasEndedKey(c) }
 	switch {
 	case s.trusts(list.ID, list.Founder) && (list.Founder == s.self() || !s.hooks.Screens() || slices.ContainsFunc(list.Changes, byWorkingPhone)):
 		return list.Founder
-	case list.Manages(from) && s.trusts(list.ID, from):
-		return from
+	case list.Manages(from.Name) && s.trusts(list.ID, from.Name) && !(from.Ended && s.hooks.Screens()):
+		return from.Name
 	}
 	return ""
 }

@@ -156,7 +156,7 @@ func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) 
 	if slices.ContainsFunc(fresh, (*team.Change).Gives) {
 		sent := team.Merge(n.ref.ID, fresh...)
 		list := sent.With(slices.DeleteFunc(h.changes(), sent.HasDeclined)...)
-		s.join(h, n.from, list)
+		s.join(h, s.sourceOf(n), list)
 		if joined := s.get(list.ID); joined.open() && n.question == mayBeOld {
 			joined.hearsay = true
 			s.mistrust(joined)
@@ -179,8 +179,8 @@ func (s *Set) takeFirst(h *held, n *news, fresh, all []*team.Change) (work int) 
 
 // join takes a first list. One whose last change has an ended key may be a thief's, so the user must accept
 // it. It cannot be refused, or a team would end with its manager's phone.
-func (s *Set) join(h *held, from string, list *team.List) {
-	switch trusted := s.trustedManager(list, from); {
+func (s *Set) join(h *held, sender team.Source, list *team.List) {
+	switch from, trusted := sender.Name, s.trustedManager(list, sender); {
 	case list.Changes == nil || !list.Has(s.self()) || !list.Has(from):
 	case h.hasFarewell() && !h.isKnownTo(list, s.self()): // as when it is from before the farewell's signer was appointed
 	case h.state == report.Removed && !h.hasFarewell() && !list.Manages(from): // release 2 left nothing to tell an old list by
