@@ -38,9 +38,12 @@ func TestMailForTheRevokedCostsTwoDenialsEach(t *testing.T) {
 			texts = append(texts, s.from.Send(d, 100))
 		}
 		s.AwaitSaved(minute, texts...)
+		s.from.Kill() // or it may meet a relay that lacks a revocation yet, and rightly ask again
 		for _, d := range leavers {
 			s.PublishCards(d.Revoke())
 		}
+		s.Run(5 * second)
+		s.from.Start()
 		s.Run(5 * second)
 		first := count(s, s.from, func(f *wire.Lookup) bool { return !strings.Contains(f.Name, "--") })
 		all := count[*wire.Lookup](s, s.from, nil)
