@@ -23,3 +23,9 @@ Independent tests left these. Those that were only read may be no bugs.
 | A restored phone that gets a pouch reports a gap, and marks that sender's next message `late`, with nothing later in its inbox. | `Harsh` 7210413, once in 1,000, on a build just before 4dd23fac. The seed draws another run now. The mark is needless, and nothing is lost. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept. Five later runs did not show it. |
 | `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute` misses the minute at one seed in 60. | Seen before 4dd23fac, and not tried since. |
+| A relay can hand a new owner a push subscription that its user has turned off, since her "stop" is not signed. It lasts until her app next opens. | Read |
+| A restored phone still lacks a saved file if two of its owners run 4.0.0, or if its backup lacks the letter's key. | Read |
+| A directory device that is restored forgets how many names it has given each phone. | Read |
+| A team's manager reads her mailbox to its end on one relay's word, and `SyncUntil` does not ask about a mailbox that is being moved. | Read |
+| A phone that has deleted a roll call does not answer it for a later call for help. Only her own desk's table shows that call. | Read |
+| Firefox's own process crashed once as the web app was reloaded, on an overloaded machine. | Not traced |
