@@ -18,8 +18,8 @@ could close her call, so she was `help` in every roll call for good. The page al
 **Not chosen.** Taking `safe` while no desk answers. Whoever seizes her phone in the first minutes could then make her safe in a manager's table. A false `help` costs less, and her added text shows beside it.
 Letting a phone deny a young call that it lacks, since it may have been restored.
 
-**Left as it is.** A seat erases a call 25 hours after its close, and an older `safe` or report then counts again if no answer came with the call. A phone that has deleted a roll call does not
-answer it for a later call, so only her own desk's table shows that. The starting seat, once restored, does not learn a lost `help` back from the copies. Each call is closed singly, also when thousands answer `help`.
+**Left as it is.** A phone that has deleted a roll call does not
+answer it for a later call, so only her own desk's table shows that. The starting seat, once restored, [does not learn a lost `help` back from the copies](a-stale-copy-showed-safe.md). Each call is closed singly, also when thousands answer `help`.
 
 **The checkers.** `Watches` let a seat show any later text, even another person's, once a caller had ever been restored. `Musters` believed the table under test about her later answer. Both now go by the storm's own record of what a restore took.
 

@@ -72,7 +72,7 @@ func (b *batch) Code(c *wire.Coder) {
 	c.Require(utf8.ValidString(b.text))
 }
 
-// A sharedRow is a person's row as its caller shows it, without what each seat adds for itself.
+// A sharedRow is a person's row as its caller shows it, without the reports and open calls that each seat adds for itself.
 type sharedRow struct {
 	Person
 	alarmedMs int64

@@ -154,7 +154,8 @@ func (s *Set) summarize(c *call) summary {
 func (s *Set) sendBatch(c *call, f *feed) {
 	b := batch{summary: s.summarize(c), number: f.next}
 	question, closing := keySum(c.question), keySum(c.closingText)
-	isDue := s.phase(c) == Open && (f.sentAt == 0 || s.Env.Now() >= f.sentAt+heartbeat)
+	isLive := s.phase(c) == Open || (s.phase(c) == Expired && f.asOfMs < c.untilMs) // a copy must hear that it is whole up to the end
+	isDue := isLive && (f.sentAt == 0 || s.Env.Now() >= f.sentAt+heartbeat)
 	hasNews := b.summary != f.told || f.question != question || (c.closedMs != 0 && f.closing != closing)
 	if (!isDue && !hasNews && f.from > c.changes) || s.Outbox.MayKeep(noteRoom, 1) != nil {
 		return
@@ -194,7 +195,7 @@ func (s *Set) fill(c *call, f *feed, b *batch) {
 			}
 		}
 	}
-	room := noteRoom - len(wire.Marshal(nil, b))
+	room, o := noteRoom-len(wire.Marshal(nil, b)), s.overlay(s.ownTable(c))
 	for range batchSize {
 		name, found := f.first(0)
 		if !found {
@@ -202,7 +203,12 @@ func (s *Set) fill(c *call, f *feed, b *batch) {
 				return
 			}
 		}
-		row := shareRow(s.named(s.person(c, name)), s.alarmedMs(c, name))
+		// A seat that is new, or restored, may never hear of a call to the desk that has been closed.
+		p, spokeMs := s.named(s.person(c, name)), o.spokeMs[name]
+		if p.State == Safe && spokeMs != 0 && !p.hasAnsweredSince(spokeMs) {
+			p.State, p.Doubt = Seen, MailWaiting
+		}
+		row := shareRow(p, max(s.alarmedMs(c, name), spokeMs))
 		encoded := wire.Marshal(nil, &row)
 		if len(encoded) > room {
 			return

@@ -14,7 +14,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// A mirror is this seat's copy of another's table. A row is safe only if it came in the present epoch, and no batch of that was missed.
+// A mirror is this seat's copy of another's table. A row is safe only if it came in the present epoch, and the copy is not stale.
 type mirror struct {
 	summary
 	caller      string
@@ -238,8 +238,17 @@ func (s *Set) mirrorHindrance(m *mirror) endpoint.Hindrance {
 	return cmp.Or(s.Hindrance(), m.hindrance)
 }
 
+// isStale reports whether a copy may lack a call for help, or a revocation. Its expiry does not make it any fresher.
+func (s *Set) isStale(m *mirror) bool {
+	dueMs, _ := s.nowMs()
+	if s.phaseOf(m) == Expired {
+		dueMs = m.untilMs
+	}
+	return m.doubted || s.isDisowned(m) || m.asOfMs == 0 || (m.closedMs == 0 && dueMs-m.asOfMs > staleAfter.Milliseconds())
+}
+
 func (s *Set) mirrorTable(m *mirror) *table {
-	isCutOff := s.isDisowned(m) || s.mirrorHindrance(m) != endpoint.NoHindrance
+	isCutOff := s.isStale(m) || s.mirrorHindrance(m) != endpoint.NoHindrance
 	doubtOf := func(epoch era) Doubt {
 		switch {
 		case m.doubted || epoch != m.epoch:
@@ -272,13 +281,12 @@ func (s *Set) mirrorTable(m *mirror) *table {
 }
 
 func (s *Set) describeMirror(m *mirror) Call {
-	now, _ := s.nowMs()
 	t := s.mirrorTable(m)
 	d := Call{
 		ID: m.id.String(), Caller: s.Persons.Own(), SharedBy: m.caller, Text: m.question, Team: m.team, Started: time.UnixMilli(m.startMs),
 		Phase: s.phaseOf(m), ClosingText: m.closingText, Asked: m.asked, Hindrance: s.mirrorHindrance(m), PutAway: m.putAway, Alerts: m.alerts,
 		Recovered: m.recovered, TextCut: m.cut, Uncounted: m.uncounted, Unconfirmed: m.unconfirmed, Revoked: s.isDisowned(m),
-		Unknown: max(m.people+m.unknown-t.rows.size(), 0),
+		Unknown: max(m.people+m.unknown-t.rows.size(), 0), Stale: s.isStale(m),
 	}
 	if m.untilMs != 0 {
 		d.ValidUntil = time.UnixMilli(m.untilMs)
@@ -289,7 +297,6 @@ func (s *Set) describeMirror(m *mirror) Call {
 	if m.asOfMs != 0 {
 		d.AsOf = time.UnixMilli(m.asOfMs)
 	}
-	d.Stale = m.doubted || d.Revoked || m.asOfMs == 0 || (d.Phase == Open && now-m.asOfMs > staleAfter.Milliseconds())
 	for _, row := range t.rows.all() {
 		d.Counts[t.state(row)]++
 	}

@@ -58,10 +58,9 @@ type overlay struct {
 // overlay makes Help of an open call to this duty desk. A report counts only if it came after all that gave cause for alarm.
 func (s *Set) overlay(t *table) overlay {
 	o := overlay{make(map[string]State), make(map[string][]helpdesk.Trouble), make(map[string]int64)}
-	now, _ := s.nowMs()
 	for _, call := range s.Duty.Troubles() {
-		call.Since = call.Since.Add(time.Duration(now-s.wallMs()) * time.Millisecond).Truncate(time.Millisecond)
-		if _, found := t.rows.find(call.From); !found || (t.endMs != 0 && min(call.Since.UnixMilli(), call.Spoke.UnixMilli()) > t.endMs) {
+		call = s.byRelays(call)
+		if _, found := t.rows.find(call.From); !found || beganAfter(call, t.endMs) {
 			continue
 		}
 		if o.spokeMs[call.From] = max(o.spokeMs[call.From], call.Spoke.UnixMilli()); call.Open {
@@ -84,6 +83,28 @@ func (s *Set) overlay(t *table) overlay {
 		}
 	}
 	return o
+}
+
+// byRelays corrects the start of a call for the error of this device's clock.
+func (s *Set) byRelays(call helpdesk.Trouble) helpdesk.Trouble {
+	now, _ := s.nowMs()
+	call.Since = call.Since.Add(time.Duration(now-s.wallMs()) * time.Millisecond).Truncate(time.Millisecond)
+	return call
+}
+
+func beganAfter(call helpdesk.Trouble, endMs int64) bool {
+	return endMs != 0 && min(call.Since.UnixMilli(), call.Spoke.UnixMilli()) > endMs
+}
+
+// restsOn reports whether some table may have a "safe" or a report from before a call, which would count again without it.
+func (s *Set) restsOn(help helpdesk.Trouble) bool {
+	const clockError = 24 * time.Hour
+	help = s.byRelays(help)
+	spans := func(h header, guessed bool, closedMs int64) bool {
+		return guessed || (h.startMs < help.Spoke.Add(clockError).UnixMilli() && !beganAfter(help, cmp.Or(closedMs, h.untilMs)))
+	}
+	return slices.ContainsFunc(s.calls, func(c *call) bool { return c.mine && !c.deleted && spans(c.header, c.guessed, c.closedMs) }) ||
+		slices.ContainsFunc(s.mirrors, func(m *mirror) bool { return !m.deleted && spans(m.header, m.guessed, m.closedMs) })
 }
 
 // alarmedMs is the last time at which a person gave cause for alarm.

@@ -88,7 +88,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 	s.loadDuties()
 	s.loadSharing()
 	s.judgeOldRows()
-	s.Duty.Changed = s.helpChanged
+	s.Duty.Changed, s.Duty.Needed = s.helpChanged, s.restsOn
 	s.helpChanged()
 	s.WatchWaits(s.followWaits)
 }

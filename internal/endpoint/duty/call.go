@@ -13,7 +13,7 @@ import (
 
 // A call is the row of one device's latest call for help. Its times are by this device's clock.
 type call struct {
-	version // zero while only words have come
+	version // zero while only words have come, or only the times are kept
 	earlier []id
 	key     wire.KeyID
 	desks   []string

@@ -41,6 +41,8 @@ var (
 // A Set is the calls for help that a device knows of.
 type Set struct {
 	Changed func() // follows any change to a call; it must change none
+	// Needed reports whether a seat must remember the time of a call that it would erase.
+	Needed func(Trouble) bool
 
 	env     *env.Env
 	cards   *directory.Directory
@@ -59,6 +61,7 @@ type Set struct {
 // Open loads the calls.
 func Open(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, persons *people.Set) *Set {
 	s := &Set{Changed: func() {}, env: env, cards: cards, outbox: outbox, persons: persons, calls: make(map[string]*call), answerers: make(map[string]bool)}
+	s.Needed = func(Trouble) bool { return false }
 	for key, c := range record.Values[call](env.Store, []byte{rows.HelpTable}, nil) {
 		c.device = string(key[1:])
 		s.hold(c)
@@ -115,6 +118,16 @@ func (s *Set) save(c *call) {
 	s.awaitRing(c)
 	s.announce()
 	s.Changed()
+}
+
+// retire erases a call that is long over, but for its times while those are Needed.
+func (s *Set) retire(c *call) {
+	switch {
+	case !s.IsSeat() || c.sinceMs == 0 || !s.Needed(s.trouble(c)):
+		s.erase(c)
+	case c.press != id{} || len(c.words) > 0:
+		s.save(&call{device: c.device, sinceMs: c.sinceMs, spokeMs: c.spokeMs})
+	}
 }
 
 func (s *Set) erase(c *call) {

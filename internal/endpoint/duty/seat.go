@@ -189,9 +189,13 @@ func (s *Set) Troubles() (all []Trouble) {
 		return nil
 	}
 	for _, c := range s.calls {
-		if c.press != (id{}) {
-			all = append(all, Trouble{s.cards.AddressOf(c.device), c.device, time.UnixMilli(c.sinceMs), time.UnixMilli(cmp.Or(c.spokeMs, c.sinceMs)), s.isOpen(c), c.text, c.place.Location()})
+		if c.sinceMs != 0 {
+			all = append(all, s.trouble(c))
 		}
 	}
 	return all
+}
+
+func (s *Set) trouble(c *call) Trouble {
+	return Trouble{s.cards.AddressOf(c.device), c.device, time.UnixMilli(c.sinceMs), time.UnixMilli(cmp.Or(c.spokeMs, c.sinceMs)), s.isOpen(c), c.text, c.place.Location()}
 }

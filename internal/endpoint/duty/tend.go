@@ -54,7 +54,7 @@ func (s *Set) tend() {
 			}
 		}
 		if !isRecent && !s.isOpen(c) {
-			s.erase(c)
+			s.retire(c)
 		}
 	}
 	s.check(trusted)

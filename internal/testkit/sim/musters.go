@@ -12,8 +12,8 @@ import (
 )
 
 // Musters is the storm of Watches, with a roll call that the seats of one desk share and callers that are restored. Nobody may be
-// safe or reported safe without that word, nor anything but in need of help at a seat that has her open call. In the end all the
-// seats show one table, in which every call for help stands.
+// safe or reported safe without that word, safe in a stale copy, or anything but in need of help at a seat that has her open call.
+// In the end all the seats show one table, in which every call for help stands.
 func Musters(t *testing.T, config Config) *Network {
 	config.RollCalls = true
 	m := &musters{watches: newWatches(t, config), saidSafe: make(map[string]bool), reported: make(map[string]bool)}
@@ -108,7 +108,7 @@ func (m *musters) checkTables() {
 		for _, row := range m.tableAt(seat) {
 			call.Counts[row.State]--
 			hers := callFrom(seat, m.Bearers[row.Name])
-			if (row.State == rollcall.Safe && !m.saidSafe[row.Name]) || (row.State == rollcall.ReportedSafe && !m.reported[row.Name]) ||
+			if (row.State == rollcall.Safe && (call.Stale || !m.saidSafe[row.Name])) || (row.State == rollcall.ReportedSafe && !m.reported[row.Name]) ||
 				(hers.ID != "" && hers.State != report.HelpClosed && row.State != rollcall.Help) {
 				m.Failf("%s shows %+v, and has the call %+v", seat, row, hers)
 			}
