@@ -78,6 +78,8 @@ trace it: 170 messages were still owed 30 s earlier, and five 5 s earlier.
 | A burn reaches a device | 2.0 s | 4.3 s | 11 s | 57 s | 10 s | 152 s | 28, 32, 3, 13, 24 | 49, 21, 0, 16, 14 | Three machines of devices (44%) |
 | A text | 0.55 s | 19 s | 78 s | 195 s | p99 of 1 s | a median of 24 s | 23, 28, 3, 15, 31 | 42, 19, 0, 18, 21 | The three cells of one relays' machine (45%) |
 
+Packet rates on this page are half of the kernel's count. We assume that it counts each packet twice, once inside the tunnel and once outside, and did not check that.
+
 The machines' figures are [as in the other tables](where-the-time-goes.md#the-first-table). The links were unshaped, so their limit is a few round trips of 2 to 40 ms, and nearly all of each wait is queueing.
 The burned cell was not called safe by the end. Before the burst, 96% of the texts arrived within 2 s.
 
@@ -114,3 +116,8 @@ Two things in the product made it worse. Both are changed, and neither change ha
 
 With both changes, the shared step and the later dials, the model still meets its targets in one run each. The start at 22,000 is calm, with all linked in 29 s (31 before). The squeeze is over after 38 s (36), and
 99% have a link 18 s after a blackout (23). On the fleet's mix of links, a burn and a site's loss passed the checker.
+
+## Half a million, with one relay to a machine
+
+**The question.** A second million would cost more than the 257 core-hours that are left. Its cells failed where three relays shared one tunnel. Do cells of the same size, with 10,000 devices each,
+pass when each relay has a machine to itself? And do the two changes above hold on many machines? Fifty such cells, which is 500,000 devices, are the most that the budget allows: about 1,100 cores for ten minutes.

@@ -97,6 +97,10 @@ where they had taken 14%, so they cannot separate a small loss from noise. The c
 **The mixed-version window now passes at full size.** All 447,634 messages arrived, and the slowest phone at 2 kbit/s had a roster after 42 s, where it had been 70 s. But a relay's CPU for a message
 rose from 11.3 to 13.9 ms, and the p99 wait at 2 kbit/s from 108 to 144 s. [The first is traced below](#a-relay-at-a-fleets-pace).
 
+## The third question for many machines
+
+Do the 40,000 still pass all three failures on the code of 5.0.0, with its early letters, its ration on the roll and its changes to a relay's chores? `fleet-freeze` has not run at full size since 4.0.0.
+
 ## A relay at a fleet's pace
 
 This is `fleet-burn-storm` with 6,000 devices and 60 relays, on one very busy machine, with `--counts` and `--cpu-profile`. It had 23,499 messages, and relays spent 13.7 ms on each.
