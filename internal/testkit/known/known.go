@@ -7,7 +7,8 @@
 //		...
 //	}
 //
-// To fix the bug, remove that call and its line in the README, and rename the test.
+// To fix the bug, remove that call and its line in docs/known-issues.md, and rename the
+// test.
 package known
 
 import (
@@ -23,8 +24,8 @@ import (
 const showVariable = "SHOW_KNOWN_BUGS"
 
 // Bug runs the calling test in a process of its own, and requires it to fail with output that
-// matches the pattern reason. The test then counts as skipped. The README lists the bug under
-// "Known issues", in a line that starts "- **issue.**".
+// matches the pattern reason. The test then counts as skipped. docs/known-issues.md lists the
+// bug, in a line that starts "- **issue.**".
 func Bug(t *testing.T, issue, reason string) {
 	t.Helper()
 	if os.Getenv(showVariable) != "" {
@@ -66,7 +67,7 @@ func judge(output string, failed bool, reason string) error {
 	case err != nil:
 		return err
 	case !failed:
-		return fmt.Errorf("the test passes: if the bug is fixed, take away its mark and its line in the README")
+		return fmt.Errorf("the test passes: if the bug is fixed, take away its mark and its line in docs/known-issues.md")
 	case strings.Contains(output, "WARNING: DATA RACE"):
 		return fmt.Errorf("the test has a data race")
 	case reason == "" || !matches:

@@ -36,16 +36,14 @@ func TestAMarkedTestRunsAloneAndItsFailureIsSeen(t *testing.T) {
 	}
 }
 
-func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
+func TestTheManualListsExactlyTheMarkedBugs(t *testing.T) {
 	project := os.DirFS("../../..")
-	readme, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed := map[string]bool{}
-	for _, line := range regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`).FindAllStringSubmatch(section, -1) {
+	for _, line := range regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`).FindAllStringSubmatch(string(page), -1) {
 		listed[line[1]] = true
 	}
 
@@ -59,7 +57,7 @@ func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 		for _, call := range mark.FindAllStringSubmatch(string(source), -1) {
 			marked[call[1]] = true
 			if !listed[call[1]] {
-				t.Errorf("%s marks %q, which the README's known issues lack", path, call[1])
+				t.Errorf("%s marks %q, which docs/known-issues.md lacks", path, call[1])
 			}
 		}
 		return err
@@ -69,7 +67,7 @@ func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 	}
 	for issue := range listed {
 		if !marked[issue] {
-			t.Errorf("no test shows the README's known issue %q", issue)
+			t.Errorf("no test shows the known issue %q", issue)
 		}
 	}
 }
