@@ -121,3 +121,34 @@ With both changes, the shared step and the later dials, the model still meets it
 
 **The question.** A second million would cost more than the 257 core-hours that are left. Its cells failed where three relays shared one tunnel. Do cells of the same size, with 10,000 devices each,
 pass when each relay has a machine to itself? And do the two changes above hold on many machines? Fifty such cells, which is 500,000 devices, are the most that the budget allows: about 1,100 cores for ten minutes.
+
+**It passed the checker.** All 599,984 messages were saved, and arrived once and in order. [Its counts and verdict](records/half-a-million.txt) are kept. This is one run of 5a5de8f3 on 1,099 cores: 150 relays on
+machines of three cores, and the devices on 80 of eight. `PACKETS` was 10,000. It cost 157 core-hours.
+
+| Phase | Half | 90% | 99% | Last | Target | Relays' machines | Devices' | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | --- | --- |
+| A start: one link | 18 ms | 66 ms | 0.62 s | 5.2 s | 30 s | 26, 29, 0, 10, 35 | 24, 24, 0, 17, 36 | One machine of devices (74%) |
+| The same: three links | 66 ms | 0.34 s | 22 s | **78 s** | 60 s | the same | the same | One cell (90%), of which one relay's machine lost three fifths of its time to other tenants |
+| A burn reaches a device | 1.4 s | 2.2 s | 2.7 s | 5.0 s | 10 s | 15, 25, 3, 9, 49 | 17, 19, 0, 14, 50 | That cell again (34%) |
+| The burned cell is safe again | | | | 4.2 s | | | | |
+| A text | 30 ms | 0.12 s | **2.2 s** | 19 s | p99 of 1 s | 9, 21, 2, 9, 58 | 15, 13, 0, 12, 60 | The 10 s after the site's return (76%) |
+
+A text needs at least about 4 ms, or 14 to 24 if it crosses between sites, so the median is within about twice its limit. A relay's memory peaked at 391 MB in the median, and at 475 MB at most.
+
+| Texts that were due | The worst p99 of any 5 s |
+| --- | ---: |
+| Before the burst | 0.10 s |
+| In the burst of 25,000 a second | 0.12 s |
+| In the 25 s after the burn | **1.2 s** |
+| While the site was lost | 0.56 s |
+| In the 15 s after its return | **8.0 s** |
+| In the next 5 s | 0.99 s |
+
+**The figure for the return is void, as it was at half size.** The devices' machines were 5% idle in the median then, and the lab handed a hundredth of the texts over more than 3 s late. The relays' machines were 43% idle.
+A device learns of the lost relays from its next roll, so most of the 25 million visits came just as the site returned. Real phones would bring their own processors, but this run cannot show what they would wait.
+
+The overload of the million did not come back. Devices called the roll 2.0 to 2.6 times a minute, and 4.3 at the return, where the million's had called 8.6 times. The slow machine fell behind in the start
+and again at the return. It caught up after the start, and had not yet answered the lab 30 s after the return. No other relay followed it down. The run does not separate the two changes from the lighter machines.
+
+**What it leaves open.** A million has the same load on each cell, but twice the roll's keys and tags on each relay, and twice the relays to visit. The million's relays held 302 MB before any device had started, so
+they would probably pass 500 MB. With one relay to a machine it would take 2,200 cores and 460 machines, which is more than can be borrowed here at once.
