@@ -133,7 +133,7 @@ machines of three cores, and the devices on 80 of eight. `PACKETS` was 10,000. I
 | The burned cell is safe again | | | | 4.2 s | | | | |
 | A text | 30 ms | 0.12 s | **2.2 s** | 19 s | p99 of 1 s | 9, 21, 2, 9, 58 | 15, 13, 0, 12, 60 | The 10 s after the site's return (76%) |
 
-A text needs at least about 4 ms, or 14 to 24 if it crosses between sites, so the median is within about twice its limit. A relay's memory peaked at 391 MB in the median, and at 475 MB at most.
+A text that crosses between sites needs 12 to 22 ms on the wire, so the median is about twice that. A relay's memory peaked at 391 MB in the median, and at 475 MB at most.
 
 | Texts that were due | The worst p99 of any 5 s |
 | --- | ---: |
@@ -151,4 +151,4 @@ The overload of the million did not come back. Devices called the roll 2.0 to 2.
 and again at the return. It caught up after the start, and had not yet answered the lab 30 s after the return. No other relay followed it down. The run does not separate the two changes from the lighter machines.
 
 **What it leaves open.** A million has the same load on each cell, but twice the roll's keys and tags on each relay, and twice the relays to visit. The million's relays held 302 MB before any device had started, so
-they would probably pass 500 MB. With one relay to a machine it would take 2,200 cores and 460 machines, which is more than can be borrowed here at once.
+they would probably pass 500 MB. With one relay to a machine it would take about 2,500 cores, which is more than we can borrow at once.
