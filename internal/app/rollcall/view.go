@@ -278,6 +278,7 @@ const unalarmedReason = "their device raises NO ALARM for you, since you are nei
 // person describes a row of one of this device's own calls, by its answers alone.
 func (s *Set) person(c *call, name string) Person {
 	rows := s.rowsOf(c, name)
+	putLatestFirst(c, rows)
 	p := rows[0]
 	row := Person{Name: name, State: s.stateOf(c, name, p.judge()), Answers: p.answers.describe(c), Doubt: c.doubtOf(p), Revoked: p.revoked, Unasked: p.unasked}
 	if counting := p.counting(); counting != nil {
@@ -294,6 +295,20 @@ func (s *Set) person(c *call, name string) Person {
 		row.Reason = unalarmedReason
 	}
 	return row
+}
+
+// putLatestFirst lets the newest of the answers that agree with the deciding one stand for her, since it says where she is now.
+// A revoked device may be a thief's, so it displaces none.
+func putLatestFirst(c *call, rows []*peer) {
+	for i, p := range rows[1:] {
+		state := p.judge()
+		if state != rows[0].judge() || (state != Help && state != Safe) || p.revoked {
+			continue
+		}
+		if p.counting().describe(c).Time.After(rows[0].counting().describe(c).Time) {
+			rows[0], rows[i+1] = p, rows[0]
+		}
+	}
 }
 
 // addDevices gives a person's row what her other devices have said, after the deciding one.
