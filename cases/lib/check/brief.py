@@ -135,12 +135,14 @@ class Brief:
         name = self.name(self.requests[key[0]]["life"])
         return any(e["name"] == name and e["kind"] == "restored" and e["backup"][0] < self.said[key]["cancelled"] for e in self.of["born"])
 
-    def ack_had_time(self, life, took, m):
-        """The folder ran undisturbed, alone and with a cell, for ten seconds after it took the message."""
+    def ran_calmly(self, life, since, seconds):
+        """The folder ran undisturbed, with every cell up and a valid roster."""
         trouble = self.spans(life) + [span for f in self.faults("outage", "blackout", "lapse") for span in self.spans(f["who"]) if span[0] == f["t"]]
+        return self.ended[life] > since + seconds and not any(a < since + seconds and b > since - 1 for a, b, _ in trouble)
+
+    def ack_had_time(self, life, took, m):
         twin = any(e.get("how") == "copy" and e["name"] == self.name(life) for e in self.of["born"])
-        lost = any(f["t"] > took for f in self.faults("lost-cell"))
-        return not twin and not lost and not m.get("attachments") and self.ended[life] > took + 10 and not any(a < took + 10 and b > took - 1 for a, b, _ in trouble)
+        return not twin and not any(f["t"] > took for f in self.faults("lost-cell")) and not m.get("attachments") and self.ran_calmly(life, took, 10)
 
     def in_order(self):
         for life, box in self.box.items():

@@ -46,6 +46,7 @@ class Staff(Brief):
                 elif key in self.got or not {"saved", "delivered"} & set(said):
                     unknown = gone and self.name(life) not in knew[key] and self.lives[self.line(life)[-1]]["kind"] != "first"
                     unsaved = gone and "saved" not in said and self.name(life) not in knew[key]
+                    unknown, unsaved = (cause and not self.ran_calmly(q["life"], said.get("delivered", NEVER), 20) for cause in (unknown, unsaved))
                     lost = gone and any(f["t"] > self.began[key[0]] for f in self.faults("lost-cell"))
                     limit = "its sender ended before it knew that device, or had saved its copy" if unknown or unsaved else "a whole cell was lost, and its sender is gone" if lost else None
                     self.judge(limit, "one of her devices never got it", case)
@@ -114,7 +115,7 @@ class Staff(Brief):
             back = next(g["t"] for g in self.faults("ending", at=[cell]) if g["t"] > f["t"])
             there = lambda name: self.homes(name, down, back) == {cell}
             for key, life, t, row in self.views:
-                if down < self.began[key[0]] and t < back and row["state"] == "saved" and there(key[1]) and (not row.get("copies") or any(c["device"] == key[1] for c in row["copies"])):
+                if down < self.began[key[0]] and t < back and row["state"] == "saved" and there(key[1]) and not self.was_revoked(key[1], t) and (not row.get("copies") or any((c["device"], c["state"]) == (key[1], "saved") for c in row["copies"])):
                     self.broken["saved, while her cell is down"].append((key, life, t, row))
             steady = {life for life, e in self.lives.items() if e["kind"] in ("first", "added") and e["t"] < self.of["loading"][0]["t"] and self.ended[life] > back
                       and not any(a < back and b > down for a, b, _ in self.spans(life))}

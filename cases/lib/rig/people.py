@@ -359,7 +359,7 @@ class People(Run):
 
         def waiting():
             time.sleep(2)
-            return [m for life in living for m in ask(life.folder, "GET", "outbox", state="queued,saved")[1] if m.get("to") in reachable]
+            return [m for life in living for m in ask(life.folder, "GET", "outbox", state="queued,saved")[1] if m.get("to") in reachable and not m.get("no_device")]
         self.note("rest", took=within(lambda: not waiting(), self.rest))
         time.sleep(int(os.environ.get("SETTLE", 45)))  # a sender may look for a new device half a minute later, and copies of a roll call come as slowly
         self.operator("driftwood-ops", "publish", "--dir", "desk", self.net.newest, "--wait", "--timeout", "60s")
