@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 var listedCommand = regexp.MustCompile(`(?m)^  ([a-z][a-z-]*(?: [a-z][a-z-]*)*)  `)
@@ -27,6 +29,8 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 		}
 		s.refuse(2, "--help", program)
 		s.refuse(2, "no-such-command", program+" no-such-command")
-		s.run("%s --version", program)
+		if said := strings.Fields(s.run("%s --version", program)); len(said) < 2 || said[1] != wire.Release {
+			t.Errorf("%s --version says %q", program, said)
+		}
 	}
 }

@@ -12,8 +12,12 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
+
+	"tideline.example/driftwood/internal/platform/mdlinks"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // clone copies the last commit, by way of a git URL.
@@ -27,9 +31,22 @@ func clone(t *testing.T) string {
 func TestReleaseInstallsFromAGitURL(t *testing.T) {
 	t.Parallel()
 	source, bin := clone(t), t.TempDir()
-	inCheckout(t, []string{"GOBIN=" + bin}, "go", "install", "-C", source, "./cmd/...")
+	inCheckout(t, []string{"GOBIN=" + bin}, "go", "install", "-C", source, "-buildvcs=true", "./cmd/...")
+	checkVersions(t, bin, commitOf(t, source))
 	os.RemoveAll(source)
 	mainJob(t, bin)
+}
+
+func commitOf(t *testing.T, source string) string {
+	return inCheckout(t, nil, "git", "-C", source, "rev-parse", "HEAD")[:12]
+}
+
+func checkVersions(t *testing.T, programs, commit string) {
+	for _, program := range shipped {
+		if said := inCheckout(t, nil, filepath.Join(programs, program), "--version"); said != program+" "+wire.Release+" (commit "+commit+")\n" {
+			t.Errorf("%s at %s says %q", program, commit, said)
+		}
+	}
 }
 
 // Each build spends minutes on one core to compress the web app, so nothing waits for the second.
@@ -80,6 +97,15 @@ func checkPackage(t *testing.T, out string) {
 		}
 		file.Close()
 	}
+	version := strings.TrimSpace(inCheckout(t, nil, "bash", "-c", `dpkg-deb --field "$0"/driftwood_*.deb Version`, out))
+	if !strings.HasPrefix(version, wire.Release+"-") {
+		t.Errorf("the package has the version %s", version)
+	}
+	for _, earlier := range []string{"0~20991231235959.ffffffffffff", "4.0.0", wire.Release + "-20270101000000.ffffffffffff"} {
+		inCheckout(t, nil, "dpkg", "--compare-versions", version, "gt", earlier)
+	}
+	checkVersions(t, in.programs, version[strings.LastIndex(version, ".")+1:])
+	checkReferences(t, root)
 	checkNotices(t, in.programs, root+"/usr/share/doc/driftwood/copyright", filepath.Join(out, "linux-"+runtime.GOARCH, "THIRD-PARTY-NOTICES.txt"))
 	// The threshold is an exposure of 2.0, on systemd's scale of 10.
 	inCheckout(t, nil, "systemd-analyze", "security", "--offline=true", "--threshold=20", in.unit)
@@ -88,6 +114,21 @@ func checkPackage(t *testing.T, out string) {
 		"runbooks": func(t *testing.T) { rehearse(t, in) },
 		"web app":  func(t *testing.T) { checkPackagedApp(t, in) },
 	})
+}
+
+// checkReferences follows the manual's links, and each path that a unit or the launcher names.
+func checkReferences(t *testing.T, root string) {
+	if _, err := mdlinks.Follow(os.DirFS(root+"/usr/share/doc/driftwood"), ".", "README.md", "CHANGELOG.md", "docs/runbooks.md"); err != nil {
+		t.Error(err)
+	}
+	named := inCheckout(t, nil, "bash", "-ec", `cd "$0"; sed -n -e 's/^Documentation=file://p' -e 's|^Exec[A-Za-z]*=\(/usr/[^ ]*\).*|\1|p' \
+		-e 's|^Icon=\(.*\)|/usr/share/icons/hicolor/scalable/apps/\1.svg|p' \
+		lib/systemd/system/* usr/lib/systemd/user/* usr/share/applications/driftwood.desktop`, root)
+	for path := range strings.FieldsSeq(named) {
+		if _, err := os.Stat(root + path); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // checkPackagedApp has the package's signer write a site with no more than its own files, and weighs what a phone fetches from that.

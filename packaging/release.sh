@@ -18,15 +18,24 @@ mkdir -p "$out"
 out=$(cd "$out" && pwd)
 cd "$(dirname "$0")/.."
 
-# A commit tagged v1.2.3 is 1.2.3. Any other sorts by date, below every release.
+# The programs know their release. The package adds a Debian revision, by which a later commit sorts above an earlier one.
+release=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/protocol/wire/version.go)
+commit=$(git rev-parse HEAD | cut -c-12)$([[ -z $(git status --porcelain --untracked-files=no) ]] || echo +modified)
+committed() { TZ=UTC git log -1 --date="format-local:$1" --format=%cd; }
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
-VERSION=$(git describe --tags --exact-match --match 'v[0-9]*' 2>/dev/null ||
-	TZ=UTC git log -1 --abbrev=12 --date=format-local:%Y%m%d%H%M%S --format='0~%cd.%h')
-VERSION=${VERSION#v}$([[ -z $(git status --porcelain --untracked-files=no) ]] || echo +modified)
+VERSION=${release:?}-$(committed %Y%m%d%H%M%S).$commit
 export SOURCE_DATE_EPOCH VERSION
 
 # Every setting that a builder's environment could change is fixed here.
 fixed=(CGO_ENABLED=0 GOAMD64=v1 GOARM64=v8.0 GOWASM= GOFIPS140=off GOWORK=off GOFLAGS=-mod=readonly)
+
+# The manual comes first, since a dead link stops the release.
+scratch=$(mktemp -d)
+trap 'rm -r "$scratch"' EXIT
+export MANUAL=$scratch/manual
+mkdir "$scratch/tracked"
+git ls-files -z | tar -c -f - --null -T - | tar -x -f - -C "$scratch/tracked"
+env "${fixed[@]}" go run -trimpath ./packaging/manual "$scratch/tracked" "$MANUAL"
 
 echo "building the web app, which takes some minutes to compress" >&2
 export WEB=$out/web
@@ -36,8 +45,8 @@ env "${fixed[@]}" go run -trimpath ./web/build "$WEB"
 cat >"$WEB/THIRD-PARTY-NOTICES.txt" <<<"$notices"
 env "${fixed[@]}" go run -trimpath ./web/pack "$WEB" >&2
 # The package takes a tree's modes and dates from the disk.
-find "$WEB" -type d -exec chmod 755 {} + -o -exec chmod 644 {} +
-TZ=UTC find "$WEB" -exec touch -t "$(TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M.%S --format=%cd)" {} +
+find "$WEB" "$MANUAL" -type d -exec chmod 755 {} + -o -exec chmod 644 {} +
+TZ=UTC find "$WEB" "$MANUAL" -exec touch -t "$(committed %Y%m%d%H%M.%S)" {} +
 
 for target in "${targets[@]}"; do
 	echo "building $VERSION for $target" >&2
@@ -46,7 +55,7 @@ for target in "${targets[@]}"; do
 	# The notices come first, so that no program is left without them.
 	notices=$(env "${settings[@]}" packaging/notices.sh "${shipped[@]}")
 	env "${settings[@]}" go build -trimpath -buildvcs=false -o "$PROGRAMS/" \
-		-ldflags "-s -w -X tideline.example/driftwood/internal/platform/cli.Version=$VERSION" "${shipped[@]}"
+		-ldflags "-s -w -X tideline.example/driftwood/internal/platform/cli.commit=$commit" "${shipped[@]}"
 	cat >"$PROGRAMS/THIRD-PARTY-NOTICES.txt" <<<"$notices"
 	if [[ $target == linux/* ]]; then
 		CGO_ENABLED=0 GOFLAGS=-trimpath go tool -modfile=.ci/tools.mod nfpm package --config packaging/debian/nfpm.yaml \

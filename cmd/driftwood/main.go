@@ -21,6 +21,7 @@ type commands struct {
 	Init     initCommand     `cmd:"" help:"Make this device's keys, and a request for the enroller."`
 	Join     joinCommand     `cmd:"" help:"Join a network, with a pass or an invitation."`
 	Daemon   runCommand      `cmd:"" name:"run" help:"Stay connected, and serve the local API and the chat page."`
+	Open     openCommand     `cmd:"" help:"Show the chat page in the browser, and run the device if it does not run yet."`
 	Send     sendCommand     `cmd:"" help:"Send a message to one name, a team or a list."`
 	Inbox    inboxCommand    `cmd:"" help:"Print the messages that have arrived."`
 	Delete   deleteCommand   `cmd:"" help:"Erase messages from the inbox or the outbox."`

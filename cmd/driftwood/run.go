@@ -15,7 +15,6 @@ import (
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/app/thin"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/internal/platform/localweb"
 )
 
 type runCommand struct {
@@ -51,8 +50,7 @@ func (c *runCommand) lending() int64 {
 func (c *runCommand) serve(ctx context.Context) error {
 	thin.Runtime()
 	log := cli.BecomeDaemon(cli.LogFormat{})
-	ctx, stop := context.WithCancel(cli.UntilStopped(ctx))
-	defer stop()
+	ctx = cli.UntilStopped(ctx)
 	var hold *share.Hold
 	err := c.unlocking(func(o device.Options) (err error) {
 		o.Neighbours, o.GossipListen, o.Discover, o.Log = c.Neighbour, c.GossipListen, c.Discover, log
@@ -64,19 +62,38 @@ func (c *runCommand) serve(ctx context.Context) error {
 		return err
 	}
 	c.warnIfInNoCamp(hold.Device, log)
-	c.secret = device.Secret{}
+	page := newChatPage(ctx, c.ChatListen)
+	defer page.close()
+	page.show(chat.Handler(hold.Device))
+	c.announce(ctx, hold, page, log)
+	if c.Chat || c.ChatListen != "" {
+		site, err := page.open()
+		if err != nil {
+			return errors.Join(err, hold.Close())
+		}
+		cli.Remarkf("Open this link, and keep it to yourself:")
+		fmt.Fprintln(cli.Stdout, site.URL())
+	}
+	return runUntilStopped(hold, page)
+}
+
+// announce makes a device that has just started known to the log, and its page to 'driftwood open'.
+func (f *folder) announce(ctx context.Context, hold *share.Hold, page *chatPage, log *slog.Logger) {
+	f.secret = device.Secret{}
 	debug.FreeOSMemory() // unlocking takes many times what running does
-	go func() { <-hold.Done(); stop() }()
+	hold.OfferPage(page.ticket)
 	socket, _ := filepath.Abs(hold.Socket)
 	log.Info("running", "api", socket)
 	go logStatus(ctx, hold.Device, log)
+}
 
-	if c.Chat || c.ChatListen != "" {
-		err = c.serveChat(ctx, hold.Device)
-	} else {
-		<-ctx.Done()
+// runUntilStopped ends the device and its page together.
+func runUntilStopped(hold *share.Hold, page *chatPage) error {
+	select {
+	case <-hold.Done():
+	case <-page.ctx.Done():
 	}
-	return errors.Join(err, hold.Close())
+	return errors.Join(page.close(), hold.Close())
 }
 
 func (c *runCommand) warnIfInNoCamp(d *device.Device, log *slog.Logger) {
@@ -89,16 +106,6 @@ func (c *runCommand) warnIfInNoCamp(d *device.Device, log *slog.Logger) {
 	if c.lending() > 0 {
 		log.Warn("nobody can borrow this device's uplink until it is in a camp: see driftwood camp")
 	}
-}
-
-func (c *runCommand) serveChat(ctx context.Context, d *device.Device) error {
-	site, err := localweb.Listen(cmp.Or(c.ChatListen, "127.0.0.1:0"))
-	if err != nil {
-		return err
-	}
-	cli.Remarkf("Open this link, and keep it to yourself:")
-	fmt.Fprintln(cli.Stdout, site.URL())
-	return site.Serve(ctx, chat.Handler(d))
 }
 
 // logStatus logs the changes that the device's user should know of.

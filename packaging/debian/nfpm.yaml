@@ -10,11 +10,14 @@ maintainer: Driftwood maintainers <driftwood@tideline.example>
 description: |-
   messaging network whose relays can be burned and replaced
   The relay, the device, the operator's tool and the offline signer, with
-  service units, alert rules and the files of the web app.
+  service units, a launcher, alert rules and the files of the web app.
 depends:
   - adduser
 recommends:
   - ca-certificates
+# The launcher needs it. Every desktop has it, and a relay does not want it.
+suggests:
+  - xdg-utils
 scripts:
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh
@@ -56,6 +59,12 @@ contents:
     dst: /etc/driftwood/relay.env
     type: config|noreplace
     file_info: { mode: 0644 }
+  - src: packaging/debian/driftwood.desktop
+    dst: /usr/share/applications/driftwood.desktop
+    file_info: { mode: 0644 }
+  - src: web/app/icon.svg
+    dst: /usr/share/icons/hicolor/scalable/apps/driftwood.svg
+    file_info: { mode: 0644 }
   - src: packaging/prometheus/alerts.yml
     dst: /usr/share/driftwood/alerts.yml
     file_info: { mode: 0644 }
@@ -64,9 +73,10 @@ contents:
     dst: /usr/share/driftwood/web
     type: tree
     expand: true
-  - src: docs/*
-    dst: /usr/share/doc/driftwood/
-    file_info: { mode: 0644 }
+  - src: ${MANUAL}
+    dst: /usr/share/doc/driftwood
+    type: tree
+    expand: true
   # Systems that leave out documentation still keep a file of this name.
   - src: ${PROGRAMS}/THIRD-PARTY-NOTICES.txt
     dst: /usr/share/doc/driftwood/copyright

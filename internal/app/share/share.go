@@ -46,6 +46,9 @@ const (
 	mostRepairs = 3 // in one command
 )
 
+// ErrRunning refuses a second Daemon.
+var ErrRunning = errors.New("this device is running already")
+
 var errSilentHolder = errors.New("another program has this device open and does not answer: stop it, or resume it if it is suspended")
 
 // A Hold is an open device whose socket is being served.
@@ -55,6 +58,7 @@ type Hold struct {
 	stop   context.CancelFunc
 	ended  chan struct{}
 	err    error
+	page   page
 }
 
 // Done is closed once the folder is free again.
@@ -89,6 +93,10 @@ func hold(need Need, options device.Options) (*Hold, error) {
 	h := &Hold{Device: d, Socket: listener.Addr().String(), stop: stop, ended: make(chan struct{})}
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", localapi.Handler(d))
+	if need == Daemon {
+		h.page.offered = make(chan struct{})
+		mux.Handle("POST "+pagePath, &h.page)
+	}
 	mux.HandleFunc("POST /claim/{need}", func(w http.ResponseWriter, r *http.Request) {
 		if wanted, _ := strconv.Atoi(r.PathValue("need")); Need(wanted) > need {
 			stop()
@@ -182,7 +190,7 @@ func Attach(ctx context.Context, need Need, options device.Options) (*Hold, erro
 		case offered < need: // it is making way
 			silentSince = time.Now()
 		case need == Daemon:
-			return nil, errors.New("this device is running already")
+			return nil, ErrRunning
 		case options.Secret.Passphrase != "": // none is needed, but a wrong one must not pass for right
 			return nil, device.CheckSecret(".", options.Secret)
 		default:

@@ -16,9 +16,6 @@ import (
 	"tideline.example/driftwood/internal/platform/text"
 )
 
-// Version is set by the linker in a release.
-var Version = "development"
-
 // Exit statuses.
 const (
 	Done      = 0
@@ -63,7 +60,7 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 		kong.Name(name),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 100}),
-		kong.Vars{"version": name + " " + Version},
+		kong.Vars{"version": name + " " + version()},
 		kong.Embed(new(struct {
 			Version kong.VersionFlag `help:"Print the program's version."`
 		})),

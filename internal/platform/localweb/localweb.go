@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -21,6 +22,7 @@ import (
 type Site struct {
 	listener net.Listener
 	secret   string
+	tickets  sync.Map // those that are not used yet
 }
 
 // Listen opens a port on a loopback address, such as 127.0.0.1:0.
@@ -85,10 +87,12 @@ func (s *Site) guard(next http.Handler) http.Handler {
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
 
-		secret, _, slash := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+		secret, rest, slash := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 		switch {
 		case fromElsewhere(r):
 			http.Error(w, "Other web pages may not use this one. Paste its link into the address bar.", http.StatusForbidden)
+		case secret == ticketPath:
+			s.redeem(w, r, rest)
 		case subtle.ConstantTimeCompare([]byte(secret), []byte(s.secret)) != 1:
 			http.Error(w, "This link is incomplete or old. Open the one that the program printed when it last started.", http.StatusForbidden)
 		case !slash:

@@ -14,6 +14,12 @@ const pollMs = 1000;
 /** @param {unknown} error */
 export const isLocked = (error) => error instanceof Refusal && error.code === "locked";
 
+/**
+ * The device has not started, since its folder waits for the passphrase.
+ * @param {unknown} error
+ */
+const isShut = (error) => error instanceof Refusal && error.code === "not_started";
+
 /** The longest that a draft's last write holds up the lock. */
 const draftMs = 2000;
 
@@ -37,7 +43,8 @@ export async function untilUnlocked() {
   /** @type {(value?: unknown) => void} */
   let unlocked = () => {};
   const waiting = element("p", { className: "reason", role: "alert" });
-  const screen = lockScreen(() => unlocked(), waiting);
+  const note = element("p", { className: "hint" });
+  const screen = lockScreen(() => unlocked(), note, waiting);
   const whatIsUrgent = urgencyWatch();
   for (;;) {
     try {
@@ -45,7 +52,8 @@ export async function untilUnlocked() {
       await readKeys();
       return;
     } catch (error) {
-      if (!isLocked(error)) document.body.replaceChildren(element("p", { id: "banner", role: "alert" }, words.stopped));
+      note.textContent = isShut(error) ? words.notStartedNote : words.lockedNote;
+      if (!isLocked(error) && !isShut(error)) document.body.replaceChildren(element("p", { id: "banner", role: "alert" }, words.stopped));
       else if (!screen.isConnected) document.body.replaceChildren(screen);
       screen.querySelector("input")?.focus();
       const said = await whatIsUrgent();
@@ -57,12 +65,13 @@ export async function untilUnlocked() {
 
 /**
  * @param {() => void} unlocked
+ * @param {HTMLElement} note
  * @param {HTMLElement} waiting
  */
-function lockScreen(unlocked, waiting) {
+function lockScreen(unlocked, note, waiting) {
   const passphrase = element("input", { id: "passphrase", type: "password", required: true });
   const problem = element("p", { className: "problem", role: "alert" });
-  const form = element("form", { id: "locked" }, icon("lock"), element("h1", {}, words.locked), element("p", { className: "hint" }, words.lockedNote),
+  const form = element("form", { id: "locked" }, icon("lock"), element("h1", {}, words.locked), note,
     waiting, field(words.passphrase, passphrase), problem, element("button", { className: "solid" }, words.unlock));
   form.onsubmit = (event) => {
     event.preventDefault();

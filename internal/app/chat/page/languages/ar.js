@@ -410,6 +410,7 @@ export default {
   locking: "جارٍ القفل…",
   rollCallWaits: "نداء تفقّد ينتظر إجابتك.",
   lockedNote: "يستمر وصول الرسائل.",
+  notStartedNote: "لا يُرسَل شيء ولا يُستقبَل حتى تفتح القفل.",
   unlock: "فتح القفل",
   passphrase: "عبارة المرور",
   setPassphrase: "تعيين عبارة مرور",

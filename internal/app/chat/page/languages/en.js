@@ -417,6 +417,7 @@ export default {
   locking: "Locking…",
   rollCallWaits: "A roll call waits for your answer.",
   lockedNote: "Messages still arrive.",
+  notStartedNote: "Nothing is sent or received until you unlock it.",
   unlock: "Unlock",
   passphrase: "Passphrase",
   setPassphrase: "Set a passphrase",

@@ -427,6 +427,7 @@ export default {
   locking: "Bloqueando…",
   rollCallWaits: "Un pase de lista espera su respuesta.",
   lockedNote: "Los mensajes siguen llegando.",
+  notStartedNote: "No se envía ni se recibe nada hasta que lo desbloquee.",
   unlock: "Desbloquear",
   passphrase: "Frase de contraseña",
   setPassphrase: "Poner una frase de contraseña",

@@ -423,6 +423,7 @@ export default {
   locking: "Verrouillage…",
   rollCallWaits: "Un appel nominal attend votre réponse.",
   lockedNote: "Les messages arrivent toujours.",
+  notStartedNote: "Rien n'est envoyé ni reçu tant que vous ne l'avez pas déverrouillé.",
   unlock: "Déverrouiller",
   passphrase: "Phrase secrète",
   setPassphrase: "Définir une phrase secrète",
