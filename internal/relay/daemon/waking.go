@@ -14,9 +14,13 @@ import (
 // poster takes the function that runs another on the relay's loop.
 func (d *daemon) poster(onLoop func(func()) bool) wakes.Poster {
 	complain := &rate.Sometimes{Interval: 10 * time.Minute}
+	post := d.Push
+	if post == nil {
+		post = webpush.Post
+	}
 	return func(address string, key [32]byte, contact string, done func(wakes.Outcome)) {
 		go func() {
-			outcome, err := wakes.Taken, webpush.Post(context.Background(), address, key, contact)
+			outcome, err := wakes.Taken, post(context.Background(), address, key, contact)
 			if errors.Is(err, webpush.ErrGone) {
 				outcome = wakes.Gone
 			} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/probe"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -97,6 +99,7 @@ func proofVectors() vectors {
 			v["mail.writing"] = binary.BigEndian.AppendUint64(v["mail.writing"], uint64(l.Waited))
 		}
 	}
+	addVectorsOf5(v, pair, &sealed, ref)
 	var twenty roster.Roster
 	for i := range 20 {
 		twenty.Cells = append(twenty.Cells, roster.Cell{Name: fmt.Sprintf("c%02d", i+1)})
@@ -105,6 +108,37 @@ func proofVectors() vectors {
 		v["homes"] = append(v["homes"], byte(twenty.Home(fmt.Sprint("device", i))))
 	}
 	return v
+}
+
+// addVectorsOf5 adds the answers for what release 5.0.0 first sent.
+func addVectorsOf5(v vectors, pair *proof.Pair, sealed *wire.Letter, ref wire.Ref) {
+	ephemeral, chance := [32]byte(run(0xc0, 32)), func(p []byte) { copy(p, run(0x30, len(p))) }
+	var shares []letter.Share
+	for i, to := range []*card.Card{recipientCard, senderCard} {
+		salt, text := letter.Salt(run(byte(0xd0+i), 12)), (&label.Label{Sent: storyTime.UnixMilli(), Data: []byte(toMany)}).Bytes()
+		l := &wire.Letter{Date: ref.Date, ID: letter.IDOf(senderCard.Key, to.Name, salt, text)}
+		shares = append(shares, letter.Share{Letter: l, Box: dt.Must(letter.NewBox(sender, to, ephemeral)), Salt: salt, Label: text})
+	}
+	letter.SealShared(sender.Key, ephemeral, shares)
+	v["many.letter"] = wire.Marshal(nil, shares[1].Letter)
+	v["many.bundle"] = wire.Marshal(nil, letter.Pack([]*wire.Letter{shares[0].Letter, shares[1].Letter}))
+	v["many.readers"] = pair.Readers(&wire.ReadersRequest{Nonce: [8]byte{1}, Name: "bilal", Keys: []wire.KeyStart{{2}}}, []byte{1}, []wire.KeyID{recipientCard.KeyID()})
+	v["many.receipts"] = pair.Receipt(ref, 7, proof.Stamps{1, 2})
+	proof.AddReceipt(v["many.receipts"], pair.Receipt(wire.Ref{Date: ref.Date}, 7, proof.Stamps{1, 2}))
+
+	v["mail.syncing"] = new(pair.SyncingTag(ref))[:]
+	v["mail.passing"] = new(pair.PassingTag(&wire.Passing{Kind: wire.Data, Route: sealed.Route, Call: wire.PassageNonce{1}, Number: 5, Frames: []byte{1, 5}}, wire.PassageNonce{3}))[:]
+	for name, early := range map[string]*probe.Early{
+		"early.greeting": {Name: "amina", Version: 7, Serial: 3, Leaps: []wire.Leap{{First: 5, Last: 70}}},
+		"early.letter":   {Upload: &wire.Upload{Letter: *sealed}, Greeted: ref.Date},
+	} {
+		early.Tag = pair.EarlyTag(early.Tagged())
+		v[name], _ = early.Seal(roster.KeyOf(relayKey), chance)
+		_, answer := probe.NewEarlyOpener(relayKey).Open(v[name], chance)
+		v[name+".answer"] = answer(probe.EarlyAnswer{Clear: true, Now: ref.Date})
+	}
+	shortQuestion := dt.Must(hex.DecodeString("3be125d86a3435f1dc1e4d501bd506bb")) // as a device asks that relay, with the rank 7
+	v["short-answer"] = probe.Answerer(roster.KeyOf(relayKey), func(rank uint64) []byte { return make([]byte, rank) }, chance)(shortQuestion)
 }
 
 // lasting names the answers that an old set shares with today's. Its others were of the old wire, or are of

@@ -46,11 +46,13 @@ type site struct {
 	*testing.T
 	dir          string
 	start, began time.Time
+	relays       []string
 	ports        sync.Map // a roster's address: the loopback one behind it
+	woken        sync.Map // the addresses that relays have given to a push service
 }
 
 func newSite(t *testing.T, start time.Time) *site {
-	return &site{T: t, dir: t.TempDir(), start: start, began: time.Now()}
+	return &site{T: t, dir: t.TempDir(), start: start, began: time.Now(), relays: relayNames}
 }
 
 func (s *site) path(name string) string { return filepath.Join(s.dir, filepath.FromSlash(name)) }
@@ -78,15 +80,20 @@ func (s *site) dial(ctx context.Context, network, address string) (net.Conn, err
 	return new(net.Dialer).DialContext(ctx, network, port.(string))
 }
 
+func (s *site) push(_ context.Context, address string, _ [32]byte, _ string) error {
+	s.woken.Store(address, nil)
+	return nil
+}
+
 // runRelays starts the relays on their folders. The roster is nil after the first time.
 func (s *site) runRelays(first []byte, removed ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(s.Context())
 	var running sync.WaitGroup
 	var configs []daemon.Config
-	for _, name := range slices.Concat(relayNames, removed) {
+	for _, name := range slices.Concat(s.relays, removed) {
 		listener := dt.Must(net.Listen("tcp", "127.0.0.1:0"))
 		s.ports.Store(addressOf(name), listener.Addr().String())
-		configs = append(configs, daemon.Config{Dir: s.path(name), Listener: listener, Roster: first, Dial: s.dial, Clock: s.clock})
+		configs = append(configs, daemon.Config{Dir: s.path(name), Listener: listener, Roster: first, Dial: s.dial, Clock: s.clock, Push: s.push})
 	}
 	for _, config := range configs {
 		running.Go(func() {

@@ -76,6 +76,7 @@ func tellStory(t *testing.T) *site {
 	s.dispatchOffline()
 	s.dealBridges()
 	s.upgradeFolders()
+	s.tellSecondStory()
 
 	survey := ops.Unasked(newest)
 	survey.Relay("burned").WrittenOff = true
