@@ -49,6 +49,9 @@ func TestPeopleComeAndGoAsTheExportSays(t *testing.T) {
 	n.write("export.csv", "\ufeff"+export)
 	n.refuse(1, "add --link", "driftwood-ops sync export.csv"+atDesk)
 	n.refuse(1, "nothing was done", "driftwood-ops sync --link export.csv --apply 000000000000"+atDesk)
+	if plan := n.run("driftwood-ops sync --link export.csv" + atDesk); strings.LastIndex(plan, "Ali Hassan") > strings.Index(plan, "علي") {
+		t.Errorf("the plan is not in the order of people's names:\n%s", plan)
+	}
 	names := n.sync("--link export.csv")
 	driver, nurse := names["invite 100"], names["invite 200"]
 	if sheet := n.read("invitations/invitations.csv"); len(names) != 5 || strings.Count(sheet, "@example.org") != 3 || strings.Contains(driver+nurse, "ali") {
@@ -59,6 +62,8 @@ func TestPeopleComeAndGoAsTheExportSays(t *testing.T) {
 	n.addDevice(driver, "laptop")
 	n.addDevice("--duty security --for "+driver, "seat")
 	n.addDevice("--duty security --for "+nurse, "other-seat")
+	n.refuse(1, "people.csv", "driftwood-ops revoke ali"+atDesk)
+	n.refuse(2, "give it with --from", "driftwood team set --dir amina-yusuf --all invitations/people.csv")
 	n.run("driftwood team set --dir amina-yusuf --all --from invitations/people.csv")
 	if again, _ := n.preview("export.csv"); len(again) > 0 {
 		t.Errorf("the same export would do %v", again)

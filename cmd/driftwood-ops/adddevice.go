@@ -86,7 +86,8 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 	if len(vacancy.Siblings) > 0 {
 		beside = ", beside " + desk.Some(vacancy.Siblings)
 	}
-	cli.Remarkf("It will be called %s%s. Keep driftwood-ops redeem running while it joins. Add any further one after that.", inv.Name, beside)
+	cli.Remarkf("It will be called %s%s. Its invitation is in %s, and as a QR code in %s.", inv.Name, beside, handout.text.Path, handout.picture.Path)
+	cli.Remarkf("Keep driftwood-ops redeem running while it joins. Add any further one after that.")
 	if c.JSON {
 		return cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Web: inv.Web, Expires: inv.Expires})
 	}

@@ -99,7 +99,7 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 // showChanges reports whether there are any. The signer cannot know which of its earlier rosters were published, so only here is the list exact.
 func showChanges(review *ops.Review, next *roster.Roster) bool {
 	if review.Already {
-		cli.Remarkf("Roster %d is live already, so nothing changes. If you meant a new one, this is the wrong file.", next.Version)
+		cli.Remarkf("Roster %d is live already, so nothing changes. If you have signed a newer one, this is the wrong file.", next.Version)
 	}
 	if review.Live == nil {
 		return false

@@ -86,6 +86,9 @@ func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wip
 		e.Own = e.own
 		return e.Revoke(ctx, e.bundle, names, wipe)
 	})
+	if errors.Is(err, desk.ErrUnknown) {
+		err = fmt.Errorf("%w\nFor someone whom sync invited, give the name that invitations/people.csv has for her device", err)
+	}
 	if err != nil {
 		return fmt.Errorf("%w:\n%w", errNobodyRevoked, err)
 	}

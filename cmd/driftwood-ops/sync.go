@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (c *syncCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w\nThe sync is NOT complete. A new preview shows what is left", err)
 	}
 	summary.Applied = true
-	return c.print(summary, "Done: %s. The list for driftwood team set --all is %s", countsInWords(summary.Counts), c.peoplePath())
+	return c.print(summary, "Done: %s. Everyone's name, and the list for driftwood team set --all --from, is in %s", countsInWords(summary.Counts), c.peoplePath())
 }
 
 func remarkColumns(export *staff.Export) {
@@ -176,7 +177,7 @@ func (c *syncCommand) unseen(ctx context.Context, e *enroller, register *desk.Re
 func (c *syncCommand) preview(plan *hrsync.Plan, summary planLine) error {
 	if len(plan.Steps) > 0 {
 		out := newTable(c.JSON, "WHAT", "NAME", "ID", "WHO", "")
-		for _, s := range plan.Steps {
+		for _, s := range slices.SortedStableFunc(slices.Values(plan.Steps), asPeopleRead) {
 			out.row(s, s.Kind, s.Name, s.ID, s.DisplayName, s.Detail)
 		}
 		if err := out.flush(); err != nil {
@@ -193,6 +194,11 @@ func (c *syncCommand) preview(plan *hrsync.Plan, summary planLine) error {
 		cli.Remarkf("To give someone with no_device a new one, run invite --replace with a list of just her device's name.")
 	}
 	return c.print(summary, "Nothing is done yet: %s. To do that, add --apply %s", countsInWords(summary.Counts), summary.Hash)
+}
+
+// asPeopleRead orders each kind of step by the person, since a device's name may have been drawn at random.
+func asPeopleRead(a, b hrsync.Step) int {
+	return cmp.Or(slices.Index(hrsync.Kinds, a.Kind)-slices.Index(hrsync.Kinds, b.Kind), strings.Compare(a.DisplayName, b.DisplayName))
 }
 
 func countsInWords(counts map[hrsync.Kind]int) string {

@@ -209,7 +209,7 @@ func (c *catchUpCommand) Run() error {
 	defer s.Close()
 	changes, apply, err := s.CatchUp(published, c.Discard)
 	if errors.Is(err, roster.ErrStale) {
-		cli.Remarkf("The signer is not behind version %d, so nothing changes.", published.Roster.Version)
+		cli.Remarkf("The signer is not behind version %d, so its last roster stays as it is.", published.Roster.Version)
 		return nil
 	} else if err != nil {
 		return err

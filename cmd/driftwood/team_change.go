@@ -123,10 +123,10 @@ func (c *teamSetCommand) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case c.All == (c.Name != ""):
-		return cli.Usagef("give a team's name, or --all, but not both")
 	case c.From == "" && (c.All || c.Column != "" || c.TeamColumn != ""):
 		return cli.Usagef("--all, --column and --team-column need a staff list: give it with --from")
+	case c.All == (c.Name != ""):
+		return cli.Usagef("give a team's name, or --all, but not both")
 	case c.From != "" && len(c.Members) == 0:
 		return c.setFromList(ctx, change)
 	case c.From != "" || (len(c.Members) == 0 && managers == nil && c.Announcements == nil):

@@ -27,7 +27,7 @@ func (d *Draft) String() string {
 	if len(d.Carried) > 0 {
 		out.WriteString("It includes these earlier changes, which this signer does not know to be published:\n")
 		fmt.Fprintf(&out, "  %s\n", strings.Join(d.Carried, "\n  "))
-		out.WriteString("If one was a mistake and is not published, stop, and run 'driftwood-root catch-up --discard' on the live roster.\n")
+		out.WriteString("If you have published them, go on. If one was a mistake and is not published, stop, and run 'driftwood-root catch-up --discard' on the live roster.\n")
 	} else if len(d.Changes) == 0 {
 		out.WriteString("  Nothing else changes.\n")
 	}

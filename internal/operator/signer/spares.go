@@ -168,7 +168,7 @@ func (s *Signer) BurnForSpares(names []string, t Terms) (*Draft, error) {
 	}
 	draft.Warnings = append(draft.Warnings, s.DamagedSpares()...)
 	if left := len(spares) - len(cells); left < fewSpares {
-		draft.Warnings = append(draft.Warnings, fmt.Sprintf("Spares left after this: %d. Start more, and note them with 'driftwood-root spare'.", left))
+		draft.Warnings = append(draft.Warnings, fmt.Sprintf(`Spares left after this: %d. To add some, follow "More servers" in runbooks.md.`, left))
 	}
 	return draft, nil
 }
