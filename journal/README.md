@@ -149,6 +149,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [old-programs](old-programs.md): Code that only served older programs is gone. What they stored still opens.
 - [splitting-the-cores](splitting-the-cores.md): The device's and the relay's cores are split into packages that import only downwards.
 - [seams](seams.md): What the lab may reach in shipped code, and what was taken out.
+- [version-and-launcher](version-and-launcher.md): Every build knows its release, and the launcher hands the browser a ticket that only its user can spend.
 
 ## Speed
 
