@@ -39,3 +39,26 @@ func TestLettersThatWerePassedOverAreNotLateIfTheyComeInOrder(t *testing.T) {
 	r.wait(second, r.owners()...)
 	r.has("one", "two")
 }
+
+// Only a root thief's relays give such a date. It shows a letter to be old only if nothing else explains why the tip goes unnamed.
+func TestALetterWithAThiefsDateIsNotLateForFollowingAGap(t *testing.T) {
+	for _, shownSince := range []bool{false, true} {
+		r := start(t)
+		bilal := r.writer("bilal")
+		r.a.says(bilal.writes("one"))
+		had := bilal.writes("two")
+		next := bilal.writes("three", follows(had), func(l *wire.Letter) { l.Date = l.Date.Add(365 * 24 * time.Hour) })
+		r.goBack()
+		r.c.says(&wire.Shown{Answers: []wire.Answer{answerBy(r.Identity, wire.Acked, "bilal", had.Letter.ID, r.a.greeting().Leaps[0].First+1)}})
+		want := []string{"one", "three"}
+		if shownSince {
+			r.a.says(bilal.writes("four", broken))
+			want = []string{"one", "four", "three*"}
+		}
+		r.wait(second, r.owners()...)
+		r.a.says(next)
+		r.wait(second, r.owners()...)
+		r.has(want...)
+		r.Expect(shownSince || r.in.List(1, 1)[0].OrderUnknown, "a letter that no relay has timed has a proved place")
+	}
+}

@@ -93,13 +93,18 @@ func (v *correspondent) isInTurn(l *wire.Letter) bool {
 }
 
 // isOvertaken looks for the signs of a late letter that need no time of writing. One is a date that only a root thief's relays
-// can have given, since no letter leaves after its roster has expired.
+// can have given, since no letter leaves after its roster has expired. But the first letter after a gap cannot name the tip.
 func (in *Inbox) isOvertaken(h *held, from *correspondent) bool {
 	l := h.letter
 	inTurn := !l.After.IsZero() && l.After.ID == from.last && !from.lastLate // so only earlier mail has been shown meanwhile
 	misdated := in.isDatedAhead(l) && l.Date > wire.DateOf(in.env.Roster().Expires)
 	return in.precedes(h.from, from.phone) || (!inTurn && in.ledger.overtaken(l.From, l.ID, from.last)) ||
-		(misdated && !l.Break && !names(l, from.tip) && !in.followsAllShown(h, from))
+		(misdated && !l.Break && !names(l, from.tip) && !in.followsAllShown(h, from) && !in.endsGap(h, from))
+}
+
+// endsGap reports whether a letter follows mail that this store lacks, and is the first to be shown since the store went back.
+func (in *Inbox) endsGap(h *held, from *correspondent) bool {
+	return from.takenAfter < in.history.rollbacks && (h.followsUnknown || in.ledger.followsLost(h.letter))
 }
 
 // showsLater reports whether a letter was written before mail which has been shown, by no phone's own clock.
