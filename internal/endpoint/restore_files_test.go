@@ -118,3 +118,20 @@ func TestARestoredPhoneGivesUpAFileWhoseLetterIsGone(t *testing.T) {
 		t.Errorf("the sender shows %+v, and the recipient's gaps are %v", shown, to.Gaps())
 	}
 }
+
+func TestTextsThatAreLostBehindAMessageThatCameAgainLeaveAGapThere(t *testing.T) {
+	for lostBehind := range 2 {
+		n, from, to := sim.Script(t, sim.Config{Cells: 1})
+		sim.AwaitDelivered(n, from.Send(to, 100))
+		m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendFile(to, sim.PhotoSize) })
+		for range lostBehind {
+			sim.AwaitDelivered(n, from.Send(to, 100))
+		}
+		to.Restore(backup)
+		n.Await("the saved file", 2*minute, func() bool { return to.HasFiles(m) })
+		n.AwaitReceived(minute, from.Send(to, 100))
+		if gaps := to.Gaps(); len(gaps) != 1+lostBehind {
+			t.Errorf("with %d texts lost behind the photo, the gaps are %v", lostBehind, gaps)
+		}
+	}
+}

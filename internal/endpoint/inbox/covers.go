@@ -118,6 +118,11 @@ func (in *Inbox) reopen(h *held, givenUp bool) {
 		}
 		in.add(m)
 	}
+	if show && !m.Late { // what is lost behind it needs a gap of its own
+		from = in.ledger.correspondent(l.From)
+		from.shownSinceGap = true
+		in.ledger.putCorrespondent(l.From, from)
+	}
 	in.files.took(h, show)
 	if in.followNotice(h); givenUp {
 		in.files.StopAwaiting(sender.Key, l.ID)

@@ -41,12 +41,15 @@ func (in *Inbox) hasReportedLost(name string) bool {
 }
 
 // followsSplitGap reports whether a letter comes after a further part of a gap that has been reported. Some of the lost
-// store's mail may have come again, in order, since its acks were lost.
+// store's mail may have come again, in order, since its acks were lost, or for its files.
 func (in *Inbox) followsSplitGap(q *queue, h *held) bool {
 	if in.history.rollbacks == 0 {
 		return false
 	}
 	from := in.ledger.correspondent(q.name)
+	if from.takenAfter != in.history.rollbacks && in.ledger.followsReopened(h.letter) { // only such messages have been shown since the gap
+		return false
+	}
 	lastMayBeRepeat := in.history.mayRepeat(&wire.Letter{Date: from.highest})
 	return from.shownSinceGap && (lastMayBeRepeat || in.wouldBeLate(q, h)) && in.ledger.followsLost(h.letter)
 }

@@ -90,10 +90,18 @@ func (l ledger) wasReopened(from string, id wire.ID) bool {
 }
 
 // followsLost reports whether the message just before a letter has that mark.
-func (l ledger) followsLost(next *wire.Letter) (lost bool) {
+func (l ledger) followsLost(next *wire.Letter) bool {
+	return bytes.HasPrefix(l.markBefore(next), []byte{lostMark})
+}
+
+func (l ledger) followsReopened(next *wire.Letter) bool {
+	return bytes.Equal(l.markBefore(next), reopenedMark)
+}
+
+func (l ledger) markBefore(next *wire.Letter) (mark []byte) {
 	before := cmp.Or(next.Follows, next.After.ID.Short())
-	l.store.Scan(l.knownPrefix(next.From, before), nil, func(_, value []byte) bool { lost = value[0] == lostMark; return false })
-	return lost
+	l.store.Scan(l.knownPrefix(next.From, before), nil, func(_, value []byte) bool { mark = bytes.Clone(value); return false })
+	return mark
 }
 
 // passed reports whether later mail has ceased to wait for a message.
