@@ -89,7 +89,7 @@ func (m *Mailbox) roomFor(from *sender, first bool, allowed Allowance) (inReserv
 	}
 	// A letter that the recipient could take at once has room in reserve. Otherwise a full mailbox whose first
 	// letter is missing could never drain.
-	if first && m.enrolled() && hasReserve && disk.Room() >= s.limits.DiskReserve/16 {
+	if first && m.hasShare(allowed) && hasReserve && disk.Room() >= s.limits.DiskReserve/16 {
 		return true, wire.None
 	}
 	return false, reason
@@ -111,7 +111,7 @@ func (s *Store) roomForAnswer() bool {
 
 func (m *Mailbox) overSenderQuota(from *sender, own int64, allowed Allowance) bool {
 	quota, used := m.store.limits.SenderBytes, m.charged(from)
-	return allowed.counted(used.bytes, used.converted) >= quota && own/allowed.quotas >= m.shareOfSender(quota)
+	return allowed.counted(used.bytes, used.converted) >= quota && own/allowed.quotas >= m.shareOfSender(quota, allowed)
 }
 
 // overMailboxQuota leaves out the mail of ended keys. A thief can leave letters that nobody will ever take, and no
@@ -128,13 +128,13 @@ func (m *Mailbox) crowded(from *sender, letters int64, allowed Allowance) bool {
 	if letters > 0 {
 		return letters/allowed.quotas >= limits.queueLetters
 	}
-	return m.charged(from).queues/allowed.quotas >= limits.senderQueues && !m.enrolled()
+	return m.charged(from).queues/allowed.quotas >= limits.senderQueues && !m.hasShare(allowed)
 }
 
 // shareOfSender divides a sender's quota among the names of a cell. A key that no card bears has no
 // share, since anyone can make up any number of those.
-func (m *Mailbox) shareOfSender(quota int64) int64 {
-	if !m.enrolled() {
+func (m *Mailbox) shareOfSender(quota int64, allowed Allowance) int64 {
+	if !m.hasShare(allowed) {
 		return 0
 	}
 	return quota / int64(max(m.store.cards.Count()/len(m.store.node.Roster().Cells), 1))
@@ -148,6 +148,12 @@ func (m *Mailbox) charged(from *sender) usage {
 		u.add(from.aside, 1)
 	}
 	return u
+}
+
+// hasShare reports whether the mailbox has room past a full quota. A lost phone's had while it was enrolled, so it keeps that
+// for hand-offs, or mail that was saved so could never move.
+func (m *Mailbox) hasShare(allowed Allowance) bool {
+	return m.enrolled() || (m.gone && allowed != ForUploads)
 }
 
 // enrolled reports whether the mailbox's key is on its name's current card.
