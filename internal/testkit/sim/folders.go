@@ -104,7 +104,17 @@ func (s *storm) copyDevice() {
 	s.After(life, func() { // perhaps after all else has healed
 		twin.Destroy()
 		d.copyDiedAt = s.Elapsed()
+		d.addFilesLeft()
 	})
+}
+
+// addFilesLeft follows the end of a copy, which is then a lost store like any other.
+func (d *Device) addFilesLeft() {
+	before := d.filesLeft
+	d.noteFilesLeft()
+	for m, left := range before {
+		d.filesLeft[m] = d.filesLeft[m] || left
+	}
 }
 
 // changePhone has a name write to someone who is away, from a folder that is then lost, and again

@@ -186,10 +186,13 @@ func (n *Network) AwaitRest() {
 		return
 	}
 	var last string
-	lastAt, watch := n.Elapsed(), n.Watch
+	lastAt, watch, keyMarks := n.Elapsed(), n.Watch, make(map[wire.ID]bool)
 	defer func() { n.Watch = watch }()
 	n.Watch = func(from, to *world.Node, f wire.Frame) {
 		watch(from, to, f)
+		if ack, is := f.(*wire.Acknowledge); is && ack.Answer.Ref.ID.IsMark() && ack.Answer.RunSum != (wire.ID{}) {
+			keyMarks[ack.Answer.Ref.ID] = true
+		}
 		switch f.(type) {
 		case *wire.Lookup, *wire.Upload, *wire.Bundle, *wire.ReadersRequest, *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone, *wire.Acknowledge, *wire.Senders, *wire.OfferClaim, *wire.Stage, *wire.Chunks:
 			if d, ok := from.Role.(*Device); ok && !d.Revoked && d.Status().Undelivered == 0 && !n.asksForASecondCount(f) {
@@ -198,12 +201,13 @@ func (n *Network) AwaitRest() {
 		}
 	}
 	// Asks and grants trickle out on a slow link. They earn more time, but only one of each for every pair.
-	keyLetters := n.Asks + n.Grants
+	// So do the marks of send keys, of which a message has one. A repeat earns nothing.
+	keyLetters, marks := n.Asks+n.Grants, 0
 	most := keyLetters + 2*len(n.living())*len(n.living())
 	for !n.Within(settleBound, func() bool { return n.Elapsed() > lastAt+restSpan }) {
-		before := keyLetters
-		keyLetters = n.Asks + n.Grants
-		if keyLetters == before || keyLetters > most {
+		before := keyLetters + marks
+		keyLetters, marks = n.Asks+n.Grants, len(keyMarks)
+		if keyLetters+marks == before || keyLetters > most || marks > len(n.Messages) {
 			n.Failf("the devices do not come to rest: %s at %v\n%s", last, lastAt, n.describe())
 		}
 	}
