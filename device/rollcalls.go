@@ -48,7 +48,7 @@ type (
 	RollCallPhase = rollcall.Phase
 	// Person is a row of a caller's table: a Name and DisplayName, her State, the Answer that counts, all her Answers, any
 	// Doubt about those, whether she is Revoked or was Unasked, any Reason why she is NotReached, and when her phone was last Checked.
-	// It says whether she is Calling this duty desk, and has any dispatcher's Report.
+	// It says whether she is Calling this duty desk, and has any dispatcher's Report. In a copy, it says AsOf when it has her answers.
 	Person = rollcall.Person
 	// SafeReport has the device that a report is By and its ByName, How the word came, and the Time.
 	SafeReport = rollcall.Report
@@ -119,15 +119,20 @@ type RollCalls struct{ d *Device }
 // RollCalls returns the calls about roll calls.
 func (d *Device) RollCalls() RollCalls { return RollCalls{d} }
 
-// Start asks a question. A team's list must be one that could be posted to.
+// Start asks a question. A team's list must be one that could be posted to. If NotSafeIn names a copy, it first waits a few seconds
+// for word from the device that has the table. Without that it asks everyone.
 func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
 	if q.NotSafeIn != "" {
 		if q.Team != "" || len(q.To) > 0 {
 			return RollCall{}, fmt.Errorf("%w: give only one of a team, names and an earlier roll call", ErrBadRollCall)
 		}
+		isFresh, err := r.refresh(ctx, q.NotSafeIn)
+		if err != nil {
+			return RollCall{}, err
+		}
 		names, err := tryRead(r.d, func() ([]string, error) {
 			earlier, _ := r.find(q.NotSafeIn)
-			names, err := r.d.rollCalls.NotSafe(q.NotSafeIn)
+			names, err := r.d.rollCalls.NotSafe(q.NotSafeIn, isFresh)
 			return append(names, earlier.NotAsked...), err
 		})
 		if err != nil {
@@ -161,6 +166,22 @@ func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
 		return RollCall{}, err
 	}
 	return r.Find(id)
+}
+
+// refresh reports whether a table has just been found to be up to date.
+func (r RollCalls) refresh(ctx context.Context, id string) (isFresh bool, err error) {
+	watch, err := read(r.d, func() func() (isOver, isFresh bool) { return r.d.rollCalls.Refresh(id) })
+	for isOver := false; err == nil; {
+		if isOver, err = read(r.d, func() (isOver bool) { isOver, isFresh = watch(); return isOver }); isOver {
+			break
+		}
+		select {
+		case <-time.After(lookAtArrivals):
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return isFresh, err
 }
 
 // List returns them all, the newest first.

@@ -60,5 +60,5 @@ func TestDutyARollCallIsSharedOnRelaysAndWithPhonesOfTheLastRelease(t *testing.T
 	id = n.run("driftwood rollcall start --dir night --not-safe-in %s 'And now? Are you safe?'", id)
 	n.awaitOutput(last+"/driftwood rollcall list --dir chen", "And now?")
 	answer(last+"/driftwood", "chen", "safe")
-	n.awaitTable("night", id, "chen=safe")
+	n.awaitTable("night", id, "amina=reached bilal=reached chen=safe") // the dead seat may have their next answers waiting
 }

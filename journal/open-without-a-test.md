@@ -27,5 +27,4 @@ Independent tests left these. Those that were only read may be no bugs.
 | A restored phone still lacks a saved file if two of its owners run 4.0.0, or if its backup lacks the letter's key. | Read |
 | A directory device that is restored forgets how many names it has given each phone. | Read |
 | A team's manager reads her mailbox to its end on one relay's word, and `SyncUntil` does not ask about a mailbox that is being moved. | Read |
-| A phone that has deleted a roll call does not answer it for a later call for help. Only her own desk's table shows that call. | Read |
 | Firefox's own process crashed once as the web app was reloaded, on an overloaded machine. | Not traced |

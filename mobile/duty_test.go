@@ -48,7 +48,11 @@ func TestDispatchersPhonesShareARollCall(t *testing.T) {
 	if r := dt.Must(day.People(id, "reported_safe", "", 0, 0)).At(0).Report; r.By != "security--2" || r.How != "Omar, on the radio" || r.Time == 0 {
 		t.Errorf("the report is %+v", r)
 	}
-	again := dt.Must(night.StartForNotSafe("And now?", id, 0, ""))
+	var again *RollCall
+	eventually(t, "the first seat confirms the copy in time", func() bool {
+		again = dt.Must(night.StartForNotSafe("And now?", id, 0, ""))
+		return again.Asked < 2
+	})
 	if asked := dt.Must(night.People(again.RollCallID, "", "", 0, 0)); !again.Mine || asked.Len() != 1 || asked.At(0).Name != "bilal" {
 		t.Errorf("the new roll call is %+v", again)
 	}

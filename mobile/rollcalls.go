@@ -27,7 +27,7 @@ type RollCall struct {
 
 	SharedBy string // another device of this one's duty address, of whose table this one has a copy
 	AsOf     int64  // the copy has every change before this; 0 until it has had every row
-	Stale    bool   // that is over three minutes ago, or the copy is in doubt
+	Stale    bool   // that is too long ago, or the copy is in doubt, so it shows nobody as safe
 
 	// If it is Mine or shared, how many people are in each state, and how many have no row.
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
@@ -127,6 +127,7 @@ type Person struct {
 	Revoked, Unasked  bool
 	Reason            string      // why she is not reached, if anything is known
 	Checked           int64       // when relays last confirmed that her phone has her name, or 0
+	AsOf              int64       // in a copy, the time up to which it has her answers; otherwise 0
 	Calling           bool        // her call to this duty desk is open
 	Report            *SafeReport // or nil
 }
@@ -218,7 +219,7 @@ func (r *RollCalls) People(rollCallID, state, match string, offset, limit int32)
 	people, err := r.calls.People(rollCallID, chosen)
 	list := new(PersonList)
 	for _, p := range people {
-		row := &Person{p.Name, p.DisplayName, p.DeskName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason, millis(p.Checked), p.Calling, nil}
+		row := &Person{p.Name, p.DisplayName, p.DeskName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason, millis(p.Checked), millis(p.AsOf), p.Calling, nil}
 		if r := p.Report; r != nil {
 			row.Report = &SafeReport{r.By, r.ByName, r.How, millis(r.Time)}
 		}

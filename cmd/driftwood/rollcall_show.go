@@ -159,7 +159,7 @@ func shownCopy(r localapi.RollCall) string {
 		shown += ", as of " + localTime(r.AsOf)
 	}
 	if r.Stale {
-		shown += "\n    it may be OUT OF DATE. If that device is lost, use 'driftwood rollcall start --not-safe-in " + r.ID + "'"
+		shown += "\n    it may be OUT OF DATE, so nobody counts as safe. If that device is lost, use 'driftwood rollcall start --not-safe-in " + r.ID + "'"
 	}
 	return shown
 }
@@ -368,6 +368,9 @@ var doubtRemarks = map[string]string{
 // remarksOn is all that a person's state leaves out.
 func remarksOn(p localapi.Person, shownTime func(time.Time) string) []string {
 	remarks := []string{doubtRemarks[p.Doubt], text.Safe(p.Reason)}
+	if !p.AsOf.IsZero() && (p.State == "safe" || p.State == "reported_safe") {
+		remarks = append(remarks, "as of "+shownTime(p.AsOf)+": this copy has no later answers")
+	}
 	if p.Revoked && p.State != "revoked" {
 		remarks = append(remarks, "their phone has been revoked")
 	}

@@ -43,7 +43,8 @@ type Mail struct {
 	Offline bool
 
 	Hindrance    func() Hindrance
-	WatchWaits   func(func(from string, waits bool)) // tells whether the inbox knows of a name's mail that it has yet to take
+	WatchMail    func() func() (known, arriving bool) // is WatchArrivals for what has yet to reach the inbox
+	WatchWaits   func(func(from string, waits bool))  // tells whether the inbox knows of a name's mail that it has yet to take
 	IsBlocked    func(address string) bool
 	MayAlarm     func(caller string) bool
 	HasAuthority func(name string) bool // as MayAlarm would judge a device that is not blocked
@@ -60,6 +61,7 @@ func (e *Endpoint) mail() Mail {
 	return Mail{
 		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Persons: &e.people, Duty: e.duty, Offline: e.offline,
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
+		WatchMail: func() func() (bool, bool) { return e.watchOwners(func() bool { return false }) },
 		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages, Unalarmed: e.teams.ReturnAcceptances,
 		DisplayName: func(name string) (string, string) {
 			return e.teams.Person(name).DisplayName, e.cards.Nameplate(name).Text

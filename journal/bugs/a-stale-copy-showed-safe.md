@@ -11,10 +11,8 @@
 
 **Not chosen.** Having each copy check for revoked phones. That doubles the look-ups, and still misses a `help` that goes only to the starting seat.
 
-**The cost.** When the starting seat has been silent for three minutes, `--not-safe-in` asks everyone again. Before that, it still skips those who were `safe` at the last batch.
-A closed roll call has no heartbeat, so its copy does not go stale, and misses a late `help` that goes only to a dead starting seat.
+**The cost.** When the starting seat has been silent for three minutes, `--not-safe-in` asks everyone again.
 
-**Still open.** A restored starting seat does not learn a lost `help` back from the copies. Her phone repeats it, so this needs her phone to be dead or lost too. The copies keep the `help`.
-The fix needs a new note between seats, and a rule for an answer that her phone did not send.
+**What it left open** is [fixed since](tables-that-lacked-a-call-for-help.md).
 
-**Test.** `internal/app/rollcall/copies_test.go`, with `TestKnownARestoredSeatLearnsACallForHelpFromTheCopies`. `Musters` fails if a stale copy shows anyone as `safe`.
+**Test.** `internal/app/rollcall/copies_test.go`. `Musters` fails if a stale copy shows anyone as `safe`.

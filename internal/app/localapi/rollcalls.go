@@ -100,6 +100,7 @@ type Person struct {
 	Unasked bool        `json:"unasked,omitempty"`
 	Reason  string      `json:"reason,omitempty"`
 	Checked time.Time   `json:"checked,omitzero"`  // when relays last confirmed that her phone has her name
+	AsOf    time.Time   `json:"as_of,omitzero"`    // in a copy, the time up to which it has her answers
 	Calling bool        `json:"calling,omitempty"` // her call to this duty desk is open
 	Report  *SafeReport `json:"report,omitempty"`
 }
@@ -166,7 +167,7 @@ func rollCallAnswer(a device.Answer) Answer {
 func rollCallPerson(p device.Person) Person {
 	shown := Person{
 		Name: p.Name, DisplayName: p.DisplayName, DeskName: p.DeskName, State: p.State.String(), Answers: mapped(p.Answers, rollCallAnswer),
-		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason, Checked: p.Checked, Calling: p.Calling,
+		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason, Checked: p.Checked, AsOf: p.AsOf.UTC(), Calling: p.Calling,
 	}
 	if r := p.Report; r != nil {
 		shown.Report = &SafeReport{r.By, r.ByName, r.How, r.Time.UTC()}

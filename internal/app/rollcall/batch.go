@@ -18,6 +18,8 @@ const (
 	batchNote   = siblingNote + 1 + iota // some of a table
 	wantNote                             // asks for all of it again
 	reportsNote                          // some who are reported safe
+	returnNote                           // a call for help that the table may have lost
+	erasedNote                           // not between seats: a call for help from a phone that has deleted the roll call
 )
 
 // noteRoom leaves a letter room for the fields that any message may have.
@@ -58,6 +60,7 @@ type batch struct {
 	text                  string
 	isQuestion, isClosing bool
 	rows                  []sharedRow
+	echo                  uint64 // of a want; the series has told of every call for help that had come before that
 }
 
 func (b *batch) Code(c *wire.Coder) {
@@ -70,21 +73,26 @@ func (b *batch) Code(c *wire.Coder) {
 	c.String(&b.text, MaxText)
 	wire.List(c, &b.rows, noteRoom, (*sharedRow).Code)
 	c.Require(utf8.ValidString(b.text))
+	if c.More() {
+		c.Uint(&b.echo)
+	}
 }
 
 // A sharedRow is a person's row as its caller shows it, without the reports and open calls that each seat adds for itself.
 type sharedRow struct {
 	Person
 	alarmedMs int64
+	helps     helpRecord
 }
 
 const (
 	// A shared row must fit in one letter. It has all of the answer that counts, and the start of a few others.
 	mostSharedAnswers = 4
 	mostOtherText     = 120
+	summaryRoom       = 512 // more than a batch takes without its text and its rows
 )
 
-func shareRow(p Person, alarmedMs int64) sharedRow {
+func shareRow(p Person, alarmedMs int64, helps helpRecord) sharedRow {
 	var kept []Answer
 	for i, a := range p.Answers {
 		if p.isCounting(a) && !slices.ContainsFunc(kept, p.isCounting) {
@@ -98,7 +106,11 @@ func shareRow(p Person, alarmedMs int64) sharedRow {
 		kept = append(kept, *p.Answer)
 	}
 	p.Answers, p.Reason = kept, shorten(p.Reason, 2*mostOtherText)
-	return sharedRow{p, alarmedMs}
+	row := sharedRow{p, alarmedMs, helps}
+	if len(helps.standing) > 1 && len(wire.Marshal(nil, &row)) > noteRoom-summaryRoom {
+		row.Answers = slices.DeleteFunc(kept, func(a Answer) bool { return !p.isCounting(a) })
+	}
+	return row
 }
 
 func (p *Person) isCounting(a Answer) bool {
@@ -110,7 +122,8 @@ func (r *sharedRow) Code(c *wire.Coder) {
 	wire.Int(c, &r.State, states-1)
 	isSigned, hasMore := r.DeskName != "", r.Doubt != NoDoubt || r.Reason != "" || r.alarmedMs != 0
 	isNamed, isChecked, hasAnswers := r.DisplayName != "", !r.Checked.IsZero(), len(r.Answers) > 0
-	c.Flags(&r.Revoked, &r.Unasked, &isSigned, &isNamed, &isChecked, &hasAnswers, &hasMore)
+	hasHelps := !r.helps.isEmpty()
+	c.Flags(&r.Revoked, &r.Unasked, &isSigned, &isNamed, &isChecked, &hasAnswers, &hasMore, &hasHelps)
 	if isNamed {
 		c.String(&r.DisplayName, team.MaxDisplayName)
 	}
@@ -132,11 +145,14 @@ func (r *sharedRow) Code(c *wire.Coder) {
 			r.Answer = new(r.Answers[counting-1])
 		}
 	}
+	if hasHelps {
+		r.helps.Code(c)
+	}
 	c.Require(roster.CheckName(r.Name) == nil)
 }
 
 func codeAnswer(a *Answer, c *wire.Coder) {
-	isHelp, place := a.State == Help, label.Fields(nil)
+	isHelp, place := a.State == Help, placeOf(a.Location)
 	hasMore := a.Text != "" || a.Location != nil || a.TimeBy != ByRelays || a.Device != ""
 	if c.Flags(&isHelp, &hasMore); isHelp {
 		a.State = Help
@@ -146,14 +162,18 @@ func codeAnswer(a *Answer, c *wire.Coder) {
 	if codeTime(c, &a.Time); !hasMore {
 		return
 	}
-	if a.Location != nil {
-		place = label.Fields{a.Location.Field()}
-	}
 	wire.Int(c, &a.TimeBy, ByArrival)
 	c.Name(&a.Device)
 	c.String(&a.Text, MaxText)
 	place.Code(c)
 	a.Location = place.Location()
+}
+
+func placeOf(l *label.Location) label.Fields {
+	if l == nil {
+		return nil
+	}
+	return label.Fields{l.Field()}
 }
 
 func codeTime(c *wire.Coder, t *time.Time) {
@@ -162,14 +182,18 @@ func codeTime(c *wire.Coder, t *time.Time) {
 	*t = time.UnixMilli(ms)
 }
 
-// A want is from a seat that has missed a batch, or may lack reports.
+// A want is from a seat that has missed a batch, may lack reports, or must know that its copy is up to date.
 type want struct {
 	call        id
 	onlyReports bool
+	echo        uint64 // if it is not zero, only a batch with this number is wanted
 }
 
 func (w *want) Code(c *wire.Coder) {
 	codeKind(c, wantNote)
 	c.Fixed(w.call[:])
 	c.Flags(&w.onlyReports)
+	if c.More() {
+		c.Uint(&w.echo)
+	}
 }

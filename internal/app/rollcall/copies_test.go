@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -19,7 +18,7 @@ func (d *desk) startAndBeSafe(validFor time.Duration) {
 
 // callWithoutAnswering leaves a call for help that is closed, and of which no table has had an answer.
 func (d *desk) callWithoutAnswering() {
-	d.On(d.her, func() { d.Must(d.her.RollCalls.Delete(d.id)) })
+	d.On(d.her, func() { d.Must(d.her.RollCalls.DeleteAsRelease4(d.id)) })
 	d.callForHelp(d.her, "two injured")
 	d.awaitRows(rollcall.Help, d.seats...)
 	d.closeCall(d.seats[1])
@@ -47,7 +46,7 @@ func TestAStaleCopyShowsNobodySafe(t *testing.T) {
 			if row, call := d.rowAt(seat), d.at(seat); row.State != rollcall.Seen || row.Doubt != rollcall.NotReceiving || !call.Stale || call.Counts[rollcall.Safe] != 0 {
 				t.Errorf("her row is %+v, in %+v", row, call)
 			}
-			if names, err := seat.RollCalls.NotSafe(d.id); err != nil || len(names) != 1 {
+			if names, err := seat.RollCalls.NotSafe(d.id, true); err != nil || len(names) != 1 {
 				t.Errorf("those who are not safe are %q: %v", names, err)
 			}
 			d.caller.Start()
@@ -127,8 +126,7 @@ func TestASeatThatMissedAClosedCallShowsNoOlderSafeOrReport(t *testing.T) {
 	d.neverOtherThan(rollcall.Seen, added)
 }
 
-func TestKnownARestoredSeatLearnsACallForHelpFromTheCopies(t *testing.T) {
-	known.Bug(t, "A restored dispatcher's roll call can lack a call for help", "the restored seat shows reached")
+func TestARestoredSeatLearnsACallForHelpFromTheCopies(t *testing.T) {
 	d := newDesk(t)
 	d.GiveDuty(d.her) // so that only the table tells of her answers
 	d.Run(time.Minute)

@@ -104,7 +104,7 @@ func TestAClosedCallUncoversNoOlderSafe(t *testing.T) {
 	d.awaitOwed()
 	d.answer(rollcall.Safe)
 	d.awaitRows(rollcall.Safe, d.seats...)
-	d.On(d.her, func() { d.Must(d.her.RollCalls.Delete(d.id)) }) // so that her call brings no answer
+	d.On(d.her, func() { d.Must(d.her.RollCalls.DeleteAsRelease4(d.id)) }) // so that her call brings no answer
 	d.callForHelp(d.her, "two injured")
 	d.awaitRows(rollcall.Help, d.seats...)
 	d.closeCall(d.seats[1])
@@ -126,7 +126,7 @@ func TestNoWrongClockPutsAReportAfterALaterCall(t *testing.T) {
 			d.Skip(4 * time.Hour)
 			d.start(0)
 			d.awaitRows(rollcall.Reached, d.seats...)
-			d.On(d.her, func() { d.Must(d.her.RollCalls.Delete(d.id)) })
+			d.On(d.her, func() { d.Must(d.her.RollCalls.DeleteAsRelease4(d.id)) })
 			skew(d)
 			away := d.cutOff(d.seats[1])
 			d.Run(time.Second)

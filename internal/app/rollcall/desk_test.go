@@ -222,7 +222,7 @@ func TestACopyShowsNobodySafeAfterALossOrARevocation(t *testing.T) {
 	d.awaitRows(rollcall.Safe, d.seats...)
 	d.PublishCards(d.caller.Revoke())
 	d.awaitRows(rollcall.Seen, d.seats[1:]...)
-	if names, err := d.seats[1].RollCalls.NotSafe(d.id); err != nil || len(names) != 1 || !d.at(d.seats[1]).Stale {
+	if names, err := d.seats[1].RollCalls.NotSafe(d.id, true); err != nil || len(names) != 1 || !d.at(d.seats[1]).Stale {
 		t.Errorf("those who are not safe are %q: %v", names, err)
 	}
 }

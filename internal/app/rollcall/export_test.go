@@ -49,6 +49,16 @@ func (s *Set) StoreAsRelease3(typed, name string, state State) {
 	s.Env.Store.Sync(func() {})
 }
 
+// DeleteAsRelease4 leaves a trace that answers no call for help.
+func (s *Set) DeleteAsRelease4(typed string) error {
+	c, _ := s.find(typed)
+	i := traceID(c.caller, c.salt)
+	err := s.Delete(typed)
+	s.byID[i].answersCalls = false
+	s.save(s.byID[i])
+	return err
+}
+
 // Stores reports whether a call or its trace is stored under an id.
 func (s *Set) Stores(typed string) bool {
 	return slices.ContainsFunc(s.calls, func(c *call) bool { return c.id.String() == typed })

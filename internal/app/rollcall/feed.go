@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -24,11 +25,11 @@ type feed struct {
 	question, closing [16]byte // sums of the texts that were sent
 
 	// These are not stored.
-	seat   string
-	lines  [2][]string      // the people whose rows are owed, the urgent first; some may be done already
-	owed   map[string]int64 // since when; nil until the table has been read
-	sums   map[string]uint64
-	sentAt time.Duration
+	seat  string
+	lines [2][]string      // the people whose rows are owed, the urgent first; some may be done already
+	owed  map[string]int64 // since when; nil until the table has been read
+	sums  map[string]uint64
+	echo  uint64 // that the seat waits for
 }
 
 func (f *feed) Code(c *wire.Coder) {
@@ -112,7 +113,7 @@ func (s *Set) feedOf(c *call, seat string) *feed {
 	}
 	f := c.feeds[at]
 	if key := s.Cards.Usable(seat).KeyID(); f.key != key || f.callEra != c.era {
-		*f = feed{seat: seat, key: key, callEra: c.era, pos: f.pos}
+		*f = feed{seat: seat, key: key, callEra: c.era, pos: f.pos, echo: f.echo}
 	}
 	return f
 }
@@ -123,7 +124,7 @@ func (s *Set) restartFeed(c *call, seat string) {
 		return
 	}
 	if f := s.feedOf(c, seat); f.next > 1 || (f.next == 1 && !s.isUnderWay(f.pos)) {
-		*f = feed{seat: seat, key: f.key, callEra: f.callEra, pos: f.pos}
+		*f = feed{seat: seat, key: f.key, callEra: f.callEra, pos: f.pos, echo: f.echo}
 		record.Put(s.Env.Store, feedKey(c.id, seat), f)
 	}
 	s.shareSoon(c)
@@ -154,8 +155,10 @@ func (s *Set) summarize(c *call) summary {
 func (s *Set) sendBatch(c *call, f *feed) {
 	b := batch{summary: s.summarize(c), number: f.next}
 	question, closing := keySum(c.question), keySum(c.closingText)
-	isLive := s.phase(c) == Open || (s.phase(c) == Expired && f.asOfMs < c.untilMs) // a copy must hear that it is whole up to the end
-	isDue := isLive && (f.sentAt == 0 || s.Env.Now() >= f.sentAt+heartbeat)
+	nowMs, _ := s.nowMs()
+	endMs := s.endMs(c)
+	isDue := f.echo != 0 || (f.asOfMs < lastKeptMs(endMs) && max(nowMs-f.asOfMs, f.asOfMs-nowMs) >= heartbeatAt(f.asOfMs, endMs).Milliseconds())
+	isDue = isDue && s.isListening()
 	hasNews := b.summary != f.told || f.question != question || (c.closedMs != 0 && f.closing != closing)
 	if (!isDue && !hasNews && f.from > c.changes) || s.Outbox.MayKeep(noteRoom, 1) != nil {
 		return
@@ -170,18 +173,23 @@ func (s *Set) sendBatch(c *call, f *feed) {
 		b.text, b.isClosing, f.closing = c.closingText, true, closing
 	}
 	s.fill(c, f, &b)
-	asOfMs, _ := s.nowMs()
+	asOfMs := nowMs
 	if oldest, owesMore := f.first(1); owesMore {
 		asOfMs = f.owed[oldest]
 		s.shareSoon(c)
 	} else {
 		f.from = c.changes + 1
 	}
+	if !s.isListening() {
+		asOfMs = min(asOfMs, f.asOfMs)
+	} else if _, isUrgent := f.first(0); !isUrgent {
+		b.echo, f.echo = f.echo, 0
+	}
 	if !isDue && !hasNews && len(b.rows) == 0 && (f.asOfMs != 0 || asOfMs == 0) {
 		return
 	}
 	b.epoch, b.asOfMs = f.epoch, asOfMs
-	f.pos, f.next, f.told, f.asOfMs, f.sentAt = s.tellSeat(f.seat, &b), f.next+1, b.summary, asOfMs, s.Env.Now()
+	f.pos, f.next, f.told, f.asOfMs = s.tellSeat(f.seat, &b), f.next+1, b.summary, asOfMs
 	record.Put(s.Env.Store, feedKey(c.id, f.seat), f)
 }
 
@@ -195,7 +203,7 @@ func (s *Set) fill(c *call, f *feed, b *batch) {
 			}
 		}
 	}
-	room, o := noteRoom-len(wire.Marshal(nil, b)), s.overlay(s.ownTable(c))
+	room, o := noteRoom-len(wire.Marshal(nil, b))-3*binary.MaxVarintLen64, s.overlay(s.ownTable(c))
 	for range batchSize {
 		name, found := f.first(0)
 		if !found {
@@ -208,7 +216,7 @@ func (s *Set) fill(c *call, f *feed, b *batch) {
 		if p.State == Safe && spokeMs != 0 && !p.hasAnsweredSince(spokeMs) {
 			p.State, p.Doubt = Seen, MailWaiting
 		}
-		row := shareRow(p, max(s.alarmedMs(c, name), spokeMs))
+		row := shareRow(p, max(s.alarmedMs(c, name), spokeMs), recordOf(s.rowsOf(c, name)))
 		encoded := wire.Marshal(nil, &row)
 		if len(encoded) > room {
 			return

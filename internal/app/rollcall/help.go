@@ -3,11 +3,15 @@ package rollcall
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A call to a duty desk and an answer "help" are one thing said to different people, so each brings the other. While her call is
@@ -38,6 +42,9 @@ func (s *Set) followHelp() {
 		if isCalling && !c.mine && !c.deleted && s.phase(c) == Open && !s.isQuiet(c) { // a stranger is not told where she is
 			s.answerByCall(c, open)
 		}
+		if isCalling && c.answersCalls && c.closedMs == erasedMs && !s.expired(c) {
+			s.answerErased(c, open)
+		}
 	}
 	for _, m := range s.mirrors {
 		s.announce(m.id)
@@ -62,6 +69,52 @@ func (s *Set) answerByCall(c *call, open report.HelpCall) {
 	p.byCall, c.graceEnds = true, 0
 	if s.give(c, p, true, open.Text, open.Location) != nil {
 		s.helping.NoLater(s.Env.Host, s.Env.Now()+time.Minute, s.followHelp)
+	}
+}
+
+// An erasedHelp is the answer of a phone that has only the trace of a roll call, and so can name it only by that. Its text and
+// its place are the message's, so an earlier release shows those at least. The caller's reply brings the roll call back.
+type erasedHelp struct {
+	trace id
+	answer
+}
+
+func (e *erasedHelp) Code(c *wire.Coder) {
+	codeKind(c, erasedNote)
+	c.Fixed(e.trace[:])
+	e.codeGiven(c)
+	c.Require(e.help)
+}
+
+// answerErased speaks for another of her devices only if a "safe" from this one may stand.
+func (s *Set) answerErased(trace *call, open report.HelpCall) {
+	sum := keySum(open.ID + trace.id.String() + s.Env.Identity.Name)
+	e := erasedHelp{trace.id, answer{id: answerID(sum[:]), help: true, text: open.Text}}
+	isOwn := open.Device == s.Env.Identity.Name
+	if slices.Contains(trace.erasedHelps, e.id) || (!isOwn && !trace.answered) {
+		return
+	}
+	if s.Outbox.MayKeep(len(e.text), 1) != nil {
+		s.helping.NoLater(s.Env.Host, s.Env.Now()+time.Minute, s.followHelp)
+		return
+	}
+	e.atMs, e.timed = s.nowMs()
+	field := label.Field{Kind: label.RollCall, Value: wire.Marshal(nil, &e)}
+	s.Outbox.SendFields(proof.MessageID{}, trace.caller, []byte(e.body()), append(label.Fields{field}, placeOf(open.Location)...))
+	trace.erasedHelps = []answerID{e.id}
+	s.save(trace)
+}
+
+// takeFromErased follows any note that does not name its call in full.
+func (s *Set) takeFromErased(m *rows.Message, field *label.Field, by wire.KeyID) {
+	var e erasedHelp
+	if m.Person() == s.Persons.Own() || wire.Unmarshal(field.Value, &e) != nil {
+		return
+	}
+	for _, c := range s.calls {
+		if c.mine && !c.deleted && traceID(c.caller, c.salt) == e.trace {
+			s.takeHelp(c, m, e.answer, by, 0)
+		}
 	}
 }
 

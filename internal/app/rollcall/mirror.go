@@ -30,9 +30,11 @@ type mirror struct {
 	deleted     bool // only a trace is kept
 
 	// These are not stored.
-	id      id
-	listing *listing // nil until it is needed
-	askedAt time.Duration
+	id       id
+	listing  *listing // nil until it is needed
+	askedAt  time.Duration
+	echo     uint64 // the last that a batch has had
+	wasStale bool   // when that was last announced
 }
 
 func (m *mirror) Code(c *wire.Coder) {
@@ -63,9 +65,6 @@ func (r *mirrorRow) Code(c *wire.Coder) {
 func (r *mirrorRow) listed() listed {
 	return listed{name: r.Name, state: r.State, alarmedMs: r.alarmedMs, change: uint64(r.epoch)}
 }
-
-// staleAfter allows for a heartbeat that is late.
-const staleAfter = 3 * heartbeat
 
 func mirrorKey(i id) []byte { return record.Key(rows.MirrorTable, i[:]) }
 
@@ -119,7 +118,7 @@ func (s *Set) takeBatch(from string, by wire.KeyID, b *batch, mayBeLate bool) {
 		s.askForReports(m.id, from) // the caller sends its own with the first batch
 	}
 	if b.number == 0 && !mayBeLate {
-		m.epoch, m.next, m.key, m.doubted, m.askedAt = b.epoch, 0, by, false, 0
+		m.epoch, m.next, m.key, m.doubted, m.askedAt = b.epoch, 0, by, !s.returnHelps(m), 0
 	}
 	inTurn := !m.doubted && !m.deleted && b.epoch == m.epoch && b.number == m.next && by == m.key
 	if inTurn || m.startMs == 0 || m.deleted {
@@ -142,6 +141,7 @@ func (s *Set) takeBatch(from string, by wire.KeyID, b *batch, mayBeLate bool) {
 	}
 	now, _ := s.nowMs()
 	m.next, m.asOfMs = m.next+1, cmp.Or(min(b.asOfMs, now), m.asOfMs)
+	m.echo = cmp.Or(b.echo, m.echo)
 	s.saveMirror(m)
 }
 
@@ -161,29 +161,17 @@ func (s *Set) mirrorFor(caller string, salt [16]byte) *mirror {
 	return s.mirrors[len(s.mirrors)-1]
 }
 
-// mirrorRow keeps a call for help until a sure row shows her later "safe", since a caller that was restored may have lost the call.
 func (s *Set) mirrorRow(m *mirror, row sharedRow) {
-	all, kept := s.mirrorListing(m), mirrorRow{m.epoch, row}
+	all, kept, old := s.mirrorListing(m), mirrorRow{m.epoch, row}, mirrorRow{}
 	switch held, found := all.find(row.Name); {
 	case !found && all.size() >= 2*MaxPeople:
 		return
-	case found && held.state == Help && row.State != Help:
-		var old mirrorRow
+	case found && held.state == Help:
 		record.Get(s.Env.Store, mirrorRowKey(m.id, row.Name), &old)
-		if row.Doubt != NoDoubt || !row.endsHelp(old.Answer) {
-			kept.sharedRow = old.sharedRow
-			kept.Doubt, kept.Revoked = cmp.Or(row.Doubt, MailLost), row.Revoked
-		}
 	}
+	kept.keepHelps(&old.sharedRow)
 	record.Put(s.Env.Store, mirrorRowKey(m.id, row.Name), &kept)
 	all.put(kept.listed())
-}
-
-// endsHelp reports whether a row has a "safe" that may have followed a call for help. Only the relays' times can be compared.
-func (p *Person) endsHelp(help *Answer) bool {
-	return slices.ContainsFunc(p.Answers, func(a Answer) bool {
-		return a.State == Safe && (help == nil || a.TimeBy != ByRelays || help.TimeBy != ByRelays || !a.Time.Before(help.Time))
-	})
 }
 
 func (s *Set) doubtMirror(m *mirror) {
@@ -238,15 +226,6 @@ func (s *Set) mirrorHindrance(m *mirror) endpoint.Hindrance {
 	return cmp.Or(s.Hindrance(), m.hindrance)
 }
 
-// isStale reports whether a copy may lack a call for help, or a revocation. Its expiry does not make it any fresher.
-func (s *Set) isStale(m *mirror) bool {
-	dueMs, _ := s.nowMs()
-	if s.phaseOf(m) == Expired {
-		dueMs = m.untilMs
-	}
-	return m.doubted || s.isDisowned(m) || m.asOfMs == 0 || (m.closedMs == 0 && dueMs-m.asOfMs > staleAfter.Milliseconds())
-}
-
 func (s *Set) mirrorTable(m *mirror) *table {
 	isCutOff := s.isStale(m) || s.mirrorHindrance(m) != endpoint.NoHindrance
 	doubtOf := func(epoch era) Doubt {
@@ -258,10 +237,7 @@ func (s *Set) mirrorTable(m *mirror) *table {
 		}
 		return NoDoubt
 	}
-	t := &table{id: m.id, rows: s.mirrorListing(m)}
-	if s.phaseOf(m) != Open {
-		t.endMs = cmp.Or(m.closedMs, m.untilMs)
-	}
+	t := &table{id: m.id, rows: s.mirrorListing(m), endMs: s.endOfMirror(m)}
 	t.state = func(row listed) State {
 		if row.state == Safe && doubtOf(era(row.change)) != NoDoubt {
 			return Seen
@@ -274,6 +250,9 @@ func (s *Set) mirrorTable(m *mirror) *table {
 		record.Get(s.Env.Store, mirrorRowKey(m.id, name), &row)
 		if shown := t.state(row.listed()); shown != row.State {
 			row.State, row.Doubt = shown, doubtOf(row.epoch)
+		}
+		if m.asOfMs != 0 && row.epoch == m.epoch {
+			row.AsOf = time.UnixMilli(m.asOfMs)
 		}
 		return row.Person
 	}

@@ -21,10 +21,7 @@ type table struct {
 func (s *Set) ownTable(c *call) *table {
 	hindrance := s.hindranceOf(c)
 	s.foldsOf(c)
-	t := &table{id: c.id, rows: s.listingOf(c)}
-	if s.phase(c) != Open {
-		t.endMs = cmp.Or(c.closedMs, c.untilMs)
-	}
+	t := &table{id: c.id, rows: s.listingOf(c), endMs: s.endMs(c)}
 	t.state = func(row listed) State { return row.shown.despite(hindrance) }
 	t.alarmedMs = func(row listed) int64 { return s.alarmedMs(c, row.name) }
 	t.person = func(name string) Person {
@@ -60,7 +57,8 @@ func (s *Set) overlay(t *table) overlay {
 	o := overlay{make(map[string]State), make(map[string][]helpdesk.Trouble), make(map[string]int64)}
 	for _, call := range s.Duty.Troubles() {
 		call = s.byRelays(call)
-		if _, found := t.rows.find(call.From); !found || beganAfter(call, t.endMs) {
+		// One that began after the end is no part of the record. While it is open, a recent table must still not show her as safe.
+		if _, found := t.rows.find(call.From); !found || (beganAfter(call, t.endMs) && (!call.Open || beganAfter(call, lastKeptMs(t.endMs)))) {
 			continue
 		}
 		if o.spokeMs[call.From] = max(o.spokeMs[call.From], call.Spoke.UnixMilli()); call.Open {
@@ -189,13 +187,17 @@ func (s *Set) named(p Person) Person {
 }
 
 // NotSafe lists everyone of a table who is not safe by her own word. It fails if the table lacks people.
-func (s *Set) NotSafe(typed string) ([]string, error) {
+// A copy spares nobody unless Refresh has just found it up to date, since the seat that has the table may have died a moment ago.
+func (s *Set) NotSafe(typed string, isFresh bool) ([]string, error) {
 	d, err := s.Find(typed)
 	if err == nil && (d.Unknown > 0 || d.Uncounted) {
 		err = errLacksPeople
 	}
 	if err != nil {
 		return nil, err
+	}
+	if !d.Mine && !isFresh {
+		return s.Names(typed, nil)
 	}
 	return s.Names(typed, []State{Help, NotReached, Reached, Seen, Revoked, ReportedSafe})
 }

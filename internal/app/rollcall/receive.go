@@ -36,6 +36,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	case n == nil || m.Person() == s.Persons.Own():
 		s.takeWord(m, field, by)
 		s.takeFromSeat(m, field, by)
+		s.takeFromErased(m, field, by)
 		news = len(m.Body) > 0
 	case !n.fromCaller() && !n.isSound(),
 		s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
@@ -218,9 +219,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	if isNew {
 		stood := slices.ContainsFunc(p.answers, func(held answer) bool { return held.standingHelp() && a.repeats(held) })
 		a.by, a.text = by, shorten(answerText(a.help, string(m.Body)), MaxText)
-		if place := m.Fields.Location(); place != nil {
-			a.place = label.Fields{place.Field()}
-		}
+		a.place = placeOf(m.Fields.Location())
 		if now, _ := s.nowMs(); !a.timed {
 			if a.atMs <= now {
 				a.phoneMs = a.atMs

@@ -191,6 +191,7 @@ func (s *Set) takeReports(via signer, list *reportList) {
 		return
 	}
 	now, _ := s.nowMs()
+	regained := false
 	for _, r := range list.all {
 		held := s.reports[list.call][r.name]
 		r.via, r.atMs, r.sureMs, r.cameMs = via, min(r.atMs, now), min(r.sureMs, now), now
@@ -198,6 +199,12 @@ func (s *Set) takeReports(via signer, list *reportList) {
 		isAtFirstHand := held != nil && via == r.by && held.via != r.by && !held.replaces(&r)
 		if isSound && (r.replaces(held) || isAtFirstHand) && !s.isSuspect(&r) && (held != nil || len(s.reports[list.call]) < 2*MaxPeople) {
 			s.saveReport(list.call, &r)
+			regained = regained || via != r.by
+		}
+	}
+	if c := s.byID[list.call]; regained && c != nil && c.mine { // a seat that has joined meanwhile was sent the table without them
+		for _, seat := range slices.DeleteFunc(s.colleagues(), func(seat string) bool { return seat == via.seat }) {
+			s.restateReports(list.call, seat)
 		}
 	}
 }

@@ -9,7 +9,8 @@
 // What it then believes is in warrant.go, and what it does not do twice in repeats.go.
 //
 // Calls to a duty desk count as answers (help.go). A dispatcher's device sends its table to the others of its address (feed.go),
-// which keep a copy (mirror.go). Any of them records who is reported safe (reports.go), and each shows all that together (overlay.go).
+// which keep a copy (mirror.go), know its age (age.go), and give back calls for help that it has lost (helps.go).
+// Any of them records who is reported safe (reports.go), and each shows all that together (overlay.go).
 package rollcall
 
 import (
@@ -211,6 +212,9 @@ func (s *Set) Review() {
 	}
 	if s.outlook.served {
 		s.servedAt = s.Env.Now()
+	}
+	if now.served != s.outlook.served {
+		s.hearAnew()
 	}
 	if now != s.outlook {
 		s.outlook = now

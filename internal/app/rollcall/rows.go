@@ -16,41 +16,43 @@ import (
 // A call is a roll call that this device's name has started, or has been asked in.
 type call struct {
 	header
-	caller      string
-	source      string // the name whose message first told of it, unless it was started here
-	question    string
-	closingText string
-	closedMs    int64    // zero while it is not closed
-	undated     bool     // it was started here, and its times have yet to be set by the relays'
-	guessed     bool     // its times are by a phone's clock
-	recovered   bool     // its caller knows it only from the answers
-	unconfirmed bool     // and none of those has a warrant
-	rumoured    bool     // so it is not listed; see weigh
-	restored    bool     // its caller's store has gone back since its start
-	uncounted   bool     // and no witness has yet said how many people the lost store had asked
-	lateHelp    bool     // a call for help has come since it was closed
-	deleted     bool     // only a trace of it is kept
-	keySum      [16]byte // of the key that makes its start safe to repeat
-	counts      [states]int
-	census      census
-	unplaced    int     // of its rows
-	further     int     // of its rows, those of people's further devices
-	began       reading // by its caller's own clock, to measure its age
-	carried     reading // by the relays that last answered a pouch
-	uses        []use
-	watch       watch
-	warrant     warrant
-	reminders   []tag // that an answerer has taken
-	era         era
-	withheld    bool       // the user has cancelled the post of its closing text, so that goes to nobody new
-	erasedHelps []answerID // the calls for help that the user had seen when she deleted it
-	putAway     bool       // it has ended, and the user has dealt with its calls for help so far
-	alerts      int        // how often it has had something urgent for the user
-	outageMs    int64      // when relays found the last outage of its caller's cell that it has allowed for
-	eraOfOutage bool       // its era began with one
-	unalarming  bool       // some device has said that it keeps this caller's questions from its user, or this one does
-	changes     uint64     // the number of the last to any of its rows
-	owners      []ownerID  // the relays that kept its caller's mail, when it last looked
+	caller       string
+	source       string // the name whose message first told of it, unless it was started here
+	question     string
+	closingText  string
+	closedMs     int64    // zero while it is not closed
+	undated      bool     // it was started here, and its times have yet to be set by the relays'
+	guessed      bool     // its times are by a phone's clock
+	recovered    bool     // its caller knows it only from the answers
+	unconfirmed  bool     // and none of those has a warrant
+	rumoured     bool     // so it is not listed; see weigh
+	restored     bool     // its caller's store has gone back since its start
+	uncounted    bool     // and no witness has yet said how many people the lost store had asked
+	lateHelp     bool     // a call for help has come since it was closed
+	deleted      bool     // only a trace of it is kept
+	keySum       [16]byte // of the key that makes its start safe to repeat
+	counts       [states]int
+	census       census
+	unplaced     int     // of its rows
+	further      int     // of its rows, those of people's further devices
+	began        reading // by its caller's own clock, to measure its age
+	carried      reading // by the relays that last answered a pouch
+	uses         []use
+	watch        watch
+	warrant      warrant
+	reminders    []tag // that an answerer has taken
+	era          era
+	withheld     bool       // the user has cancelled the post of its closing text, so that goes to nobody new
+	erasedHelps  []answerID // the calls for help that the user had seen when she deleted it; at an answerer, the last that it has sent since
+	answersCalls bool       // it is an answerer's trace, which still tells the caller of her calls for help
+	answered     bool       // and she had answered on this device
+	putAway      bool       // it has ended, and the user has dealt with its calls for help so far
+	alerts       int        // how often it has had something urgent for the user
+	outageMs     int64      // when relays found the last outage of its caller's cell that it has allowed for
+	eraOfOutage  bool       // its era began with one
+	unalarming   bool       // some device has said that it keeps this caller's questions from its user, or this one does
+	changes      uint64     // the number of the last to any of its rows
+	owners       []ownerID  // the relays that kept its caller's mail, when it last looked
 
 	// These are not stored.
 	id        id
@@ -124,7 +126,7 @@ func (c *call) Code(w *wire.Coder) {
 		wire.List(w, &c.owners, 3, func(o *ownerID, w *wire.Coder) { w.Fixed(o[:]) })
 	}
 	if w.More() {
-		w.Flags(&c.unalarming)
+		w.Flags(&c.unalarming, &c.answersCalls, &c.answered)
 		w.Uint(&c.changes)
 	}
 }

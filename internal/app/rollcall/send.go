@@ -124,7 +124,7 @@ func (s *Set) settle(d duty) {
 
 // Busy reports whether messages are about to enter the outbox, or may once a look-up that is due has been answered.
 func (s *Set) Busy() bool {
-	return s.busy || len(s.line) > 0 || slices.ContainsFunc(s.calls, s.owesLookUps)
+	return s.busy || len(s.line) > 0 || s.isFeeding() || slices.ContainsFunc(s.calls, s.owesLookUps)
 }
 
 // MakeWay implements endpoint.RollCalls. Without room for what it owes a name, no later message to that name is taken either.

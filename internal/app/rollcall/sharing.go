@@ -2,7 +2,6 @@ package rollcall
 
 import (
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -17,10 +16,8 @@ type sharing struct {
 	reports map[id]reports
 	feeding host.Alarm
 	tending host.Alarm
+	hearing hearing
 }
-
-// heartbeat is the longest that a seat leaves the others without word of an open call.
-const heartbeat = time.Minute
 
 func (s *Set) loadSharing() {
 	s.loadMirrors()
@@ -51,15 +48,20 @@ func (s *Set) takeFromSeat(m *rows.Message, field *label.Field, by wire.KeyID) {
 	var b batch
 	var w want
 	var list reportList
+	var returned returnedHelp
 	switch {
 	case wire.Unmarshal(field.Value, &b) == nil:
 		s.takeBatch(m.Peer, by, &b, mayBeStale(m))
 	case wire.Unmarshal(field.Value, &w) == nil && w.onlyReports:
 		s.restateReports(w.call, m.Peer)
+	case w.echo != 0:
+		s.echo(s.byID[w.call], m.Peer, w.echo)
 	case w.call != id{}:
 		s.restartFeed(s.byID[w.call], m.Peer)
 	case wire.Unmarshal(field.Value, &list) == nil:
 		s.takeReports(signer{m.Peer, by}, &list)
+	case wire.Unmarshal(field.Value, &returned) == nil:
+		s.takeReturned(&returned)
 	}
 	s.tendSoon()
 }
@@ -125,7 +127,8 @@ func (s *Set) tend() {
 		if isInUse = true; m.doubted {
 			s.askForAll(m)
 		}
-		if s.phaseOf(m) == Open || m.closedMs == 0 {
+		if isStale := s.isStale(m); isStale != m.wasStale || m.closedMs == 0 {
+			m.wasStale = isStale
 			s.announce(m.id)
 		}
 	}

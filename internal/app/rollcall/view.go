@@ -104,7 +104,7 @@ type Call struct {
 	// If another device of this one's duty address has started it, this one has a copy of the table.
 	SharedBy string    // that device
 	AsOf     time.Time // the copy has every change before this; zero until it has had every row
-	Stale    bool      // that is over three minutes ago, or the copy is in doubt
+	Stale    bool      // that is too long ago, or the copy is in doubt, so it shows nobody as Safe
 
 	// If it is Mine, or shared:
 	Counts      [shownStates]int // by State
@@ -157,6 +157,8 @@ type Person struct {
 
 	// Checked is when two relays last confirmed that her phone has her name, or zero if they never have.
 	Checked time.Time
+	// AsOf is the time up to which a copy of the table has her answers. It is zero in the table itself.
+	AsOf time.Time
 }
 
 func (a *answer) state() State {

@@ -26,10 +26,12 @@ const rowsAtOnce = 50;
  * Says in a line how a roll call stands.
  * @param {RollCall} roll
  */
-export function summary({ counts, asked, not_asked, stale, no_alarm }) {
+export function summary(roll) {
+  const { counts, asked, not_asked, shared_by, stale, no_alarm } = roll;
   const { help = 0, safe = 0, reported_safe = 0 } = counts ?? {};
   return [help > 0 && text("state help", fill(words.needHelp, { n: help })), text("last", fill(words.safeOf, { n: safe, all: asked })),
-    reported_safe > 0 && text("last", fill(words.reportedCount, { n: reported_safe })), stale && text("reason", words.copyStale), no_alarm && text("reason", words.noAlarm),
+    reported_safe > 0 && text("last", fill(words.reportedCount, { n: reported_safe })), !!shared_by && text("last", age(roll)),
+    stale && text("reason", words.copyStale), no_alarm && text("reason", words.noAlarm),
     not_asked && text("reason", fill(words.notAskedCount, { n: not_asked.length }))];
 }
 
