@@ -2,28 +2,32 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
 )
 
-// Musters is the storm of Watches, with a roll call that the seats of one desk share and callers that are restored. Nobody may be
-// safe or reported safe without that word, safe in a stale copy, or anything but in need of help at a seat that has her open call.
-// In the end all the seats show one table, in which every call for help stands.
+// Musters is the storm of Watches, with a roll call that the seats of one desk share. The starting seat is switched off and
+// restored too, and may close the roll call. Phones are restored and lost, and delete it. The checks are in musters_checks.go.
 func Musters(t *testing.T, config Config) *Network {
 	config.RollCalls = true
-	m := &musters{watches: newWatches(t, config), saidSafe: make(map[string]bool), reported: make(map[string]bool)}
-	m.safeAt, m.forgotSafe = make(map[*Device]time.Duration), make(map[*Device]bool)
-	m.caller = m.Bearers[m.desks[0]]
+	m := &musters{watches: newWatches(t, config), reported: make(map[string]bool), showedHelp: make(map[seatsRow]int), runs: make(map[*Device]run)}
+	m.ByCommand, m.caller = m.OneIn(2), m.Bearers[m.desks[0]]
 	for _, d := range m.callers {
 		m.people = append(m.people, d.Address())
+		if desks := m.desks[m.IntN(3):]; len(desks) < len(m.desks) { // then only the table tells these seats of her
+			m.giveDesks(d, desks)
+		}
 	}
-	m.storm(m.checkTables, m.callRoll, m.callRoll, m.callRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.reportSafe, m.reportSafe, m.restoreCaller)
-	if !m.Within(10*time.Minute, func() bool { m.Run(10 * time.Second); return m.unshared() == nil }) {
+	m.Run(time.Minute)
+	m.storm(m.checkTables, m.callRoll, m.callRoll, m.callRoll, m.callRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll,
+		m.reportSafe, m.reportSafe, m.restoreCaller, m.backUpStarter, m.backUpStarter, m.restoreStarter, m.restoreStarter, m.switchStarterOff, m.closeRoll,
+		m.losePhone, m.deleteRoll, m.wait, m.wait)
+	if !m.Within(10*time.Minute, func() bool { m.Run(10 * time.Second); m.checkTables(); return m.unshared() == nil }) {
 		m.Failf("%v\n%s", m.unshared(), m.describe())
 	}
 	return m.Network
@@ -31,38 +35,36 @@ func Musters(t *testing.T, config Config) *Network {
 
 type musters struct {
 	*watches
-	saidSafe, reported map[string]bool
-	safeAt             map[*Device]time.Duration // when she gave her last answer, if that was "safe"
-	forgotSafe         map[*Device]bool          // her device has been restored from before that
+	reported            map[string]bool
+	startedAt, closedAt time.Duration // the latter is zero until it is first closed
+	showedHelp          map[seatsRow]int
+	runs                map[*Device]run
 }
 
 func (m *musters) callRoll() {
-	if m.caller.Up() && !m.caller.Revoked {
+	if m.call == "" && m.caller.Up() && !m.caller.Revoked {
+		m.startedAt = m.Elapsed()
 		m.households.callRoll()
 	}
 }
 
+// answerRoll gives each "safe" a place of its own, by which the checks know it in any table.
 func (m *musters) answerRoll() {
-	d, help := m.pick(func(d *Device) bool { return d.Up() && !m.isSeat(d) }), m.OneIn(4)
+	d, help := m.pick(func(d *Device) bool { return d.Up() && !m.isSeat(d) }), m.OneIn(3)
 	if d == nil || m.call == "" {
 		return
 	}
 	m.On(d, func() {
-		err := d.RollCalls.Answer(m.call, help, "", nil)
-		m.Logf("%s answers help=%v: %v", d, help, err)
+		var place *label.Location
+		if !help {
+			place = &label.Location{Longitude: float64(len(m.said))}
+		}
+		err := d.RollCalls.Answer(m.call, help, "", place)
+		m.Logf("%s answers help=%v, as word %d: %v", d, help, len(m.said), err)
 		if !errors.Is(err, rollcall.ErrNotFound) && !errors.Is(err, rollcall.ErrCallOpen) {
 			m.Must(err)
-			m.saidSafe[d.Address()] = m.saidSafe[d.Address()] || !help
+			m.noteSaid(d, help, false)
 		}
-		d.Endpoint.Sync(func() {
-			if err != nil {
-				return
-			}
-			delete(m.forgotSafe, d)
-			if delete(m.safeAt, d); !help {
-				m.safeAt[d] = m.Elapsed()
-			}
-		})
 	})
 }
 
@@ -86,72 +88,81 @@ func (m *musters) restoreCaller() {
 		for _, text := range m.wrote {
 			text.forgotten = text.forgotten || (text.by == d && text.at >= m.backups[d].at)
 		}
-		m.forgotSafe[d] = m.forgotSafe[d] || m.safeAt[d] >= m.backups[d].at
+		for _, u := range m.said {
+			u.forgotten = u.forgotten || (u.by == d && u.at >= m.backups[d].at)
+		}
 		d.Restore(m.backups[d].Backup)
 		delete(m.backups, d)
 		delete(m.latest, d)
 	}
 }
 
+func (m *musters) backUpStarter() {
+	if m.caller.Up() && m.backups[m.caller].Disk == nil {
+		m.Run(time.Second)
+		m.backups[m.caller] = keptBackup{m.caller.Backup(), m.Elapsed()}
+	}
+}
+
+func (m *musters) restoreStarter() {
+	if kept := m.backups[m.caller]; kept.Disk != nil && !m.caller.Destroyed {
+		m.caller.Restore(kept.Backup)
+		delete(m.backups, m.caller)
+	}
+}
+
+func (m *musters) switchStarterOff() {
+	if m.call != "" {
+		m.caller.Kill()
+	}
+}
+
+func (m *musters) closeRoll() {
+	if !m.caller.Up() || m.closedAt != 0 || m.tableAt(m.caller) == nil {
+		return
+	}
+	m.On(m.caller, func() {
+		m.Logf("%s closes the roll call", m.caller)
+		m.Must(m.caller.RollCalls.Close(m.call, ""))
+		m.closedAt = m.Elapsed()
+		m.caller.Endpoint.Sync(func() {})
+	})
+}
+
+// losePhone takes one that has called for help, and so cannot say that again.
+func (m *musters) losePhone() {
+	if d := m.pick(func(d *Device) bool { return d.Up() && !m.isSeat(d) && m.saysHelp(d) }); d != nil {
+		d.Destroy()
+	}
+}
+
+func (m *musters) deleteRoll() {
+	if d := m.pick(func(d *Device) bool { return d.Up() && !m.isSeat(d) }); d != nil && m.call != "" {
+		m.On(d, func() {
+			m.Logf("%s deletes the roll call: %v", d, d.RollCalls.Delete(m.call))
+			d.Endpoint.Sync(func() {})
+		})
+	}
+}
+
+// wait is long enough for a copy to go stale.
+func (m *musters) wait() {
+	for range 12 {
+		m.Run(30 * time.Second)
+		m.checkTables()
+	}
+}
+
 func (m *musters) tableAt(seat *Device) []rollcall.Person {
 	names, _ := seat.RollCalls.Names(m.call, nil)
 	rows, _ := seat.RollCalls.People(m.call, names)
-	return rows
+	return slices.SortedFunc(slices.Values(rows), func(a, b rollcall.Person) int { return slices.Index(m.people, a.Name) - slices.Index(m.people, b.Name) })
 }
 
-func (m *musters) checkTables() {
-	for _, seat := range m.living() {
-		if !seat.Up() || m.tableAt(seat) == nil {
-			continue
-		}
-		call, _ := seat.RollCalls.Find(m.call)
-		for _, row := range m.tableAt(seat) {
-			call.Counts[row.State]--
-			hers := callFrom(seat, m.Bearers[row.Name])
-			if (row.State == rollcall.Safe && (call.Stale || !m.saidSafe[row.Name])) || (row.State == rollcall.ReportedSafe && !m.reported[row.Name]) ||
-				(hers.ID != "" && hers.State != report.HelpClosed && row.State != rollcall.Help) {
-				m.Failf("%s shows %+v, and has the call %+v", seat, row, hers)
-			}
-		}
-		if call.Counts != (rollcall.Call{}).Counts || call.Unknown+len(m.tableAt(seat)) < len(m.people) {
-			m.Failf("beside its rows %+v, %s has %+v", m.tableAt(seat), seat, call)
-		}
-	}
+// saysHelp reports whether that is the last answer that a phone has.
+func (m *musters) saysHelp(d *Device) bool {
+	own, _ := d.RollCalls.Find(m.call)
+	return len(own.Answers) > 0 && own.Answers[len(own.Answers)-1].State == rollcall.Help
 }
 
-// unshared says what is still wrong with some seat's table.
-func (m *musters) unshared() error {
-	for _, seat := range m.living() {
-		if seat.Address() != m.desks[0] {
-			continue
-		}
-		rows := m.tableAt(seat)
-		call, _ := seat.RollCalls.Find(m.call)
-		for _, row := range rows {
-			d := m.Bearers[row.Name]
-			own, _ := d.RollCalls.Find(m.call)
-			_, isCalling := d.Endpoint.Duty().Calling()
-			saysHelp := len(own.Answers) > 0 && own.Answers[len(own.Answers)-1].State == rollcall.Help
-			if saysHelp && m.forgotSafe[d] && row.Answer != nil && row.Answer.Time.After(own.Answers[len(own.Answers)-1].Time) {
-				saysHelp = row.Answer.State == rollcall.Help // the storm has seen her answer "safe" since
-			}
-			if (isCalling && row.State != rollcall.Help) || (saysHelp && (row.State == rollcall.Safe || (row.State != rollcall.Help && !call.Stale))) {
-				return fmt.Errorf("%s shows %+v, and her phone has %+v", seat, row, own)
-			}
-		}
-		if m.caller.Revoked || m.tableAt(m.caller) == nil {
-			continue
-		}
-		isSame := func(a, b rollcall.Person) bool {
-			// Each seat knows for itself of the calls that it has had, so only what rests on the table must agree.
-			return a.Name == b.Name && (a.Report == nil) == (b.Report == nil) && (a.State == b.State || a.Calling != b.Calling)
-		}
-		byName := func(rows []rollcall.Person) []rollcall.Person {
-			return slices.SortedFunc(slices.Values(rows), func(a, b rollcall.Person) int { return slices.Index(m.people, a.Name) - slices.Index(m.people, b.Name) })
-		}
-		if call.Stale || !slices.EqualFunc(byName(rows), byName(m.tableAt(m.caller)), isSame) {
-			return fmt.Errorf("%s has %+v\n%+v\nand %s has\n%+v", seat, call, rows, m.caller, m.tableAt(m.caller))
-		}
-	}
-	return nil
-}
+func isOpen(call report.HelpCall) bool { return call.ID != "" && call.State != report.HelpClosed }

@@ -24,15 +24,21 @@ func newWatches(t *testing.T, config Config) *watches {
 	config.Cells, config.Devices, config.Life = 3, 3, 30*24*time.Hour
 	w := &watches{households: &households{Network: New(t, config), backups: make(map[*Device]keptBackup)}, desks: []string{"security", "hq"}}
 	w.callers, w.latest, w.wrote = slices.Clone(w.Devices), make(map[*Device]string), make(map[string]*helpText)
+	w.desksOf = make(map[string][]string)
 	for _, of := range w.desks {
 		w.AddDuty(of, 1+w.IntN(3))
 	}
 	for _, d := range w.callers {
 		d.Unwatched = true
-		w.GiveDuty(d, w.desks...)
+		w.giveDesks(d, w.desks)
 	}
 	w.Run(10 * time.Second)
 	return w
+}
+
+func (w *watches) giveDesks(d *Device, desks []string) {
+	w.desksOf[d.Identity.Name] = desks
+	w.GiveDuty(d, desks...)
 }
 
 // storm mixes further acts with its own, and makes a further check after each.
@@ -57,9 +63,11 @@ type watches struct {
 	*households
 	desks   []string
 	callers []*Device
-	latest  map[*Device]string // the id of each caller's last call that is on disk
+	desksOf map[string][]string // those that each caller has been given
+	latest  map[*Device]string  // the id of each caller's last call that is on disk
 	touches []touch
 	wrote   map[string]*helpText
+	said    []*utterance
 }
 
 // A helpText is what the storm knows of one text of a call.
@@ -98,6 +106,7 @@ func (w *watches) press() {
 		w.Must(err)
 		w.Logf("%s calls for help: %s %q", d, call.ID, text)
 		d.Endpoint.Sync(func() { w.latest[d] = call.ID })
+		w.noteSaid(d, true, true)
 	})
 }
 
@@ -167,7 +176,7 @@ func (w *watches) unheard() error {
 	isRevoked := func(c report.HelpCall) bool {
 		return c.By != "" && !slices.ContainsFunc(w.touches, func(t touch) bool { return t.seat.Identity.Name == c.By && !t.seat.Revoked })
 	}
-	for _, d := range w.callers {
+	for _, d := range slices.DeleteFunc(slices.Clone(w.callers), func(d *Device) bool { return d.Destroyed }) {
 		hers, rings := callFrom(d, d), false
 		if hers.ID == "" && w.latest[d] != "" || isRevoked(hers) {
 			return fmt.Errorf("%s shows %+v", d, hers)
@@ -175,7 +184,7 @@ func (w *watches) unheard() error {
 		if hers.ID == "" || hers.State == report.HelpClosed {
 			continue
 		}
-		for _, seat := range slices.DeleteFunc(w.living(), func(d *Device) bool { return !w.isSeat(d) }) {
+		for _, seat := range slices.DeleteFunc(w.living(), func(d *Device) bool { return !slices.Contains(w.desksOf[hers.Device], d.Address()) }) {
 			c := callFrom(seat, d)
 			hasText := c.Text == hers.Text || w.isKept(d, c.Text, hers.Text)
 			if rings = rings || c.Ringing; c.ID != hers.ID || !hasText || isRevoked(c) || (c.By == "" && !c.Ringing) {
