@@ -142,6 +142,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [asking-first](asking-first.md): At a terminal, a command asks before a step that is hard to undo. Scripts run as before.
 - [runbooks-and-release](runbooks-and-release.md): Tests play the runbooks as operators type them, and a release can be checked.
 - [a-shorter-manual](a-shorter-manual.md): The manual keeps rules, limits and remedies, and leaves corner cases to the code.
+- [a-newcomers-trial](a-newcomers-trial.md): A model ran a pilot from the manual alone. Where it stopped, and what changed.
 
 ## Upgrades and the code's shape
 
