@@ -45,7 +45,7 @@ func PageTicket(ctx context.Context) (string, error) {
 	defer cancel()
 	ticket, err := localapi.One[string](ctx, Client(), http.MethodPost, pagePath, nil)
 	if err != nil {
-		return "", fmt.Errorf("this device runs, but did not open its page. If it has run since before an upgrade, restart it: %w", err)
+		return "", fmt.Errorf("this device runs, but did not open its page: %w", err)
 	}
 	return ticket, nil
 }
