@@ -56,7 +56,7 @@ func TestReleaseIsReproducibleAndItsPackageWorks(t *testing.T) {
 	build := func(t *testing.T, umask string, env ...string) (out, sums string) {
 		source, out := clone(t), t.TempDir()
 		defer os.RemoveAll(source)
-		return out, inCheckout(t, env, "bash", "-c", `umask "$0"; chmod -R =rwX "$1"; "$1"/packaging/release.sh "$2" "$3"`,
+		return out, inCheckout(t, env, "bash", "-c", `umask "$0"; chmod -R =rwX "$1"; "$1"/packaging/release.sh "$2" "$3" >&2 && cat "$2"/SHA256SUMS`,
 			umask, source, out, "linux/"+runtime.GOARCH)
 	}
 	var out, sums, again string

@@ -65,4 +65,5 @@ done
 
 cd "$out"
 sums=$(find . -type f | cut -c3- | LC_ALL=C sort | xargs shasum -a 256)
-tee SHA256SUMS <<<"$sums"
+cat >SHA256SUMS <<<"$sums"
+printf '%s\n' "$out"/*
