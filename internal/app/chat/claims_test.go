@@ -7,15 +7,13 @@ import (
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
-func protect(t *testing.T, amina *device.Device) {
+// protectThenReplace leaves amina with a grant from a phone that has been replaced since. The owners would tell her so
+// if they still had a letter of hers for it.
+func protectThenReplace(t *testing.T, n *dt.Network, amina, bilal *device.Device, meanwhile func()) *device.Device {
 	say(t, amina, "bilal", "Lunch?")
 	say(t, amina, "bilal", "At one")
 	dt.AwaitGrant(dt.Context(t), amina, "bilal")
-}
-
-// protectThenReplace leaves amina with a grant from a phone that has been replaced since. While she has a link, a relay may tell her so.
-func protectThenReplace(t *testing.T, n *dt.Network, amina, bilal *device.Device, meanwhile func()) *device.Device {
-	protect(t, amina)
+	eventually(t, "both texts delivered", func() bool { return dt.Must(amina.Status()).Undelivered == 0 })
 	meanwhile()
 	dt.Check(bilal.Close())
 	return replace(t, n, "bilal")
@@ -31,10 +29,14 @@ func TestOpeningAProtectedConversationLooksForANewKey(t *testing.T) {
 }
 
 func TestProtectionIsUnknownWhileNoRelayAnswers(t *testing.T) {
-	n, amina, _, p := pair(t)
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina, link := openOnCable(t, n, "amina")
+	p := open(t, amina, laptop)
 	p.talkTo("chen")
-	protect(t, amina)
+	protectThenReplace(t, n, amina, n.Device("bilal"), link.unplug)
 	n.StopRelays()
+	link.plugIn()
 	p.talkTo("bilal")
 	p.shows("#peer", "protection unknown")
 }

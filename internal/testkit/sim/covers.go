@@ -48,6 +48,14 @@ func (d *Device) showsText(m *Message, in report.Incoming) bool {
 	return in.MayRepeat && slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool { return c.file < 0 && c.letter.acknowledged() })
 }
 
+// isStillShown allows no text to go missing from an entry that came with it.
+func (m *Message) isStillShown(in report.Incoming) bool {
+	if in.Unreadable != report.Incomplete {
+		return bytes.Equal(in.Body, m.Body())
+	}
+	return in.MayRepeat && slices.Contains(m.textlessAt, in.Pos)
+}
+
 // couldReopen reports whether a restored phone lacks the message of a saved file, whose letter two honest owners have kept.
 func (d *Device) couldReopen(c *claim) bool {
 	m := c.letter.Message

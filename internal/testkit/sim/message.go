@@ -48,6 +48,7 @@ type Message struct {
 	finalAt            *Device
 	filesHad           []fileAt // that were shown complete, or declined
 	filesDeclined      []fileAt
+	textlessAt         []uint64 // the positions at which it came without its long text
 	cancelled          bool
 	givenUp            bool // by its sender, after part of it had left
 	damaged            bool // its letter was, on its sender's disk, which may then take back "saved"
@@ -146,7 +147,7 @@ func (d *Device) reread() {
 	for i, in := range inbox {
 		if i >= len(d.Inbox) {
 			d.read(in)
-		} else if in.Pos != d.Places[i] || !d.showsText(d.Inbox[i], in) {
+		} else if in.Pos != d.Places[i] || !d.Inbox[i].isStillShown(in) {
 			d.Net.Failf("P2: place %d of %s's inbox no longer holds %s", in.Pos, d, d.Inbox[i])
 		} else {
 			d.checkFiles(d.Inbox[i], in)
@@ -220,6 +221,9 @@ func (d *Device) read(in report.Incoming) {
 func (d *Device) noteReceived(m *Message, in report.Incoming) {
 	n := d.Net
 	n.Logf("%s is received", m)
+	if in.Unreadable == report.Incomplete {
+		m.textlessAt = append(m.textlessAt, in.Pos)
+	}
 	script := n.cursorOf(m.To)
 	script.new, m.receivedAt = append(script.new, m), n.Elapsed()
 	d.Inbox, d.Places, m.Received = append(d.Inbox, m), append(d.Places, in.Pos), true
