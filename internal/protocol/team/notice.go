@@ -40,8 +40,9 @@ func (l *List) RemovedAt(name string) (made uint64, found bool) {
 func (l *List) reasons(name string) (changes []*Change) {
 	removals := l.did[action{Remove, name}]
 	added := slices.Concat(l.did[action{Add, name}], l.did[action{Appoint, name}])
-	isReason := l.concurrentWithAny(slices.DeleteFunc(added, func(at int) bool { return !l.sawAll(at, removals) }))
-	for _, at := range removals {
+	added = slices.DeleteFunc(added, func(at int) bool { return !l.sawAll(at, removals) })
+	isReason := l.concurrentWithAny(added)
+	for _, at := range slices.Concat(removals, l.dismissalsBehind(added)) {
 		isReason[at] = true
 	}
 	room := maxFarewell
@@ -52,6 +53,16 @@ func (l *List) reasons(name string) (changes []*Change) {
 	}
 	slices.Reverse(changes)
 	return changes
+}
+
+// dismissalsBehind returns those that void the last of some additions, though it follows them. Its signer had taken a removal
+// ahead of that one's parents, so she did not know, and neither does the person whom she added.
+func (l *List) dismissalsBehind(added []int) []int {
+	if len(added) == 0 || l.gives[slices.Max(added)] {
+		return nil
+	}
+	last := slices.Max(added)
+	return slices.DeleteFunc(l.dismissals(l.Changes[last].Signer()), func(dismissal int) bool { return !l.follows(last, dismissal) })
 }
 
 // Keepsake returns what someone who is out keeps: her farewell, and then the removals that it had not seen. Whoever adds her again
@@ -130,7 +141,8 @@ func (l *List) Credentials(name string) (changes []*Change) {
 }
 
 // Overlooked names those whom a manager added while another change was being made, if an earlier list did
-// not have both. That change's signer did not know of them, so it was not sent to them.
+// not have both. That change's signer did not know of them, so it was not sent to them. It also names those whose addition
+// has turned out to be void.
 func (l *List) Overlooked(manager string, earlier *List) (names []string) {
 	var all, fresh []int
 	for at, c := range l.Changes {
@@ -141,11 +153,13 @@ func (l *List) Overlooked(manager string, earlier *List) (names []string) {
 	}
 	hasRival, hasFreshRival := l.concurrentWithAny(all), l.concurrentWithAny(fresh)
 	for at, c := range l.Changes {
-		if c.Signer() != manager || !hasRival[at] || (earlier.Holds(c.Hash()) && !hasFreshRival[at]) {
+		wasCrossed := hasRival[at] && (!earlier.Holds(c.Hash()) || hasFreshRival[at])
+		isVoided := !l.gives[at] && earlier.Holds(c.Hash()) && earlier.gives[earlier.places[c.Hash()]]
+		if c.Signer() != manager || (!wasCrossed && !isVoided) {
 			continue
 		}
 		for _, e := range c.Edits {
-			if e.Verb == Add && e.Name != manager && (l.Has(e.Name) || !l.removedSince(at, e.Name)) {
+			if isIn := l.Has(e.Name); e.Verb == Add && e.Name != manager && ((isIn && wasCrossed) || (!isIn && !l.removedSince(at, e.Name))) {
 				names = append(names, e.Name)
 			}
 		}
