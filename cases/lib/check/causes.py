@@ -86,12 +86,20 @@ class Traced(Findings):
 
     def cancel_never_left(self, case):
         when, by = case[1]["cancelled"]
-        if self.buried.get(by, NEVER) - when < ACK_TIME or self.upset(by.__eq__, max(when, self.buried.get(by, when) - RESEND_TIME), when + ACK_TIME):
+        if self.killed.get(by, NEVER) - when < ACK_TIME or self.upset(by.__eq__, max(when, self.buried.get(by, when) - RESEND_TIME), when + ACK_TIME):
             return f"the folder that cancelled it was cut off, or ended within {ACK_TIME} s"
+        if by in self.killed and (self.had_no_cell(by, when, self.killed[by]) or self.was_shut_out(by, when, self.killed[by])):
+            return "from the cancel to its end, that folder's cell was down or its enroller was no longer active"
+
+    def was_shut_out(self, life, first, last):
+        """Its enroller had been dropped, and it said all that time that it had no link and could not send."""
+        said = [e for e in self.of["status"] if e["life"] == life and e["t"] <= last]
+        span = [e for e in said if e["t"] <= first][-1:] + [e for e in said if e["t"] > first]
+        return span and self.has_cause(life, "revoked", first) and all(not e.get("connected") and "enroller is no longer active" in e.get("cause", "") for e in span)
 
     def again(self, case):
         key, first, pos = case[:3]
-        came, ended = self.came(first, pos), self.buried[first]
+        came, ended = self.came(first, pos), self.killed[first]
         if ended - came < ACK_TIME:
             return f"the first folder ended within {ACK_TIME} s of taking it"
         if self.upset(first.__eq__, came, came + ACK_TIME):

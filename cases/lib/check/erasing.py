@@ -2,6 +2,7 @@
 from check.repeats import *
 
 ROSTER_TIME = 60  # seconds in which a sender hears of a new phone
+BULK_FILE = 256 << 10  # bytes of a long text in one file of a device's folder
 
 
 class Erasing(Strict):
@@ -75,7 +76,8 @@ class Erasing(Strict):
 
     def are_unfinished_texts(self, e):
         """Such a text makes a gap only once later mail has passed it, so every sender counts."""
-        return len(e["bulk"]) <= sum(self.unfinished_texts(self.name(e["life"]), sender, e["t"]) for sender in {self.name(life) for life in self.buried})
+        sizes = [size for sender in {self.name(life) for life in self.buried} for size in self.unfinished_sizes(self.name(e["life"]), sender, e["t"])]
+        return len(e["bulk"]) <= sum(-(-size // BULK_FILE) for size in sizes) and sum(e["bulk"]) <= sum(1.05 * size + 1024 for size in sizes)
 
     def unsure_gap(self, e):
         lost = [states["abandoned"] for key, states in self.shown.items() if "abandoned" in states and key[1] == self.name(e["life"]) and key in self.place and self.was_erased(states["abandoned"][1], self.place[key])]

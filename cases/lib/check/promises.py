@@ -7,6 +7,7 @@ from collections import defaultdict
 
 RANK = {"queued": 0, "saved": 1, "delivered": 2}
 NEVER = 1e9
+VERSION_HASH_BITS = 40  # above them, a team's version counts its changes
 
 # Each stated limit, and the brief's words that it breaks all the same, if any.
 ONCE, REACHES, ORDER = "B2 'exactly once'", "B2 'every saved message reaches its recipient'", "B2 'in send order per sender'"
@@ -60,6 +61,7 @@ class Findings:
         self.end = record[-1]["t"]
         self.lives = {e["life"]: e for e in of["born"]}
         self.buried = {e["life"]: e["t"] for e in of["buried"]}
+        self.killed = {e["life"]: e.get("killed", e["t"]) for e in of["buried"]}
         self.final = {e["life"]: e for e in of["final"]}
         self.requests = {e["tag"]: e for e in of["request"]}
         self.by_name = defaultdict(list)
@@ -255,11 +257,20 @@ class Findings:
                 broken["MAIL-10/API-6 a refused message arrived"].append((key, self.refused[key]))
 
     def came_for_files(self, life, m):
-        """A folder that went back shows a message out of its gap, with both marks, and the sender had not been told of all its files by then."""
+        """A folder that went back shows a message that a lost store had taken, out of its gap and with both marks. The sender had not been told of all its files by then."""
+        if not (m.get("attachments") and m.get("may_repeat") and (m.get("late") or m.get("order_unknown"))):
+            return False
         went_back = [self.lives[folder]["t"] for folder in self.line(life) if "source" in self.lives[folder]] + [f["t"] for f in self.suffered(life, "damage")] + [e["t"] for e in self.changed(self.name(life), "copy")]
         sent, told = self.first_try.get(m["tag"], NEVER), self.shown.get((m["tag"], self.name(life)), {}).get("delivered", (NEVER,))[0]
-        has_gap = any(g["from"] == m["from"] for e in self.of["gaps"] + self.of["final"] if e["life"] == life for g in e["gaps"]) or life in self.buried
-        return m.get("attachments") and m.get("may_repeat") and (m.get("late") or m.get("order_unknown")) and has_gap and any(t < told and (sent < t or self.changed(self.name(life), "copy")) for t in went_back)
+        listings = [e for e in self.of["gaps"] + self.of["final"] if e["life"] == life and e.get("t0", NEVER) > self.held[life][m["pos"]][0]]
+        has_gap = any(g["from"] == m["from"] for e in listings for g in e["gaps"]) or not listings
+        return has_gap and self.was_taken_whole(life, m) and any(t < told and (sent < t or self.changed(self.name(life), "copy")) for t in went_back)
+
+    def was_taken_whole(self, life, m):
+        """Its name has shown the text at another place. Only a wiped or damaged folder, or a timer, can have hidden that from the rig."""
+        folders, sent = [e["life"] for e in self.by_name[self.name(life)]], self.first_try.get(m["tag"], 0)
+        return any(o["id"] == m["id"] and not o.get("textless") and o["cursor"] != m["cursor"] for folder in folders for _, o in self.held[folder].values()) or "expires" in m or \
+            any(e["wiped"] and e["life"] in folders and e["t"] > sent for e in self.of["buried"]) or any(e["who"] in folders and e["t"] > sent for e in self.of["damaged"])
 
     def losses(self):
         held, buried, final = self.held, self.buried, self.final
@@ -332,15 +343,19 @@ class Findings:
                            "MSG-7 a gap at a device that lacks nothing", e)
 
     def unfinished_texts(self, name, sender, t):
-        """How many of a sender's folders ended while uploading their next text to a name. That letter comes without its body, so one gap is true."""
+        return len(self.unfinished_sizes(name, sender, t))
+
+    def unfinished_sizes(self, name, sender, t):
+        """The size of the next text to a name, for each of a sender's folders that ended while uploading it. That letter comes without its body, so one gap is true."""
         taken = {m["id"] for e in self.by_name[name] for _, m in self.held[e["life"]].values()}
         left = [[m for m in e["rows"] if m.get("to") == name and m["state"] == "queued" and m["id"] not in taken]
                 for e in self.of["outbox"] if self.name(e["life"]) == sender and self.buried.get(e["life"], NEVER) < t]
         wiped = {e["life"] for e in self.of["buried"] if e["wiped"] and e["t"] < t and self.name(e["life"]) == sender}  # these have no last listing
         refused = {a["tag"] for a in self.of["answer"] if a["code"] in (400, 404, 409)}
-        return sum(rows[0]["size"] > 4096 for rows in left if rows) + any(
-            q["life"] in wiped and q["size"] > 4096 and (name in q["to"] or q["how"] == "post" and not any(key[0] == tag for key in self.place) or (tag, name) in self.place)
-            and tag not in refused and not self.got.get((tag, name)) and set(self.shown.get((tag, name), {})) <= {"queued"} for tag, q in self.requests.items())
+        unlisted = [q["size"] for tag, q in self.requests.items()
+                    if q["life"] in wiped and q["size"] > 4096 and (name in q["to"] or q["how"] == "post" and not any(key[0] == tag for key in self.place) or (tag, name) in self.place)
+                    and tag not in refused and not self.got.get((tag, name)) and set(self.shown.get((tag, name), {})) <= {"queued"}]
+        return [rows[0]["size"] for rows in left if rows and rows[0]["size"] > 4096] + sorted(unlisted)[-1:]
 
     def had_file(self, key, n):
         return any((e["tag"], self.name(e["life"]), e["n"], e["code"]) == (*key, n, 200) for e in self.of["file"]) or \
@@ -522,6 +537,11 @@ class Findings:
                         self.broken["DEV-4 a new key's first message is not marked"].append((life, pos, m["tag"], sorted(before), key, t))
                     before.add(key)
 
+    def brought_back(self, name, removal, call):
+        """An appointment adds someone too, if its author's list has her as gone. That list then has more changes than the removal's."""
+        changes = lambda e: (e["after"]["version"] or 0) >> VERSION_HASH_BITS
+        return removal["t0"] < call["t"] and (name in call["add"] or name in call["appoint"] and (call["code"] != 200 or changes(call) > changes(removal)))
+
     def teams(self):
         changes = defaultdict(list)
         for e in self.of["team"]:
@@ -534,13 +554,19 @@ class Findings:
             for e in changes[q["team"]] if q["how"] == "post" else []:
                 for name in set(e["remove"]) & set(names):
                     if e["code"] == 200 and e["life"] == q["life"] and e["t"] < self.first_try[a["tag"]] and not any(
-                            (name in o["add"] and e["t0"] < o["t"] or self.name(e["life"]) in o["remove"] + o["demote"]) and o["t0"] < a["t"] for o in changes[q["team"]]):
+                            (self.brought_back(name, e, o) or self.name(e["life"]) in o["remove"] + o["demote"]) and o["t0"] < a["t"] for o in changes[q["team"]]):
                         self.broken["MGR-2 a manager's post went to someone whom she had removed"].append((a["tag"], name, e))
         for e in self.of["confirm"]:  # only a dismissal, or the end of a manager's phone, leaves a device unable to tell
             self.counts["doubts confirmed"] += 1
             signers = {self.name(o["life"]) for o in changes[e["team"]]}
             if not any(signers & set(o["remove"] + o["demote"]) or self.changed(self.name(o["life"]), "replacement", after=o["t0"]) for o in changes[e["team"]]):
                 self.broken["TEAM-8 a change is in doubt without cause"].append(e)
+        for e in self.of["accept"]:  # only a device that has gone back itself may leave a restored one without an answer
+            self.counts["old lists accepted"] += 1
+            sure = [life for life, t in e["lists"].items() if self.name(life) in e["lists"][e["life"]]["members"] and t["state"] == "accepted" and not t.get("doubts")
+                    and len(self.by_name[self.name(life)]) == 1 and not self.damaged(self.name(life)) and self.name(e["life"]) in t["members"]]
+            if sure or e["code"] != 200:
+                self.broken["TEAM-9 a phone refuses to post at rest, though a member can answer it"].append((e["life"], e["team"], e["code"], sure))
         for seen in self.of["lists"]:
             for team, made in changes.items():
                 lists = {life: teams[team] for life, teams in seen["lists"].items() if team in teams}
@@ -559,7 +585,7 @@ class Findings:
                 for e in [e for e in made if e["code"] == 200 and fullest and seen["when"] == "after posts" and e["life"] in self.final]:
                     dismissed = any(self.name(e["life"]) in o["remove"] + o["demote"] for o in made)  # that wins over what she did unaware of it
                     for name in e["remove"]:
-                        if name in fullest["members"] and not dismissed and not any(name in o["add"] and o["t"] > e["t0"] for o in made):
+                        if name in fullest["members"] and not dismissed and not any(self.brought_back(name, e, o) for o in made):
                             self.broken["MGR-2/MGR-3 a removal did not stand"].append((team, name, e))
                     for name in e["add"] if steady else []:
                         if name not in fullest["members"] and not dismissed and not any(name in o["remove"] for o in made):

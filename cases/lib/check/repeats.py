@@ -45,7 +45,7 @@ class Strict(Traced):
         for key, arrivals in self.got.items():
             for life, pos, _, m in arrivals:
                 self.counts["came without its long text"] += bool(m.get("textless"))
-                if m.get("textless") and not self.came_for_files(life, m) and not self.recovered_by(life, pos):
+                if m.get("textless") and not (self.was_taken_whole(life, m) and (self.came_for_files(life, m) or self.recovered_by(life, pos))):
                     self.broken["MAIL-11 a long text is missing from its message"].append((life, pos, key))
 
     def drop(self, rule, excused):

@@ -288,12 +288,13 @@ class Run:
         with life.spawning:
             life.alive = False
         buried.add(life.folder)
-        if wiped and (p := running.pop(life.folder, None)):
-            p.kill(), p.wait()
-        self.end(life.folder)
-        for p in list(life.commands):
-            p.kill(), p.wait()
-        self.note("buried", life=life.folder, wiped=wiped)
+        if (p := running.pop(life.folder, None)) and p.poll() is not None and not wiped:
+            self.note("died", who=life.folder, code=p.returncode, log=log(life.folder)[-1500:])
+        programs = [p] * bool(p) + list(life.commands)
+        [p.kill() for p in programs]
+        killed = self.t()  # a busy disk can keep a program for seconds more, in which it sends nothing
+        [p.wait() for p in programs]
+        self.note("buried", life=life.folder, wiped=wiped, killed=killed)
         for box, (code, said, held) in ({} if wiped else self.boxes(life.folder)).items():
             self.note(box, life=life.folder, last=False, code=code, said=said, rows=held)
         erase(life.folder)
@@ -399,7 +400,7 @@ class Run:
                 t0 = self.t()
                 code, data = raw(life.folder, "GET", f"inbox/{pos}/attachments/{n}")
                 why = json.loads(data).get("code") if code >= 400 else None
-                if code and why not in ("incomplete", "stopped"):
+                if code and why not in ("incomplete", "stopped") and self.watching:  # once it ends, every message is deleted
                     self.note("file", life=life.folder, t0=t0, pos=pos, n=n, tag=m["tag"], code=code, why=why, sha=sha(data), said=data[:200].decode() if why else "")
                     left.discard(n)
             if not left:
@@ -1017,11 +1018,20 @@ class Run:
         for life in living:
             for team, t in lists()[life.folder].items() if not agree(lists()) else []:
                 if life.name in t["members"]:
-                    self.request(life, {"tag": f"m{next(self.tags)}", "life": life.folder, "size": 20, "binary": False, "how": "post", "team": team, "to": [], "files": [], "query": {"wait": "queued"}})
+                    self.last_post(life, team, lists)
         shown = {}
         took = within(lambda: time.sleep(2) or agree(seen := lists()) or self.confirm_a_doubt(seen, shown), self.rest + 30)
         time.sleep(5)
         self.note("lists", when="after posts", took=took, lists=lists())
+
+    def last_post(self, life, team, lists):
+        """A restored phone that no member answers refuses to post. Its user then goes on with its list, as the manual says."""
+        def post():
+            return self.request(life, {"tag": f"m{next(self.tags)}", "life": life.folder, "size": 20, "binary": False, "how": "post", "team": team, "to": [], "files": [], "query": {"wait": "queued"}})
+        if any(line.get("code") == "old_list" and "restored" in line["error"] for line in post() or []):
+            seen = {folder: teams[team] for folder, teams in lists().items()}
+            self.note("accept", life=life.folder, team=team, lists=seen, code=ask(life.folder, "POST", f"teams/{team}/accept", limit=20)[0])
+            post()
 
     def confirm_a_doubt(self, lists, shown):
         """A device that cannot tell whether a change counts asks its user. One user answers, a manager if possible, once she has been asked for 20 s."""
