@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -34,6 +35,7 @@ func (in *Inbox) eraseKeyOf(h *held) {
 	if h.contents != opened || !letter.IsTicked(l) || in.mayNeedCover(l, &h.message) {
 		return
 	}
+	in.noteLostBody(l, h.from, &h.message)
 	if kept := in.grants.Erase(h.from.Key, l, in.now()); kept {
 		from := in.ledger.correspondent(l.From)
 		from.lastTicked, from.protected = false, false
@@ -52,7 +54,18 @@ func (in *Inbox) eraseKeyOfRepeat(f *wire.Deliver) {
 		return
 	}
 	if m, err := in.openBoxed(l, from); err == nil && !in.mayNeedCover(l, &m) {
+		in.noteLostBody(l, from, &m)
 		in.grants.Erase(from.Key, l, in.now())
+	}
+}
+
+// noteLostBody comes before a letter's key is erased, since its cover could then no longer show that a blob is the long text which a lost store had.
+func (in *Inbox) noteLostBody(l *wire.Letter, from *card.Card, m *rows.Message) {
+	if body, isLong := m.Fields.LargeBody(); isLong && in.ledger.lacks(l.From, l.ID) {
+		claim := letter.ClaimID(from.Key, l.ID, body.Blob)
+		if _, isAnswered := in.ledger.claimAnswer(l.From, claim); !isAnswered {
+			in.ledger.noteClaimAnswer(l.From, claim, wire.FileCame)
+		}
 	}
 }
 
