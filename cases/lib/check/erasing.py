@@ -21,6 +21,7 @@ class Erasing(Strict):
                 ("order_unknown, though that end never changed", "it was abandoned, and `recover` brought it", lambda case: self.shown[case[0]].get("abandoned", (NEVER,))[0] < case[3] and self.recovered_by(*case[1:3])),
                 ("MAIL-11/SEC-1 not what was sent", "it is the notice of an erased message, at a phone that cannot read that yet", self.is_unread_notice),
                 ("ERA-1 files stay when every message is deleted", "each is the start of a long text whose sender was lost, which is awaited for days", self.are_unfinished_texts),
+                ("MAIL-5/MAIL-16 still undelivered at rest", "it is a long text that one of two copies took under an earlier release, so it shows as saved for a day", self.is_an_old_twins_text),
                 ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text)):
             self.trace(rule, cause, holds)
         self.erased_texts(), self.abandoned_texts(), self.timers(), self.team_calls(), self.dead_relays()
@@ -87,6 +88,13 @@ class Erasing(Strict):
         life, m, _ = case
         return m.get("unreadable") == "kept" and not m["size"] and not self.runs_this_release(life, self.held[life][m["pos"]][0]) and \
             any("abandoned" in states and key[1] == self.name(life) and self.name(states["abandoned"][1]) == m["from"] for key, states in self.shown.items())
+
+    def is_an_old_twins_text(self, case):
+        """Release 4.0.0 erases the key by which the other copy could tell that the open claim is only for the text."""
+        row = self.rows[case[0], case[2]["pos"]]
+        twins = {life for e in self.changed(row["to"], "copy") for life in (e["life"], e["parent"]) if life in self.buried}
+        return row["state"] == "saved" and row["size"] > 4096 and not row.get("attachments") and \
+            any(m["id"] == row["id"] and not self.runs_this_release(life, t) for life in twins for t, m in self.held[life].values())
 
     def is_file_of_given_up_text(self, case):
         why, states = case[4], case[6]
