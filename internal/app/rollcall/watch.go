@@ -174,7 +174,7 @@ func (s *Set) nextBatch(c *call) *lookUps {
 		}
 		passed++
 		isDone := c.mine && s.checked(p.name).UnixMilli() >= round.beganMs // perhaps for another call
-		if !isDone && s.Cards.Known(p.name) {
+		if !isDone && s.Cards.Exists(p.name) {
 			batch.names = append(batch.names, p.name)
 		}
 	}

@@ -30,7 +30,7 @@ type search struct {
 // cannot. A revoked or unadopted name can, since its mail waits for its next card. Lookup gives no answer
 // while no relay can be asked.
 func (d *Directory) Lookup(name string, done func(error)) {
-	if err := roster.CheckName(name); err != nil || d.exists(name) {
+	if err := roster.CheckName(name); err != nil || d.Exists(name) {
 		done(err)
 		return
 	}
@@ -41,8 +41,8 @@ func (d *Directory) Lookup(name string, done func(error)) {
 	}
 }
 
-// exists also counts a name whose card is void, since its device may only be waiting to be adopted.
-func (d *Directory) exists(name string) bool {
+// Exists is Known, but also counts a name whose card is void, since its device may only be waiting to be adopted.
+func (d *Directory) Exists(name string) bool {
 	return d.Known(name) || slices.ContainsFunc(d.entry(name).Records, (*card.Card).HasKey)
 }
 
