@@ -139,7 +139,7 @@ class Traced(Findings):
         side = "the sender's own copy" if isinstance(case[0], dict) and case[0]["box"] == "outbox" else "acknowledged mail"
         if files:
             return f"damage to {', '.join(sorted(files))} took {side}"
-        return len(case) == 7 and case[1] in self.inherited[life] and self.file_lacking(case)  # only its sender had damage
+        return len(case) == 7 and (case[1] in self.inherited[life] or self.came_for_files(life, self.held[life][case[1]][1])) and self.file_lacking(case)  # only its sender had damage
 
     def older_roster(self, case):
         return "it was restored into an empty folder, and then caught up"

@@ -172,7 +172,9 @@ class Findings:
             if e["code"] == 200:
                 seen[e["life"], e["pos"]].append((e["t0"], e["t"], e["lines"][0], "cancel"))
         for e in of["born"]:  # a restored folder holds its parent's messages
-            for row in e.get("outbox", []):
+            hidden = [views[0][2] for (life, pos), views in seen.items() if life == e["life"] and "source" in e and views and views[0][2].get("id")
+                      and any(v[2].get("id") == views[0][2]["id"] for v in seen.get((e["source"], pos), []))]  # a timed one is not listed until relays have said the time
+            for row in e.get("outbox", []) + hidden:
                 source = e["source"], row["pos"]
                 if (key := slot.get(source)) and all(v[2].get("id", row["id"]) == row["id"] for v in seen[source]):
                     slot[e["life"], row["pos"]] = key
