@@ -182,10 +182,20 @@ class Traced(Findings):
         return all(any(e.get("parent") == life and e["how"] != "copy" and not any(o["tag"] == key[0] for o in e["inbox"]) and has_gap(e["life"], m["from"]) for e in self.changed(key[1], "restored"))
                    for life, _, _, m in arrivals)
 
+    def had_one_relay(self, life, pos):
+        """From its start until a message came, a device had a link to only one relay that had caught up, and to another that had not."""
+        came = self.came(life, pos)
+        said = [e for e in self.of["status"] if e["life"] == life and e["t"] <= came]
+        started = max([e["t0"] for e in said if e["first"]], default=came)
+        linked = {relay for e in said if e["t0"] == started for relay in e.get("connected") or []}
+        first_link = lambda relay: min(e["t"] for e in said if e["t0"] == started and relay in (e.get("connected") or []))
+        behind = {e["who"] for e in self.of["catching_up"] if e["who"] in linked and e["t0"] <= first_link(e["who"]) and came - ACK_TIME <= e["until"]}
+        return behind and len(linked - behind) <= 1
+
     def marks(self):
         for key, arrivals in self.got.items():
             for life, pos, t, m in arrivals:
                 for mark, end in (("order_unknown", m["from"]), ("may_repeat", key[1])):
                     self.counts[mark] += bool(m.get(mark))
-                    if m.get(mark) and len(self.by_name[end]) == 1 and not self.damaged(end) and not self.came_for_files(life, m):
+                    if m.get(mark) and len(self.by_name[end]) == 1 and not self.damaged(end) and not self.came_for_files(life, m) and not (mark == "may_repeat" and self.had_one_relay(life, pos)):
                         self.broken[f"{mark}, though that end never changed"].append((key, life, pos, t, m["from"]))

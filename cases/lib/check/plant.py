@@ -301,6 +301,16 @@ def _(record, f):
     e.update(code=409, error="team_changed", add=["stranger"]), e["after"]["members"].append("stranger")
 
 
+@plant("MAIL-11 a long text is missing from its message")
+def _(record, f):
+    """The only folder that showed a long text with a file is given it without the text, as if by a recovery."""
+    key, (life, pos, t, m) = next((key, came[0]) for key, came in f.got.items() if len(came) == 1 and key in f.place and came[0][3]["size"] > 4096 and came[0][3].get("attachments")
+                                  and "expires" not in came[0][3] and steady(f, came[0][0]))
+    for view in copies(record, life, lambda view: view.get("pos") == pos):
+        view.update(unreadable="incomplete", may_repeat=True, tag="", sha="")
+    record.insert(-1, {"k": "recover", "life": life, "t0": f.came(life, pos) - 0.1, "t": f.came(life, pos), "backup": "x.last.backup", "code": 200, "lines": [{"taken": 1}]})
+
+
 @plant("OPS-7 a relay that never handed over is called safe to destroy")
 def _(record, f):
     record.insert(-1, {"k": "verdicts", "t": f.end, "safe_to_destroy": [first(record, "dead")["who"]]})

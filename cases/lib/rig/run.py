@@ -783,7 +783,16 @@ class Run:
             sh(f"{prefix}tc qdisc " + (f"replace dev {device} root tbf rate {rate} burst 8k latency 400ms" if rate else f"del dev {device} root"))
 
     def ready(self, relay):
-        return within(lambda: page(relay, "health")[0] == 200, 60)
+        began, last_refusal = self.t(), []
+
+        def is_ready():
+            t0, (code, _) = self.t(), page(relay, "health")
+            last_refusal[:] = [t0] if code != 200 else last_refusal
+            return code == 200
+        took = within(is_ready, 60)
+        for until in last_refusal:
+            self.note("catching_up", who=relay, t0=began, until=until)
+        return took
 
     def shake_cell(self, cell):
         while self.loading and cell in self.net.cells:
