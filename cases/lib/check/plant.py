@@ -160,6 +160,7 @@ def _(record, f):
 
 @plant("CALL-7/CALL-9 someone lacks the question, or its end")
 def _(record, f):
+    first(record, "call_start", lambda e: e["id"] and e["life"] in f.final)
     for e in record:
         if e["k"] == "final":
             e["calls"] = [c for c in e["calls"] if c["mine"]]
