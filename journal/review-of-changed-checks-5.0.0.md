@@ -38,3 +38,34 @@ These ran on the real programs of 7de30e7b, with fresh seeds, on a busy machine.
 
 That file's text was given up when both phones ran 4.0.0, which has [that bug](bugs/a-given-up-texts-file-was-awaited-for-days.md). The recipient was upgraded 26 s later, and went on waiting.
 We take it that 4.0.0 had used up the sender's notice, though the record does not show notices. The checker was given no excuse for it, so such a load can fail again.
+
+## From eea79241 to 5a5de8f3
+
+A second reader went through every removed line of the tests and the checkers, and compared the names of the tests at both ends. These had lost strictness, and have it back.
+
+| Check | What it let through | Now |
+| --- | --- | --- |
+| `TestARestoredPhoneWaitsForTheFileOfASenderThatIsAway`, `TestAJumpOfTheClockEndsNoWaitForAFile`, `TestNewOwnersThatLackASavedFileDoNotMakeItLost` | Everything. 07e30523 wrote new tests over their file, and did not mention them. | They are back unchanged in `awaited_files_test.go`, and pass. |
+| `name_textless` | A saved long text that no folder had ever shown, if `recover` brought its message without it. The rule's comment said that some folder must have had it, and the code did not ask. | Its name must have shown the text whole. A planted fault shows it: the old rule missed that, and the new one catches it. |
+| `came_for_files` | Any marked message with a file, out of order, even if no lost store had taken it. A folder that was later destroyed needed no gap. | It needs that earlier arrival, and the gap in any listing after it. Only a wipe, damage or a timer can hide the first. |
+| `showsText` | At a restart, a long text could vanish from any acknowledged entry that was marked `may_repeat`. | `isStillShown` allows that only where the entry came without it. |
+| `TestProtectionIsUnknownWhileNoRelayAnswers` | It had stopped replacing the phone, since the device sometimes knew the new key early. | It replaces it again, while the device is unplugged. |
+
+That early word was right. The test waited for a grant, which follows the first of its two texts, and could close the old phone before the second was acknowledged.
+The owners then show the new card to the sender of that letter. In 14 runs with nothing undelivered, no device had learnt of the key after 5 to 20 s. In two with one text undelivered, both knew at once.
+The helper now waits for both deliveries, so `TestOpeningAProtectedConversationLooksForANewKey` can no longer pass without the page's own look.
+
+| Kept | Why |
+| --- | --- |
+| `had_no_cell` | It needs one blackout of her only home cell, from before the text came until the folder's end. |
+| `cameForFiles` | It needs an acknowledged letter, a file still open or on an honest relay at the restore, both marks and a gap. |
+| `couldReopen` | It adds a failure, and excuses nothing that failed before. |
+| 3842a54b | All three are stricter. The scan's test fails when the wait for its reader is taken out. |
+| `TestPeopleComeAndGoAsTheExportSays` | It requires the same two names, in sorted order. One of them is drawn at random. |
+| `hrsync`'s plans | A new surname now needs `--renamed`, and the cases follow that. |
+| `TestJoiningByALink`, `TestAPassphraseThatCannotBeCheckedIsNotCalledWrong` | The first asserts the same. The second opens a new tab where it reloaded, and must still unlock. |
+| `TestARestoredRecipientSaysWhichPhotoItMissed`, and the two tests of dead copies | The first's assertion stands in its successor. The others now require the file. |
+| `TestARestoredSenderThatHearsNothingOfCancelsHoldsItsQueue` | It has 15 s at five phases, where it had over 41 s at one. |
+| `TestOldLettersArriveThroughALongPush` | It has 240 s, where it had 0.75 s for each of over 500 letters. |
+| `TestAPhoneOnTheThinnestLinkGetsItsMailAndKeepsItsLinks` | A start now shakes hands with two relays, by design, and the limit fell from 22 to 20 s. |
+| `isKept` in `Watches` | A seat may show a later text only if a restore has taken it from the device that wrote it. |

@@ -15,7 +15,9 @@ An excuse had once hidden a real loss, so each of these was held against the man
 | `TestAMessageThatComesAgainForItsFileIsLateBehindRecoveredMail` | Kept. Its owners now act as those of 4.0.0, and it asserts the same. |
 | A mender is not waited for if two sure owners lack the body | Kept. To be wrong it takes a liar and a second owner's failing disk, which is two faults in a cell. |
 
-## Changed with that fix, and not yet reviewed
+## Changed with that fix
+
+These [have since been reviewed](review-of-changed-checks-5.0.0.md#from-eea79241-to-5a5de8f3).
 
 | Check | Change |
 | --- | --- |

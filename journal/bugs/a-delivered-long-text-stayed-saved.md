@@ -17,3 +17,6 @@ then fail, because they hold rule 25 for a body's claim too, and a new phone als
 **Fix.** The owners keep the letter while the claim lasts, and give it to [a store that lacks its message](a-restore-gave-up-a-saved-file.md). The letter is signed, and says which blob is its body. So the other copy answers for that one at once.
 
 **Test.** `TestALongTextIsDeliveredOnceItsLetterIsAcknowledged`.
+
+**If the letter came to both copies.** The living copy erased its key as that of any repeat, so the cover no longer opened, and the sender showed `saved` for a day again.
+It now notes the body's answer before it erases the key. Release 4.0.0 does not, so a text that a copy took before the upgrade can still wait that day, as at seed 1030205. That this was its cause is likely, since the record shows no keys.
