@@ -63,7 +63,7 @@ class Traced(Findings):
                 return True
 
     def came(self, life, pos):
-        return min([e["t"] for e in self.of["came"] if (e["life"], e["pos"]) == (life, pos)] + [self.held[life][pos][0]])
+        return min([e["t"] for e in self.of["came"] if (e["life"], e["pos"]) == (life, pos)] + [self.held[life][pos][0], self.killed.get(life, NEVER)])
 
     def requeued(self, case):
         key = case[2]
@@ -90,6 +90,7 @@ class Traced(Findings):
             return f"the folder that cancelled it was cut off, or ended within {ACK_TIME} s"
         if by in self.killed and (self.had_no_cell(by, when, self.killed[by]) or self.was_shut_out(by, when, self.killed[by])):
             return "from the cancel to its end, that folder's cell was down or its enroller was no longer active"
+        return by in self.killed and self.ack_was_held_up(by, when, self.killed[by])  # the mark of a cancel is an ack
 
     def was_shut_out(self, life, first, last):
         """Its enroller had been dropped, and it said all that time that it had no link and could not send."""
@@ -116,8 +117,9 @@ class Traced(Findings):
             return self.ack_was_held_up(first, came, ended)
 
     def at_both(self, case):
-        return "both took it before either's ack was stored" if abs(case[3] - case[6]) < ACK_TIME or self.upset(lambda who: who in (case[1], case[4]), *sorted([case[3], case[6]])) else \
-            self.ack_was_held_up(case[1], self.came(*case[1:3]), case[6])
+        (first, taker), (last, _) = sorted([(self.came(*case[1:3]), case[1]), (self.came(*case[4:6]), case[4])])
+        return "both took it before either's ack was stored" if last - first < ACK_TIME or self.upset(lambda who: who in (case[1], case[4]), first, last) else \
+            self.ack_was_held_up(taker, first, last)
 
     def between_copies(self, case):
         return "two copies of its sender wrote at once, and it is marked" if self.held[case[0]][case[1]][1].get("order_unknown") else None
