@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -48,4 +50,37 @@ func TestAnOldCopyIsFoundOutThoughItLacksOnlyTheLastMomentsMail(t *testing.T) {
 // A copy of the last two seconds looks like a crash, so its cell may be called safe to burn. Nothing is given up on that.
 func TestAnUnnoticedRollbackMakesNoSilentRelaySafeToDestroy(t *testing.T) {
 	rollBackAsTheOtherHolderIsBurned(t, 0)
+}
+
+func TestAStampLeavesWithItsMailsReceiptThoughTheLastIsStillBeingWritten(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	r := to.Home()[0]
+	tap := r.Tap()
+	n.AwaitReceived(minute, from.Send(to, 100))
+	n.Await("the relays to settle again", minute, n.Settled)
+	to.Kill()
+	n.Run(minute)
+	r.Disk.Latency = 3 * time.Second
+	stampedAt, answeredAt := make(map[uint64]time.Duration), make(map[time.Duration]bool)
+	tap.Speak = func(l host.Link, f wire.Frame) {
+		switch f := f.(type) {
+		case *wire.OwnStamp:
+			stampedAt[f.Stamp.Number] = n.Elapsed()
+		case *wire.Return:
+			answeredAt[n.Elapsed()] = true
+		}
+		l.Send(f)
+	}
+	for range 4 {
+		from.Send(to, 100)
+		n.Run(1200 * time.Millisecond)
+	}
+	if n.Run(minute); len(stampedAt) < 4 {
+		t.Errorf("there are only %d stamps", len(stampedAt))
+	}
+	for number, at := range stampedAt {
+		if !answeredAt[at] {
+			t.Errorf("stamp %d left by itself, at %v", number, at)
+		}
+	}
 }

@@ -10,6 +10,7 @@ No relay reported a lost store. In a script with those faults, the burned relay 
 **Cause.** A stamp followed new mail only at the next tick of a second. A copy that had the last stamp passed for the store itself until then, and on a quiet relay that copy could be hours old.
 
 **Fix.** The first letter or claim after a quiet second shares its commit with a stamp, which goes to the peers at once. A first version held it for their next packet, and missed a whole folder that went back with its `store.stamp`.
+While commits took over a second, the end of one still took the hurry off the next stamp, which then left 750 ms late. The relay now counts such stamps (`TestAStampLeavesWithItsMailsReceiptThoughTheLastIsStillBeingWritten`).
 
 **Cost.** One signature on the way to that receipt, and one more stamp, with a packet to each peer, at the start of each burst.
 

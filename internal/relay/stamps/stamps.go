@@ -72,7 +72,7 @@ type Watch struct {
 	latestLoss  int64         // in Unix time
 	strangers   pace.Ration
 	shownBefore bool
-	urgent      bool // the stamp that is being written goes to the peers at once
+	urgent      int // of the stamps that are being written, those that go to the peers at once
 	renewal     host.Alarm
 }
 
@@ -191,7 +191,7 @@ func (w *Watch) show(current wire.Stamp) {
 	first := !w.shownBefore
 	w.shownBefore = true
 	for _, p := range w.config.Mesh.Peers() {
-		if first || w.urgent || current.Rival != (wire.StartID{}) {
+		if first || w.urgent > 0 || current.Rival != (wire.StartID{}) {
 			w.ShowTo(p)
 		} else if p.Open() {
 			p.SendSoon(&wire.OwnStamp{Stamp: current})
@@ -230,9 +230,9 @@ func (w *Watch) renewIfChanged() {
 // take the store's place unnoticed until the next stamp. The peers get it at once, since the note may go back too.
 func (w *Watch) MailStored() {
 	if w.shownBefore && w.node.Host.Now() >= w.quietFrom && w.node.Store.Failing() == nil {
-		w.urgent = true
+		w.urgent++
 		w.renewIfChanged()
-		w.node.Store.Sync(func() { w.urgent = false })
+		w.node.Store.Sync(func() { w.urgent-- })
 	}
 }
 
