@@ -22,6 +22,6 @@ A long text is gone by then, so that message shows as `incomplete`.
 
 **Not chosen.** The cover could come with every notice. A phone with a hundred photos put off would then be sent each letter again and again, by three owners.
 
-**What remains.** Two owners on 4.0.0 have no cover, and the file is lost as before. So it is if the backup lacks the keys of a protected letter, as one from before forward secrecy does (`Upgraded` 43). A phone that hears of the claim only by pouch leaves it open until it has a link.
+**What remains.** Two owners on 4.0.0 have no cover, and the file is lost as before. So it is if the backup lacks the keys of a protected letter, as one from before forward secrecy does (`Upgraded` 43). In both cases the phone lists a gap and the sender shows the file as `lost`, and each has a test. A phone that hears of the claim only by pouch leaves it open until it has a link.
 
 **Tests.** Those of `restore_files_test.go`. In every simulation, a phone fails if it gives up a saved file whose letter two honest owners have.

@@ -85,7 +85,10 @@ func (t *Table) PinsAck(to mailbox.Address, from string, id wire.ID) bool {
 }
 
 // LetterAdded implements mailbox.Observer.
-func (t *Table) LetterAdded(q *mailbox.Queue, e mailbox.Entry) { t.followLetter(q, e) }
+func (t *Table) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
+	t.followRival(subject{q.Mailbox().Address(), q.From(), e.Ref.ID}, q, e.Ref)
+	t.followLetter(q, e)
+}
 
 // LetterRemoved implements mailbox.Observer.
 func (t *Table) LetterRemoved(q *mailbox.Queue, e mailbox.Entry) { t.followLetter(q, e) }

@@ -63,32 +63,68 @@ func (t *Table) deleteCover(message subject) {
 	}
 }
 
-// wantsCover prefers the last of a message's letters, so that the owners come to have the same.
-func (t *Table) wantsCover(message subject, ref wire.Ref) bool {
-	return t.hasFiles(message) && ref.Compare(t.covers[message]) > 0
+// The thief of a sender can sign any number of letters with a message's id, and an ack names only the date of the one that opened.
+// So the letter that came first becomes the cover as soon as it has a rival, and gives way only on the recipient's word.
+
+// lacksCover also holds if the recipient has refused the one that is kept.
+func (t *Table) lacksCover(message subject) bool {
+	if !t.hasFiles(message) {
+		return false
+	}
+	_, kept := t.covers[message]
+	return !kept || t.Mail.Refusal(t.coverPlace(message)) != nil
+}
+
+func (t *Table) coverPlace(message subject) mailbox.Place {
+	return mailbox.Place{To: message.to, From: message.from, Ref: t.covers[message]}
 }
 
 func (t *Table) keepCover(message subject, ref wire.Ref, l *wire.Letter) {
+	if l == nil {
+		return
+	}
 	t.deleteCover(message)
 	t.covers[message] = ref
 	record.Put(t.Node.Store, coverKey(message.to, wire.Bookmark{From: message.from, Ref: ref}), l)
 }
 
-// Acknowledged implements mailbox.Pins.
-func (t *Table) Acknowledged(q *mailbox.Queue, ref wire.Ref) {
-	if message := (subject{q.Mailbox().Address(), q.From(), ref.ID}); t.wantsCover(message, ref) {
-		if l := q.Read(ref); l != nil {
-			t.keepCover(message, ref, l)
+// followRival follows a new letter of a message, which may not be its first.
+func (t *Table) followRival(message subject, q *mailbox.Queue, added wire.Ref) {
+	if !t.lacksCover(message) {
+		return
+	}
+	var tried wire.Date
+	for _, c := range t.bySubject.Of(message) {
+		if c.Date == tried {
+			continue
 		}
+		tried = c.Date
+		if first, found := q.SealingBesides(added, c.Date); found {
+			t.keepCover(message, first, q.Read(first))
+			return
+		}
+	}
+}
+
+// Acknowledged implements mailbox.Pins. A cover that still waits, with another date, is that of a message which was sealed again.
+func (t *Table) Acknowledged(q *mailbox.Queue, ref wire.Ref) {
+	message := subject{q.Mailbox().Address(), q.From(), ref.ID}
+	kept, has := t.covers[message]
+	if t.lacksCover(message) || (has && kept.Date != ref.Date && t.Mail.Holds(t.coverPlace(message))) {
+		t.keepCover(message, ref, q.Read(ref))
 	}
 }
 
 // takeCover takes a letter that has come with a claim. It may be nil, or false.
 func (t *Table) takeCover(c *claim, l *wire.Letter) {
-	if l == nil || !t.has(c) || c.hasLetter() || l.Route != c.Route || l.ID != c.Message {
+	if l == nil || !t.has(c) || l.Route != c.Route || l.ID != c.Message {
 		return
 	}
-	if message, ref := c.subject(c.Message), letter.RefOf(l); t.wantsCover(message, ref) && letter.Signed(c.sender, l) {
+	message, ref := c.subject(c.Message), letter.RefOf(l)
+	if c.hasLetter() && !t.Mail.Holds(mailbox.PlaceOf(&c.Route, ref)) {
+		return
+	}
+	if t.lacksCover(message) && letter.Signed(c.sender, l) {
 		t.keepCover(message, ref, l)
 	}
 }
@@ -135,7 +171,7 @@ func (t *Table) CoverAfter(lost mailbox.Address, after wire.Bookmark) (at wire.B
 // StrandedCover implements mailbox.Pins.
 func (t *Table) StrandedCover(lost mailbox.Address, at wire.Bookmark) *wire.Letter {
 	message := subject{lost, at.From, at.Ref.ID}
-	if !slices.ContainsFunc(t.bySubject.Of(message), func(c *claim) bool { return c.takesCover() && t.isStranded(c) }) {
+	if !slices.ContainsFunc(t.bySubject.Of(message), func(c *claim) bool { return c.takesCover() && !c.hasLetter() && t.isStranded(c) }) {
 		return nil
 	}
 	return t.coverOf(message)

@@ -1,8 +1,6 @@
 package mailbox
 
 import (
-	"slices"
-
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -66,7 +64,18 @@ func (q *Queue) HoldsMessage(ref wire.Ref) bool {
 
 // HoldsOtherSealing reports whether the queue has another letter with a ref's date and id.
 func (q *Queue) HoldsOtherSealing(ref wire.Ref) bool {
-	return slices.ContainsFunc(q.sealings(ref.Date, ref.ID, 2), func(e Entry) bool { return e.Ref != ref })
+	_, found := q.SealingBesides(ref, ref.Date)
+	return found
+}
+
+// SealingBesides finds another letter with a ref's id, and some date.
+func (q *Queue) SealingBesides(ref wire.Ref, date wire.Date) (other wire.Ref, found bool) {
+	for _, e := range q.sealings(date, ref.ID, 2) {
+		if e.Ref != ref {
+			return e.Ref, true
+		}
+	}
+	return other, false
 }
 
 // undatedSearch is how far into a queue an id without a date is looked for.
