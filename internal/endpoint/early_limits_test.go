@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/testkit/sim"
-	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // P4.
@@ -21,25 +20,21 @@ func TestNoEarlyDatagramLeavesUnderAnExpiredRoster(t *testing.T) {
 	})
 }
 
-// P3. The roster comes between the greeting and its answer.
+// P3. The roster comes between the greetings and their answers. Any of the owners may be the one that would get the letter.
 func TestNoEarlyLetterGoesToARelayThatWasBurnedSinceTheGreeting(t *testing.T) {
-	play(t, sim.Config{Cells: 2}, func(s *stage) {
-		s.stopWithMail(longAndSlow)
-		var greeted *sim.Relay
-		sent, record := s.earlyDatagrams(s.from), s.WatchDatagram
-		s.WatchDatagram = func(from, to *world.Node, datagram []byte) {
-			if record(from, to, datagram); len(*sent) == 1 && greeted == nil {
-				greeted = to.Role.(*sim.Relay)
+	for seat := range 3 {
+		play(t, sim.Config{Cells: 2}, func(s *stage) {
+			s.stopWithMail(longAndSlow)
+			sent := s.earlyDatagrams(s.from)
+			s.from.Start()
+			s.Await("the greetings", second, func() bool { return len(*sent) > 0 })
+			s.Burn(s.from.Home()[seat])
+			s.from.Import(s.Bundle)
+			if s.Run(3 * longAndSlow.trip / 2); len(*sent) != greetings {
+				t.Errorf("it has sent %d datagrams", len(*sent))
 			}
-		}
-		s.from.Start()
-		s.Await("a greeting", second, func() bool { return greeted != nil })
-		s.Burn(greeted)
-		s.from.Import(s.Bundle)
-		if s.Run(3 * longAndSlow.trip / 2); len(*sent) != 1 {
-			t.Errorf("it has sent %d datagrams", len(*sent))
-		}
-	})
+		})
+	}
 }
 
 func TestAnEarlyLetterThatIsReplayedInAFloodArrivesOnce(t *testing.T) {
@@ -52,7 +47,7 @@ func TestAnEarlyLetterThatIsReplayedInAFloodArrivesOnce(t *testing.T) {
 		for range 50 {
 			for range 200 {
 				(*sent)[0](s.to)
-				(*sent)[1](s.to)
+				(*sent)[greetings](s.to)
 			}
 			s.Run(second)
 			restartDevice(s.to)

@@ -11,6 +11,9 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
+// greetings is how many a start sends by datagram: one to each owner.
+const greetings = 3
+
 // earlyDatagrams records the greetings and letters that a device sends in datagrams, as a function that sends each again.
 func (s *stage) earlyDatagrams(d *sim.Device) *[]func(by *sim.Device) {
 	recorded, watch := new([]func(*sim.Device)), s.WatchDatagram
@@ -102,7 +105,7 @@ func TestNoEarlyLetterFollowsAGreetingThatShowsACopy(t *testing.T) {
 		s.Run(minute)
 		sent := s.earlyDatagrams(s.from)
 		s.from.PutBack(backup)
-		if s.Run(minute); len(*sent) != 1 || queued.Received || queued.Outgoing().State != report.Cancelled {
+		if s.Run(minute); len(*sent) != greetings || queued.Received || queued.Outgoing().State != report.Cancelled {
 			t.Errorf("it has sent %d datagrams, and the text is %v", len(*sent), queued.Outgoing().State)
 		}
 	})
@@ -130,15 +133,15 @@ func TestARecordedLetterIsOfNoUseAfterAMinute(t *testing.T) {
 			sent, record := s.earlyDatagrams(s.from), s.WatchDatagram
 			s.WatchDatagram = func(from, to *world.Node, datagram []byte) {
 				record(from, to, datagram)
-				s.from.NoDatagrams = len(*sent) == 2
+				s.from.NoDatagrams = len(*sent) == greetings+1
 			}
 			s.from.Start()
-			for len(*sent) < 2 && !queued.Received {
+			for len(*sent) <= greetings && !queued.Received {
 				s.Run(milli)
 			}
 			s.from.Kill()
 			s.Run(wait)
-			(*sent)[1](s.to)
+			(*sent)[greetings](s.to)
 			if s.Run(5 * second); queued.Received != arrives {
 				t.Errorf("after %v, it has arrived: %v", wait, queued.Received)
 			}

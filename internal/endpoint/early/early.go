@@ -1,7 +1,7 @@
 // Package early gets a device's first letters to their owners while its first link is still being made (rule 29).
 //
 // A letter that has left can no longer be cancelled, and another copy of the store may have cancelled it already. So none leaves
-// blindly. The device greets one home relay by datagram, and the letters follow only if that answers that all is clear.
+// blindly. The device greets its home relays by datagram, and the letters follow only if two answer that all is clear, since one may lie.
 package early
 
 import (
@@ -40,7 +40,7 @@ type Sender struct {
 	env *env.Env
 	Parts
 	until time.Duration // zero once it has greeted
-	asked host.Timer    // or nil
+	asked []host.Timer
 	due   host.Alarm
 }
 
@@ -66,9 +66,10 @@ func (s *Sender) FollowMail(name string) {
 
 func (s *Sender) stop() {
 	s.due.Stop()
-	if s.asked != nil {
-		s.asked.Stop()
+	for _, asked := range s.asked {
+		asked.Stop()
 	}
+	s.asked = nil
 }
 
 // mayUse reports whether a relay is still an owner (P3), and a datagram to it would still gain time.
@@ -81,31 +82,48 @@ func (s *Sender) greet() {
 	if s.Links.Connected() || !s.Allowed() {
 		return
 	}
-	relay := s.env.Home().Relays[s.env.Chance.IntN(len(roster.Cell{}.Relays))]
-	g := s.Greeting(relay.Key)
-	greeting := &probe.Early{Name: s.env.Identity.Name, Version: s.env.Roster().Version, Serial: g.Serial, Leaps: g.Leaps}
-	askedAt := s.env.Now()
-	mayGo := func() bool { return s.Outbox.StillClear(askedAt) && s.mayUse(relay) }
-	s.asked = s.send(relay, greeting, func(answer probe.EarlyAnswer) {
-		s.stop()
-		if !answer.Clear || !mayGo() {
-			return
-		}
-		most := 1
-		if !s.Links.Narrow() { // on which mail that left with Hello would hold up the mail that waits for the device
-			most = mostLetters
-			s.Outbox.TakeClearance(askedAt)
-		}
-		s.Outbox.SendEarly(most, func(f *wire.Upload) bool {
-			if !mayGo() {
-				return false
+	owners, askedAt := s.env.Home().Relays, s.env.Now()
+	var cleared []roster.Key
+	first := s.env.Chance.IntN(len(owners))
+	for i := range owners {
+		relay := owners[(first+i)%len(owners)]
+		g := s.Greeting(relay.Key)
+		greeting := &probe.Early{Name: s.env.Identity.Name, Version: s.env.Roster().Version, Serial: g.Serial, Leaps: g.Leaps}
+		asked := s.send(relay, greeting, func(answer probe.EarlyAnswer) {
+			if !answer.Clear || slices.Contains(cleared, relay.Key) {
+				return
 			}
-			sent := s.send(relay, &probe.Early{Upload: f, Greeted: answer.Now}, func(probe.EarlyAnswer) {})
-			if sent != nil {
-				s.env.Host.After(patience, sent.Stop)
+			if cleared = append(cleared, relay.Key); len(cleared) == 2 {
+				s.stop()
+				s.sendLetters(relay, askedAt, answer.Now)
 			}
-			return sent != nil
 		})
+		if asked != nil {
+			s.asked = append(s.asked, asked)
+		}
+	}
+}
+
+// sendLetters follows the second owner's answer, which bore that owner's time.
+func (s *Sender) sendLetters(relay roster.Relay, askedAt time.Duration, greeted wire.Date) {
+	mayGo := func() bool { return s.Outbox.StillClear(askedAt) && s.mayUse(relay) }
+	if !mayGo() {
+		return
+	}
+	most := 1
+	if !s.Links.Narrow() { // on which mail that left with Hello would hold up the mail that waits for the device
+		most = mostLetters
+		s.Outbox.TakeClearance(askedAt)
+	}
+	s.Outbox.SendEarly(most, func(f *wire.Upload) bool {
+		if !mayGo() {
+			return false
+		}
+		sent := s.send(relay, &probe.Early{Upload: f, Greeted: greeted}, func(probe.EarlyAnswer) {})
+		if sent != nil {
+			s.env.Host.After(patience, sent.Stop)
+		}
+		return sent != nil
 	})
 }
 

@@ -43,7 +43,8 @@ type markSearch struct {
 	found    []wire.ID
 	alarm    host.Alarm
 
-	unwelcomed []*message // see takeWelcome
+	unwelcomed []*message   // see takeWelcome
+	greetedBy  []roster.Key // the owners that have answered the greeting since then
 	ownersLate host.Alarm
 	clearUntil time.Duration // see TakeClearance
 }
@@ -57,6 +58,7 @@ func (o *Outbox) mayBeInACopy(m *message) bool {
 
 // Connected follows the first link to a relay, after a time without one. A standby may have run meanwhile.
 func (o *Outbox) Connected() {
+	o.marks.greetedBy = nil
 	if o.env.Now() < o.marks.clearUntil {
 		return
 	}
@@ -76,15 +78,22 @@ func (o *Outbox) holdForWelcome(m *message) {
 }
 
 // takeWelcome frees the mail that another copy of the store could have cancelled. A folder that was put back by hand, or has slept
-// beside its standby, finds that out from its greeting, which an owner answers just before its welcome.
-// Another cell's relay cannot tell, nor can one that is catching up. But it shows that the link is back, so the owners have one try's time to answer.
-func (o *Outbox) takeWelcome(p *links.Path, f *wire.Welcome) {
+// beside its standby, finds that out from its greeting, which an owner answers just before its welcome. It takes two owners, since one may lie.
+// Another cell's relay cannot tell, nor can one that is catching up. But any welcome shows that the link is back, so the owners have one try's time to answer.
+func (o *Outbox) takeWelcome() {
 	switch {
 	case len(o.marks.unwelcomed) == 0:
-	case p.AtHome() && f.Ready:
+	case len(o.marks.greetedBy) >= 2:
 		o.freeUnwelcomed()
 	default:
 		o.marks.ownersLate.NoLater(o.env.Host, o.env.Now()+2*o.parts.Links.Budget().RetryTimeout()+time.Second, o.freeUnwelcomed)
+	}
+}
+
+// takeShown notes an owner's answer to the greeting. The inbox has acted on it by the time that the welcome comes.
+func (o *Outbox) takeShown(p *links.Path) {
+	if owner := p.Relay().Key; len(o.marks.unwelcomed) > 0 && p.AtHome() && !slices.Contains(o.marks.greetedBy, owner) {
+		o.marks.greetedBy = append(o.marks.greetedBy, owner)
 	}
 }
 
@@ -93,7 +102,7 @@ func (o *Outbox) freeUnwelcomed() {
 	for _, m := range o.marks.unwelcomed {
 		m.awaitsWelcome = false
 	}
-	o.marks.unwelcomed = nil
+	o.marks.unwelcomed, o.marks.greetedBy = nil, nil
 	o.eachActive(o.transmitter.proceed)
 }
 

@@ -27,11 +27,11 @@ func (o *Outbox) earlyMessage(s *stream) *message {
 // HasEarlyLetter reports whether a name has mail that could go in a datagram.
 func (o *Outbox) HasEarlyLetter(name string) bool { return o.earlyMessage(o.streams[name]) != nil }
 
-// StillClear reports whether an owner's word that no other copy of the store has run still holds: no copy could have started and
+// StillClear reports whether the owners' word that no other copy of the store has run still holds: no copy could have started and
 // cancelled a message since. That counts from the question, since whoever carries the answer can hold it back.
 func (o *Outbox) StillClear(askedAt time.Duration) bool { return o.env.Now() < askedAt+quickestStandby }
 
-// TakeClearance follows such a word ahead of any link. It stands for that owner's welcome for as long as it holds.
+// TakeClearance follows such a word ahead of any link. It stands for their welcomes for as long as it holds.
 func (o *Outbox) TakeClearance(askedAt time.Duration) {
 	o.marks.clearUntil = askedAt + quickestStandby
 	o.freeUnwelcomed()

@@ -226,7 +226,9 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 	}
 	switch f := frame.(type) {
 	case *wire.Welcome:
-		o.takeWelcome(p, f)
+		o.takeWelcome()
+	case *wire.Shown:
+		o.takeShown(p)
 	case *wire.Receipts:
 		o.transmitter.takeReceipts(p, f)
 	case *wire.BundleAnswers:
