@@ -16,7 +16,7 @@ Only the last was run. It has four parts.
 - Relays take no mail from an ended phone, so a removal that such a phone itself sent was saved in time.
 - Everything else is shown to the user. A manager who declines a change signs its undoing, so that members who took it agree again, also on 3.0.0.
 
-**What it rests on.** The end of the mailbox is the lead's answer to a check, after a lull. A lying lead can hold a dismissal back, and a minute of unbroken mail ends the wait.
+**What it rests on.** The end of the mailbox is [two owners' answers](bugs/one-relay-said-that-no-mail-waits.md) to a check, after a lull. A minute of unbroken mail ends the wait with a dismissal unread.
 That member then takes the removal. If she is a manager, the others take her word. If not, they are asked.
 
 **Cost.** One check for each connection of a device that is in a team. A command that has just connected waits about a second before it posts or signs.

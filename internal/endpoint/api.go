@@ -45,22 +45,18 @@ func (e *Endpoint) Saving() bool { return e.outbox.Saving() || e.people.Busy() }
 func (e *Endpoint) Searched() bool { return !e.offline && e.fresh.Searched() }
 
 // WatchArrivals asks whether mail is on its way. The result says whether that is known yet, and whether some
-// has come since or is still being fetched. Without two home relays' word, some may be.
+// has come since, is being moved to its cell or is still being fetched. Without two home relays' word, some may be.
 func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
 	return e.watchOwners(func() bool { return e.inbox.Files().Downloads().Busy() || e.teams.Busy() })
 }
 
-// WatchTexts is WatchArrivals for short texts alone. It counts those that wait for their turn, or are being moved to its cell, and no file.
+// WatchTexts is WatchArrivals for short texts alone. It counts those that wait for their turn, and no file.
 func (e *Endpoint) WatchTexts() func() (known, arriving bool) {
-	isHanded, watch := e.inbox.AskHanded(), e.watchOwners(e.inbox.HoldsNews)
-	return func() (bool, bool) {
-		known, arriving := watch()
-		return known, arriving || known && !isHanded()
-	}
+	return e.watchOwners(e.inbox.HoldsNews)
 }
 
 func (e *Endpoint) watchOwners(busy func() bool) func() (known, arriving bool) {
-	ask, taken, pushed := e.links.AskOwners(), e.inbox.Taken(), e.inbox.Pushed()
+	ask, taken, pushed := e.inbox.AskForEnd(), e.inbox.Taken(), e.inbox.Pushed()
 	return func() (bool, bool) {
 		over, answered := ask()
 		arriving := (over && !answered) || e.inbox.Taken() != taken || e.inbox.Pushed() != pushed || busy()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -32,10 +33,16 @@ func TestOnlyAHomeRelayCanSayThatNoMailIsOnItsWay(t *testing.T) {
 
 // catchUp asks until the device says that no text is on its way, as Device.CatchUp does.
 func (s *stage) catchUp(d *sim.Device, within time.Duration) bool {
+	return s.watchUntilQuiet(d, within, (*endpoint.Endpoint).WatchTexts)
+}
+
+type watcher = func(*endpoint.Endpoint) func() (known, arriving bool)
+
+func (s *stage) watchUntilQuiet(d *sim.Device, within time.Duration, begin watcher) bool {
 	for until := s.Elapsed() + within; s.Elapsed() < until; {
 		var watch func() (known, arriving bool)
 		var known, arriving bool
-		s.On(d, func() { watch = d.Endpoint.WatchTexts() })
+		s.On(d, func() { watch = begin(d.Endpoint) })
 		for !known && s.Elapsed() < until {
 			s.Run(20 * milli)
 			s.On(d, func() { known, arriving = watch() })
@@ -98,6 +105,11 @@ func TestItTakesTwoOwnersToSayThatNoTextIsLeft(t *testing.T) {
 }
 
 func TestNoTextIsLeftAtAFormerHomeWhenTheNewOneHasNoMore(t *testing.T) {
+	t.Run("CatchUp", func(t *testing.T) { watchAMove(t, (*endpoint.Endpoint).WatchTexts) })
+	t.Run("SyncUntil", func(t *testing.T) { watchAMove(t, (*endpoint.Endpoint).WatchArrivals) })
+}
+
+func watchAMove(t *testing.T, begin watcher) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
 		s.ByCommand = true
 		s.to.Kill()
@@ -118,7 +130,7 @@ func TestNoTextIsLeftAtAFormerHomeWhenTheNewOneHasNoMore(t *testing.T) {
 		s.Publish()
 		s.to.Start()
 		s.Await("the roster", minute, s.to.Current)
-		if !s.catchUp(s.to, 2*minute) || !m.Received {
+		if !s.watchUntilQuiet(s.to, 2*minute, begin) || !m.Received {
 			s.Failf("the device has not caught up, or says so with a text left")
 		}
 	})

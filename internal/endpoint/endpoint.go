@@ -289,10 +289,11 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	e.openPeople(counts)
 	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{
 		Devices: e.people.Others, Trusts: e.screen.Trusts, Screens: e.screen.Enforces, Joined: e.index.Raise, Saved: e.rollCalls.AuthorityChanged,
+		AskForEnd: func() func() (over, shown bool) { return e.inbox.AskForEnd() },
 		Inbox: func() teams.Inbox {
 			return teams.Inbox{
 				Taken: e.inbox.Taken(), Last: counts.Inbox(), Holding: e.inbox.Holding(), Fetching: e.inbox.Files().Downloads().Busy(),
-				Greeted: e.inbox.History().Greeted(),
+				Greeted: e.inbox.History().Greeted(), HomeDown: e.standIn.Homeless(),
 			}
 		},
 	})

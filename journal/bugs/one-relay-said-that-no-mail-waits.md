@@ -25,6 +25,10 @@ New owners have no mail until a moved mailbox is handed to them, so `CatchUp` al
 | `rollcall start --not-safe-in` left out someone who had called for help since. | It first catches up, for 10 s at most, or warns. |
 | `rollcall show`, `rollcall list` and `calls` | Unchanged. They read the disk, and say so if the device is not connected. They do not warn in the first moments of a `run`. |
 
-**Limits.** A team's manager still [reads her mailbox to the end](../../internal/endpoint/teams/mailbox.go) on the lead's word. `SyncUntil` does not ask about a move, since it would then stay awake for as long as a former home is slow. `CatchUp` waits for a former home only as long as the new owners expect its mail.
+**Teams and `SyncUntil` had it too.** A member [read her mailbox to the end](../../internal/endpoint/teams/mailbox.go) on the lead's word, and asked nothing about a move. In scripts she then posted to someone whose removal was saved, and lay at one honest owner or at her former home.
+`SyncUntil` returned true while a text was still being moved. All three now put one question, `Inbox.AskForEnd`. A command that has just connected waits a round trip longer before it posts, and up to its 20 s while its mailbox is being moved.
+While her cell is down nobody can answer, so the reading ends at once, and she vouches for no list.
 
-**Tests.** `TestNoTextIsLeftWhenTheOwnersHaveNoMore`, `TestItTakesTwoOwnersToSayThatNoTextIsLeft`, `TestNoTextIsLeftAtAFormerHomeWhenTheNewOneHasNoMore`, `TestDutyACloseFailsIfANewerCallWaitedAtTheRelays` and `TestThoseWhoAreNotSafeIncludeOneWhoseCallWaitedAtTheRelays`.
+**Limits.** The device waits for a former home only as long as the new owners expect its mail.
+
+**Tests.** `TestNoTextIsLeftWhenTheOwnersHaveNoMore`, `TestItTakesTwoOwnersToSayThatNoTextIsLeft`, `TestNoTextIsLeftAtAFormerHomeWhenTheNewOneHasNoMore`, `TestDutyACloseFailsIfANewerCallWaitedAtTheRelays` and `TestThoseWhoAreNotSafeIncludeOneWhoseCallWaitedAtTheRelays`. Those of teams are in `team_reading_test.go`.

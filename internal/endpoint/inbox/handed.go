@@ -15,8 +15,18 @@ type handedQuestion struct {
 	done            map[roster.Key]bool
 }
 
-// AskHanded puts that question where it is due. The result reports whether two owners expect no mail from a former home.
-func (in *Inbox) AskHanded() func() bool {
+// AskForEnd asks the owners whether they have pushed all the mail that there is. The result reports whether there is no more
+// to wait for, and whether two have shown that. It must be called until then. What has come meanwhile is the caller's to count.
+func (in *Inbox) AskForEnd() func() (over, shown bool) {
+	isHanded, ask := in.askHanded(), in.links.AskOwners()
+	return func() (bool, bool) {
+		over, answered := ask()
+		return over, answered && isHanded()
+	}
+}
+
+// askHanded puts that question where it is due. The result reports whether two owners expect no mail from a former home.
+func (in *Inbox) askHanded() func() bool {
 	version, now, self := in.env.Roster().Version, in.env.Now(), in.env.Identity.Name
 	if in.handed == nil || in.handed.version != version {
 		in.handed = &handedQuestion{in.env.Chance.Uint64(), version, make(map[roster.Key]time.Duration), make(map[roster.Key]bool)}

@@ -10,9 +10,9 @@ const toBegin = time.Second
 
 func (p *Path) hasBegun() bool { return p.set.env.Now()-p.since >= toBegin }
 
-// AskLead sends the home lead a check, whose answer comes behind all the mail that it has pushed. The result reports whether
+// askLead sends the home lead a check, whose answer comes behind all the mail that it has pushed. The result reports whether
 // there is no more to wait for, and whether that answer came. Only a lead that has had time to begin its mail can give one.
-func (l *Set) AskLead() func() (over, answered bool) {
+func (l *Set) askLead() func() (over, answered bool) {
 	p := l.mailLead()
 	if p == nil || !p.Ready() || !p.hasBegun() {
 		return func() (bool, bool) { return true, false }

@@ -19,10 +19,10 @@ type sounding struct {
 	secondAt time.Duration // when the first standby answered
 }
 
-// AskOwners is AskLead for the word of two home relays, and of the third unless that is out of reach or late. The result must be
+// AskOwners is askLead for the word of two home relays, and of the third unless that is out of reach or late. The result must be
 // called until it is over, since it also takes the next step.
 func (l *Set) AskOwners() func() (over, answered bool) {
-	s := &sounding{set: l, lead: l.mailLead(), askLead: l.AskLead(), asked: make(map[*Path]bool)}
+	s := &sounding{set: l, lead: l.mailLead(), askLead: l.askLead(), asked: make(map[*Path]bool)}
 	return s.goOn
 }
 

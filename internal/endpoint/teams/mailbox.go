@@ -20,13 +20,13 @@ const (
 	shortestLull = 300 * time.Millisecond
 )
 
-// A reading is the wait for the lead's answer to a check, behind which no mail is left.
+// A reading is the wait for the owners' answers to a check, behind which no mail is left.
 type reading struct {
 	caughtUp bool   // one has ended since the device last had no link, and since the last news that needs one
 	firstPos uint64 // of the inbox, when the link came
 
 	endedAt  time.Duration
-	cutShort bool // by longestReading, so mail may be left
+	cutShort bool // by longestReading, or since the cell is down, so mail may be left
 
 	running           bool
 	began, quietSince time.Duration
@@ -112,8 +112,9 @@ func (s *Set) goOnReading() {
 	if inbox.Holding || (!r.caughtUp && (inbox.Taken != r.taken || inbox.Fetching)) {
 		r.taken, r.quietSince, r.check = inbox.Taken, now, nil
 	}
-	if r.check == nil && (r.caughtUp || now >= r.quietSince+max(shortestLull, s.links.Budget().RetryTimeout())) {
-		r.check = s.links.AskLead()
+	isDue := r.caughtUp || now >= r.quietSince+max(shortestLull, s.links.Budget().RetryTimeout())
+	if r.check == nil && isDue {
+		r.check = s.hooks.AskForEnd()
 	}
 	var over, answered bool
 	if r.check != nil {
@@ -125,7 +126,7 @@ func (s *Set) goOnReading() {
 	switch {
 	case !s.links.Connected():
 		r.running = false
-	case answered || now >= r.began+longestReading:
+	case answered || now >= r.began+longestReading || (inbox.HomeDown && isDue):
 		r.cutShort = !answered || (r.caughtUp && r.cutShort) // a mere check waits for no lull
 		r.running, r.caughtUp, r.endedAt = false, true, now
 		for _, h := range s.load() {

@@ -26,12 +26,13 @@ import (
 
 // Hooks connect a Set to the user's conversations.
 type Hooks struct {
-	Trusts  func(manager string, managesAnother bool) bool // her new team needs no accepting
-	Joined  func(conversation string)                      // the device is new to a team
-	Inbox   func() Inbox
-	Devices func(address string) []string // that get its mail, but for this one
-	Screens func() bool                   // accepting a team gives its managers authority
-	Saved   func()                        // so who has that may have changed
+	Trusts    func(manager string, managesAnother bool) bool // her new team needs no accepting
+	Joined    func(conversation string)                      // the device is new to a team
+	Inbox     func() Inbox
+	AskForEnd func() func() (over, shown bool) // of the mailbox; see inbox.Inbox.AskForEnd
+	Devices   func(address string) []string    // that get its mail, but for this one
+	Screens   func() bool                      // accepting a team gives its managers authority
+	Saved     func()                           // so who has that may have changed
 }
 
 // Inbox is how far the device's mail has come.
@@ -40,6 +41,7 @@ type Inbox struct {
 	Last     uint64 // position
 	Holding  bool   // a letter that has come waits for its turn
 	Fetching bool   // a large body or a file is on its way
+	HomeDown bool   // so two owners cannot be asked
 	Greeted  bool   // two owners have answered this run's greeting, and so have had the chance to say that the folder has gone back
 }
 
