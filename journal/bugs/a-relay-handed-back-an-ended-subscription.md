@@ -13,4 +13,7 @@ A wish that a wrong clock had dated in the future could also displace her presen
 **What is left.** A "stop" is not signed, so it is not handed on. An owner that has not met the app since then still takes a replayed wish,
 until the app is next opened or the service says that the subscription has ended.
 
+That gives a relay nothing, so we did not sign it. The app also ends the subscription in the browser (`unsubscribe` in `web/app/keeping.js`), so the first post is refused and the owner drops the wish.
+A liar that has the wish could post by itself anyway. And a signed "stop" would give it something worse: an old one, handed to new owners, could turn waking off.
+
 **Tests.** `TestAReplayedSubscriptionUndoesNothing` and `TestAFormerOwnerThatWasDownDoesNotTurnWakingOnAgain` in `relay`.
