@@ -164,7 +164,10 @@ func (r *rig) crash() {
 	r.stopped = true
 	r.Outbox = New(r.Env, r.parts)
 	r.Load()
-	r.Received(r.parts.Links.Lead(), &wire.Welcome{Ready: true})
+	for _, p := range r.parts.Links.Ranked() {
+		r.Received(p, new(wire.Shown))
+		r.Received(p, &wire.Welcome{Ready: true})
+	}
 	r.sent()
 	r.Resume()
 }
