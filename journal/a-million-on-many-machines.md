@@ -37,7 +37,7 @@ Two faults of the lab also showed. Shadows ignored the cut, so they reached the 
 | The lab says beforehand which visits' first packets are lost (`live.Outlet`), so those take no goroutine. It also loses any beyond 4,000 under way in a process, which is more than the filter passes. | With the next two, a site's loss costs a device 15 ms, and not 40. Its memory fell from 1.5 to 0.67 MiB. |
 | A timer's turn reads the clock once. | The clock was 10% of the time, and is now under 1%. |
 | Among more than 64 relays, changes to the links share one step. | Steps after failed dials were 6% of the time. |
-| A tag is computed on a buffer that is kept, in place of a cache of keyed HMACs. | 0.55 µs and no allocation, where it took 1.5 to 2.0 µs and five. A key that was in the cache took 0.35 µs. Relays gain as much, for each device in each roll. |
+| A tag is computed on a buffer that is kept, in place of a cache of keyed HMACs. | 0.55 µs and no allocation, where it took 1.5 to 2.0 µs and five. A key that was in the cache took 0.35 µs. Relays gain as much, for each device in each roll. That wrote HMAC out, and [was taken back](hot-path-proofs.md#written-out-once-more-and-taken-back-again). |
 
 The first three were measured in one pair of runs of 1,400 devices and 300 relays, on a busy machine. All but the first help a real phone too.
 

@@ -53,3 +53,18 @@ out over `sha256.Sum256`. We would rather have the library's. `BenchmarkOwner`, 
 | **The library's, kept for the pairs in recent use** | 3.0 to 3.7 | 1 |
 
 A relay keeps about a thousand at most, and a device 18. Any other pair pays the second row's price for its next tag.
+
+### Written out once more, and taken back again
+
+cc8afa08 wrote it out again, for the roll, which uses each key once. We then timed one tag for each of a million keys, in processor time with the collector's, three times each on a busy machine.
+
+| | µs | Garbage, bytes | Kept for each device, bytes |
+| --- | ---: | ---: | ---: |
+| Written out | 0.44 to 0.46 | 0 | 0 |
+| **The library's, keyed for each tag** (the roll) | 0.97 to 1.03 | 480 | 0 |
+| The same, on two SHA-256 states that are reused | 0.78 to 0.81 | 224 | 0 |
+| **The library's, kept** (the pairs in recent use) | 0.29 to 0.31 | 0 | 592 |
+
+Each relay tags each device every 26 s. So the library costs it 0.08% of a core with 40,000 devices, and 2.1% with a million. Keeping every key's state would be quicker still, but takes 592 MB at that size.
+A message costs a relay the same either way: 43, 48 and 49 µs written out, and 43, 49 and 47 µs with the library, in `BenchmarkCell` runs side by side.
+That is no loss for which to keep cryptography of our own, so the library is back. Reusing the two states would save a fifth of the roll's tags, and was not worth a trick.

@@ -3,13 +3,12 @@
 package proof
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
+	"hash"
 
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/curve"
@@ -28,19 +27,30 @@ const (
 // with devices. Each comes from X25519 on the two Ed25519 keys, so it takes no exchange.
 // It and its pairs are for one goroutine.
 type Pairs struct {
-	key     ed25519.PrivateKey
-	private [32]byte
-	known   *recent.Map[roster.Key, *Pair]
-	text    [sha256.BlockSize + 160]byte // what is being tagged
+	key       ed25519.PrivateKey
+	private   [32]byte
+	known     *recent.Map[roster.Key, *Pair]
+	keyed     []*Pair // those that keep their HMAC, the oldest first
+	mostKeyed int
+	text      [160]byte // what is being tagged
 }
 
 // NewPairs remembers about the given number of pairs.
 func NewPairs(key ed25519.PrivateKey, remember int) *Pairs {
-	return &Pairs{key: key, private: curve.PrivateOf(key), known: recent.New[roster.Key, *Pair](remember)}
+	return &Pairs{
+		key:       key,
+		private:   curve.PrivateOf(key),
+		known:     recent.New[roster.Key, *Pair](remember),
+		mostKeyed: 1 + min(remember/16, 2048),
+	}
 }
 
 // DevicePairs has room for every relay, since each roll needs them all.
-func DevicePairs(key ed25519.PrivateKey) *Pairs { return NewPairs(key, 2*3*roster.MaxCells) }
+func DevicePairs(key ed25519.PrivateKey) *Pairs {
+	p := NewPairs(key, 2*3*roster.MaxCells)
+	p.mostKeyed = 16
+	return p
+}
 
 // With returns nil for a key that is not sound.
 func (p *Pairs) With(peer roster.Key) *Pair {
@@ -74,29 +84,31 @@ func (p *Pairs) derive(peer roster.Key) *Pair {
 type Pair struct {
 	key   [sha256.Size]byte
 	pairs *Pairs
+	mac   hash.Hash // a keyed one is quick but large, so only the latest pairs keep theirs
 }
 
-// tag is the HMAC-SHA-256 (RFC 2104) of a label and some parts. The roll uses each key once, and package hmac would
-// allocate five objects for each.
+// macOf returns a pair's HMAC, ready for a text.
+func (p *Pairs) macOf(pair *Pair) hash.Hash {
+	if pair.mac != nil {
+		pair.mac.Reset()
+		return pair.mac
+	}
+	if len(p.keyed) == p.mostKeyed {
+		p.keyed[0].mac, p.keyed = nil, p.keyed[1:]
+	}
+	pair.mac, p.keyed = hmac.New(sha256.New, pair.key[:]), append(p.keyed, pair)
+	return pair.mac
+}
+
+// tag is the HMAC of a label and some parts.
 func (p *Pair) tag(label string, parts ...[]byte) wire.Tag {
-	text := append(p.padded(&innerPad), label...)
+	mac := p.pairs.macOf(p)
+	text := append(p.pairs.text[:0], label...)
 	for _, part := range parts {
 		text = append(text, part...)
 	}
-	inner := sha256.Sum256(text)
-	outer := sha256.Sum256(append(p.padded(&outerPad), inner[:]...))
-	return wire.Tag(outer[:])
-}
-
-type hashBlock [sha256.BlockSize]byte
-
-var innerPad, outerPad = hashBlock(bytes.Repeat([]byte{0x36}, sha256.BlockSize)), hashBlock(bytes.Repeat([]byte{0x5c}, sha256.BlockSize))
-
-// padded begins a text with the key's block.
-func (p *Pair) padded(pad *hashBlock) []byte {
-	block := append(p.pairs.text[:0], pad[:]...)
-	subtle.XORBytes(block, block, p.key[:])
-	return block
+	mac.Write(text)
+	return wire.Tag(mac.Sum(text[:0]))
 }
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), n) }
