@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -96,5 +97,23 @@ func TestAPostWaitsForNoSecondOwnerWhileHerCellIsDown(t *testing.T) {
 	w.Run(2 * second)
 	if w.On(w.b, func() { over = done() }); !over {
 		t.Error("he still waits")
+	}
+}
+
+// She is added, removed, added and removed while she is away. The last removal comes first, from a manager who was appointed after the first.
+func TestAFarewellThatComesEarlyOutlastsAnOlderOne(t *testing.T) {
+	w := startCrew(t)
+	away := w.outsider
+	away.Kill()
+	w.backlog(w.manager, away)
+	for _, u := range []team.Update{{Add: membersOf(away)}, {Remove: just(away)}, {Appoint: just(w.a)}, {Add: membersOf(away)}} {
+		w.save(w.manager, u)
+	}
+	w.awaitList(w.manager, w.a)
+	w.save(w.a, team.Update{Remove: just(away)})
+	w.Run(minute)
+	away.Start()
+	if w.Run(spread); w.team(away).State != report.Removed {
+		t.Errorf("she has %+v", w.team(away))
 	}
 }

@@ -62,6 +62,7 @@ func (s *Set) judge(n *news) (work int) {
 		s.drop(n)
 	default:
 		work += s.merge(h, n, fresh)
+		s.keepLaterFarewell(h, n, batch.Changes)
 	}
 	if isFirstLook && len(fresh) > 0 && h.ref.Version == had {
 		s.answerUndoneFarewell(h, n, batch.Changes)
@@ -71,6 +72,22 @@ func (s *Set) judge(n *news) (work int) {
 		work += h.list.Work()
 	}
 	return work
+}
+
+// keepLaterFarewell follows a farewell that has put the device out by an older removal, of several. The last may be of a manager
+// whom the old list lacked, and may end a later membership whose list is still on its way.
+func (s *Set) keepLaterFarewell(h *held, n *news, changes []*team.Change) {
+	if n.ref.Version != 0 || !h.hasFarewell() || slices.Contains(s.kept, n) {
+		return
+	}
+	taken := h.changes()
+	isUntaken := func(c *team.Change) bool {
+		return c.Removes(s.self()) && !slices.ContainsFunc(taken, func(other *team.Change) bool { return other.Hash() == c.Hash() })
+	}
+	if slices.ContainsFunc(changes, isUntaken) {
+		n.standing, n.judgedBy, n.pressing = early, h.ref.Version, false
+		s.keep(h, n)
+	}
 }
 
 // answerUndoneFarewell is for news that has not been taken. A member who shows a removal that has been undone needs the list,
