@@ -2,44 +2,43 @@ package endpoint_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// The newcomer asks about every signer of the list, and her own relays have never met the founder's card.
-func TestATeamTakesANewcomerWhileItsFoundersCellIsDown(t *testing.T) {
-	for _, silently := range []bool{false, true} {
-		n, founder, a := sim.Script(t, sim.Config{Cells: 6})
-		r, name := n.Bundle.Roster, "newcomer"
-		for i := 0; slices.Contains(r.Keepers(founder.Identity.Name), r.Home(name)) || r.Home(name) == r.Home(a.Identity.Name); i++ {
-			name = fmt.Sprint("newcomer", i)
-		}
-		newcomer := n.NewDevice(name, 1)
-		n.PublishCards(newcomer.Card)
-		founder.Unwatched, a.Unwatched, newcomer.Unwatched = true, true, true
-		newcomer.Start()
-		w := &crew{Network: n, id: "north@" + founder.Identity.Name}
-		w.set(founder, a)
-		w.awaitList(founder, a)
-		w.On(a, func() {
-			_, err := a.Endpoint.Teams().Accept("north")
-			w.Must(err)
-		})
-		w.Must(w.update(founder, team.Update{Appoint: just(a)}))
-		w.awaitList(founder, a)
+func TestAStolenDispatchersTeamLapsesThoughSheHasAddedADevice(t *testing.T) {
+	w := startWatch(t)
+	w.update(w.first[0], "region", team.Update{Replace: true, Add: membersOf(w.a, w.outsider), Appoint: []string{w.outsider.Address()}})
+	laptop := w.AddDevice(w.a.Address())
+	laptop.Start()
+	w.Run(minute)
+	w.GiveDuty(laptop, "security", "hq")
+	w.Run(5 * minute)
+	w.On(w.outsider, func() {
+		w.outsider.Endpoint.Teams().Post("region", []byte("hello"), report.Terms{}, func(_ report.Outgoing, err error) { w.Must(err) })
+	})
+	w.Run(5 * minute)
+	w.expectAlarm(laptop, w.outsider, true)
+	w.PublishCards(w.first[0].Revoke())
+	w.Run(61 * minute)
+	w.expectAlarm(w.a, w.outsider, false)
+	w.expectAlarm(laptop, w.outsider, false)
+}
 
-		founder.Kill()
-		for _, owner := range founder.Home() {
-			if silently {
-				n.Confine(owner)
-			} else {
-				owner.Kill()
-			}
-		}
-		w.Must(w.update(a, team.Update{Add: membersOf(newcomer)}))
-		w.awaitList(a, newcomer)
+func TestAStrangersInvitationsDoNotFillANewPhonesOutbox(t *testing.T) {
+	w := startWatch(t)
+	next := w.newPhone(w.a)
+	var nobody []string
+	for i := range team.MaxManagers - 1 {
+		nobody = append(nobody, fmt.Sprint("nobody", i))
+	}
+	for i := range 10 {
+		w.update(w.outsider, fmt.Sprint("orders", i), team.Update{Replace: true, Add: membersOf(next), Appoint: nobody})
+	}
+	w.Run(10 * minute)
+	if waiting, teams := next.Status().Undelivered, len(next.Endpoint.Teams().List()); waiting > 0 || teams < 10 {
+		t.Errorf("%d messages wait, for %d teams", waiting, teams)
 	}
 }

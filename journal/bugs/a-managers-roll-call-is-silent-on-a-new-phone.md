@@ -15,6 +15,9 @@ The page had no notification for that, even when the user accepted the team by h
 | The acceptance in each question | A question to many goes up once, so its copies cannot differ. |
 | Keeping acceptances at the duty desks | Every seat would get a message for each person and team. |
 
+At first a new phone asked every manager of an invitation. A stranger could list 15 names with no device in each of 64 teams, and those questions then stayed in her outbox as unsaved mail: 150 for ten teams in a test.
+It now asks only the managers whose cards it has (`TestAStrangersInvitationsDoNotFillANewPhonesOutbox`). Any other returns the acceptance when she meets the phone, or hears that it raised no alarm.
+
 ## What is left
 
 - A restored device alarms only after two round trips to the manager's. If that has gone offline, the question stays quiet until it is back.

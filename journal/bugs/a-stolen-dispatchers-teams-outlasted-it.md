@@ -12,3 +12,8 @@ The week is a guess between two harms. A theft that goes unreported for longer l
 replaced within a week of founding a team makes its members accept it by hand, and its managers are warned that they raise no alarm.
 
 Held by `TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt` and `TestARevokedDispatchersKeyFoundsNoTeamThatNeedsNoAccepting`.
+
+## On a device that she added that week
+
+An independent test found one more way. Her phone gave the list to her new laptop, which took that for her own acceptance, with no sponsor. The thief's friend could then alarm the laptop for good, and was sent her signature.
+Her first device now gives her others no list that has a sponsor. They get it from the team, and note the sponsor themselves (`TestAStolenDispatchersTeamLapsesThoughSheHasAddedADevice`).

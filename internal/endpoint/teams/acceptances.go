@@ -84,10 +84,12 @@ func (s *Set) deposit(h *held) bool {
 	return true
 }
 
-// claim asks the managers of an invitation whether the user has accepted it before.
+// claim asks the managers of an invitation whether the user has accepted it before. A stranger can list any names as managers, and mail
+// for those without a device would wait for ever. So it asks only those whom this device has met, as it has the signers.
 func (s *Set) claim(h *held) {
 	if lost, _ := s.lastLoss(); h.state == report.Invited && !h.consent.earlier && (lost != 0 || s.isFurther()) && s.outbox.MayKeep(0, 1) == nil {
-		s.sendAcceptance(acceptanceNote{does: claims, id: h.ref.ID}, s.otherManagers(h)...)
+		met := slices.DeleteFunc(s.otherManagers(h), func(name string) bool { return s.cards.Usable(name) == nil })
+		s.sendAcceptance(acceptanceNote{does: claims, id: h.ref.ID}, met...)
 	}
 }
 

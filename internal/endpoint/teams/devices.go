@@ -40,6 +40,7 @@ func (s *Set) NewDevice(address, name string) {
 			}
 			switch {
 			case h.state != report.Accepted || !h.has(address) || h.unsure || s.isFurther():
+			case s.withholdsFrom(h, address):
 			case address == s.self():
 				s.outbox.SendAutomatic([]string{name}, h.packed, label.TeamField(label.TeamNews, h.ref))
 			case s.mayHint(h.list, address) && s.maySay(saying{to: name, ref: h.ref}):

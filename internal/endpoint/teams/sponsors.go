@@ -60,6 +60,12 @@ func (s *Set) sponsorOf(manager string) (found sponsor) {
 	return found
 }
 
+// withholdsFrom is true of the user's own address while a team has a sponsor. Her other devices would take this one's list for her own
+// acceptance, so they get it from the team, as this one did.
+func (s *Set) withholdsFrom(h *held, address string) bool {
+	return address == s.self() && h.consent.sponsor.name != ""
+}
+
 // watchSponsors looks each one up, since nobody else would tell this device of its end.
 func (s *Set) watchSponsors() {
 	for _, h := range s.all() {

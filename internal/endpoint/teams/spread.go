@@ -120,6 +120,7 @@ func (s *Set) answerQuestion(h *held, to string, question uint64) {
 	byAnother := func(c *team.Change) bool { return c.Signer() != to || s.hasEndedKey(c) }
 	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.device()) || !slices.ContainsFunc(h.list.Heads(), byAnother))
 	switch {
+	case s.withholdsFrom(h, to):
 	case h.packed == nil || (h.has(to) && !vouches) || !s.maySayOften(saying{to: to, ref: h.ref, withList: true}, min(max(share/sharesOfSupply, mostRepeats), mostAnswers)):
 	case !h.hasFarewell() && !h.has(to):
 		if removal := h.list.LacksFarewell(to); removal != nil && s.manages(h) && !h.unsure {
