@@ -128,8 +128,10 @@ class Brief:
                     if not limit and earlier != life and not self.ack_had_time(earlier, then, first):
                         limit = "it came unmarked to a later folder, and the first may have lost its ack"
                     self.judge(limit, "P2 twice, and not marked", (key, earlier, then, self.ended[earlier], life, t, self.said[key]))
-            if "cancelled" in self.said[key] and not self.sender_went_back(key):
-                self.broken["a cancelled message arrived"].append((key, self.requests[key[0]]["life"], self.said[key], [c[:2] for c in came]))
+            if "cancelled" in self.said[key]:
+                sender = self.requests[key[0]]["life"]
+                unheard = self.sender_went_back(key) and not self.ran_calmly(sender, self.said[key]["cancelled"], 10)
+                self.judge(unheard and "a backup sent it, and the cancel may never have left", "a cancelled message arrived", (key, sender, self.ended[sender], self.said[key], [c[:2] for c in came]))
 
     def sender_went_back(self, key):
         name = self.name(self.requests[key[0]]["life"])

@@ -22,6 +22,10 @@ class Staff(Brief):
     def was_revoked(self, name, t):
         return any(self.name(f["who"]) == name and f["t"] < t for f in self.faults("revoke"))
 
+    def is_for_siblings(self, key):
+        """A note to herself goes to her other devices, if she has any."""
+        return person(self.name(self.requests[key[0]]["life"])) == key[1] and len({self.name(life) for life in self.folders(key[1])}) > 1
+
     def every_device(self):
         """Each device gets what was written after it joined, or names a gap if a restore lost that."""
         knew = defaultdict(set)  # the devices that a sender had listed by the time it said `saved`
@@ -42,7 +46,10 @@ class Staff(Brief):
                 if any(folder in self.phone(life) for folder, _, _ in self.got.get(key, [])):
                     self.counts["gaps owed"] += 1
                     if not any(g["from"] in (sender, person(sender)) for g in self.final[life]["gaps"]):
-                        self.broken["a restored device lacks mail, and names no gap"].append(case)
+                        took = min(t for folder, t, _ in self.got[key] if folder in self.phone(life))
+                        passed = any(a < took < b for f in self.faults("outage") for a, b, _ in self.spans(f["who"])) and not any(
+                            m.get("device", m["from"]) == sender for pos, (_, m) in self.box[life].items() if pos not in self.inherited[life])
+                        self.judge(passed and "it passed a cell that was down, and its gap waits for that sender's next message", "a restored device lacks mail, and names no gap", case)
                 elif key in self.got or not {"saved", "delivered"} & set(said):
                     unknown = gone and self.name(life) not in knew[key] and self.lives[self.line(life)[-1]]["kind"] != "first"
                     unsaved = gone and "saved" not in said and self.name(life) not in knew[key]
@@ -115,15 +122,17 @@ class Staff(Brief):
             back = next(g["t"] for g in self.faults("ending", at=[cell]) if g["t"] > f["t"])
             there = lambda name: self.homes(name, down, back) == {cell}
             for key, life, t, row in self.views:
-                if down < self.began[key[0]] and t < back and row["state"] == "saved" and there(key[1]) and not self.was_revoked(key[1], t) and (not row.get("copies") or any((c["device"], c["state"]) == (key[1], "saved") for c in row["copies"])):
+                if down < self.began[key[0]] and t < back and row["state"] == "saved" and there(key[1]) and not self.was_revoked(key[1], t) and not self.is_for_siblings(key) and (not row.get("copies") or any((c["device"], c["state"]) == (key[1], "saved") for c in row["copies"])):
                     self.broken["saved, while her cell is down"].append((key, life, t, row))
+            at_home = {life for life in self.lives if there(self.name(life))}
+            self.counts["arrived while her cell was down"] += sum(down < t < back for came in self.got.values() for life, t, _ in came if life in at_home)
             steady = {life for life, e in self.lives.items() if e["kind"] in ("first", "added") and e["t"] < self.of["loading"][0]["t"] and self.ended[life] > back
                       and not any(a < back and b > down for a, b, _ in self.spans(life))}
             lapsed = any(g["t"] < back and g["ends"] + 15 > down for g in self.faults("lapse"))
             for key in [key for key in self.stored if down + 40 < self.began[key[0]] < back - 25 and self.requests[key[0]]["life"] in steady and "cancelled" not in self.said[key] and not lapsed]:
                 for life in [life for life in self.folders(key[1]) if life in steady and there(self.name(life)) and life != self.requests[key[0]]["life"]]:
                     took = min([t for folder, t, _ in self.got.get(key, []) if folder == life], default=NEVER) - self.stored[key]
-                    self.counts["passed a cell that was down"] += took < back - self.stored[key]
+                    self.counts["owed a way past a cell that was down"] += took < back - self.stored[key]
                     if took > back - self.stored[key]:
                         self.broken["mail between connected devices waited for the cell"].append((key, self.requests[key[0]]["life"], life, self.stored[key], (down, back), took))
             for e in [e for e in self.of["outage_seen"] if e["cell"] == cell and down + 58 < e["t"] < back]:
@@ -135,6 +144,11 @@ class Staff(Brief):
         for e in self.of["only_datagrams"]:
             self.counts["arrived by datagram"] += sum(e["t0"] < t < e["t"] and self.requests[tag]["life"] == e["life"] and e["t0"] - 5 < self.stored.get((tag, to), 0)
                                                       for (tag, to), came in self.got.items() for _, t, _ in came)
+            for f in [f for f in self.faults("lapse") if f["ends"] + 1 < e["t0"] and [s["version"] for s in self.of["status"] if s["life"] == e["life"] and s["t"] < e["t"]][-1] == f["version"]]:
+                self.counts["starts under an expired roster"] += 1
+                cut = max(g["t"] for g in self.faults("wake", at=[e["life"]]) if g["t"] < e["t0"])
+                for key in [key for key, came in self.got.items() if self.requests[key[0]]["life"] == e["life"] and cut < self.began.get(key[0], 0) and came[0][1] < e["t"]]:
+                    self.broken["P4 a letter left in a datagram under an expired roster"].append((key, e, f))
         least = self.counts["bytes up for each name of a list"] = min(e["bytes"] // e["names"] for e in self.of["list_bytes"])
         if least >= 500:
             self.broken["a text of 500 bytes to a list did not go up once"] += self.of["list_bytes"]
@@ -159,7 +173,10 @@ class Staff(Brief):
                 self.broken["a call is closed, though she has called since"].append(case)
             if c.get("ringing") and c["state"] == "closed":
                 self.broken["a closed call rings"].append(case)
-        for tag, e in [(tag, e) for tag, e in done.items() if e["step"] == "call" and e["life"] in self.final]:  # her last words are at every desk
+        lasting = set(self.final) | {e["life"] for e in self.of["help_saved"] if not self.faults("lost-cell")}
+        for e in [e for e in self.of["help_step"] if e["step"] == "call" and e["code"] >= 400 and e["lines"][0]["code"] not in ("stopped", "revoked")]:
+            self.judge(e["lines"][0]["code"] == "no_duty" and self.lives[e["life"]]["t"] > self.of["loading"][0]["t"] and "a new device has yet to hear of its duty addresses", "a call for help was refused", e)
+        for tag, e in [(tag, e) for tag, e in done.items() if e["step"] == "call" and e["life"] in lasting]:  # her last words are at every desk
             name, began = self.name(e["life"]), tries[tag]["t"]
             if any(o["step"] == "call" and self.name(o["life"]) == name and o["t"] > began for o in tries.values()):
                 continue
@@ -167,13 +184,28 @@ class Staff(Brief):
             for seat in [life for life in self.final if person(self.name(life)) in DESKS and self.lives[life]["t"] < began]:
                 self.counts["calls owed to a desk"] += 1
                 theirs = [c for c in self.final[seat]["help"] if c["from"] == person(name)]
-                if not closed and not any(c["state"] != "closed" and c["device"] == name for c in theirs):
+                if not closed and not any(c["state"] != "closed" and c["device"] == name for c in theirs) and e["life"] in self.final:
                     self.broken["an open call is not open at a desk"].append((tag, e["life"], began, seat, theirs))
-            if not closed and not any(c["state"] in ("delivered", "taken") for c in self.final[e["life"]]["help"] if c["device"] == name):
+                due = began + 20 if person(self.name(seat)) == DESKS[0] else min([t for life, t, c in views if life == seat and c["device"] == name], default=NEVER) + 190
+                if self.final[seat]["t"] > due and not touches[person(name)] and theirs:
+                    self.counts[f"calls that must ring at {person(self.name(seat))}"] += 1
+                    if not any(c.get("ringing") for c in theirs):
+                        self.broken["a call that nobody has taken does not ring"].append((tag, began, seat, theirs))
+            if not closed and e["life"] not in self.final and not any(c["device"] == name for seat in self.final.values() for c in seat["help"]):
+                self.broken["a saved call is at no desk"].append((tag, e["life"], began))
+            if not closed and e["life"] in self.final and not any(c["state"] in ("delivered", "taken") for c in self.final[e["life"]]["help"] if c["device"] == name):
                 self.broken["at rest she is not shown that her call is at the desk"].append((tag, e["life"], self.final[e["life"]]["help"]))
         for life, e in self.final.items():
             for c in [c for c in e["help"] if c["mine"] and c["state"] in ("delivered", "taken") and not any(device == c["device"] for device, _ in at_desks)]:
                 self.broken["a call is called delivered, and no desk has shown it"].append((life, c))
+            for c in [c for c in e["help"] if not c["mine"] and c.get("by") and c["state"] in ("taken", "closed")]:
+                hands = [o["life"] for o in touches[c["from"]] if o["tag"] == c.get("reply", "")[:-1]]
+                if hands and not set(self.phone(hands[0])) & set(self.final) and self.ended[hands[0]] < e["t"] - 70:
+                    self.broken["a call stays taken or closed by a revoked dispatcher"].append((life, c))
+            for c, table in [(c, table) for c in e["help"] for table in e["calls"] if not c["mine"] and c["state"] != "closed" and c["from"] in (table["people"] or {})]:
+                self.counts["open calls looked up in a table"] += 1
+                if table["people"][c["from"]]["state"] != "help":
+                    self.broken["her call is open at a desk whose table does not say help"].append((life, table["id"], table["people"][c["from"]], c))
         self.calls_for_help = [(tries[tag]["t"], e["t"], e["life"]) for tag, e in done.items() if e["step"] == "call"]
         self.closes = {name: [e["t"] for e in its if e["step"] == "close"] for name, its in touches.items()}
 
@@ -228,6 +260,9 @@ class Staff(Brief):
             matches = {name for name, p in staff.items() if set(e["words"]) <= {p["job"], p["station"]}}
             if len(found) > 5 or any(name not in matches or {k: c.get(k) for k in staff[name]} != staff[name] for name, c in found.items()):
                 self.broken["a search gives someone who does not match, or too many"].append(e)
+            for r in [r for r in self.of["revoked"] if not r["code"] and r["t"] < e["t0"] and self.name(r["life"]) in found]:
+                if not any(born["t"] < e["t"] + 30 and self.ended[life] > e["t0"] for life in self.folders(self.name(r["life"])) if life != r["life"] and (born := self.lives[life])):
+                    self.broken["a search gives someone who has no device"].append((e, r["life"], r["t"]))
             whole = {name for name in matches if name != who and not self.faults("revoke", at=self.folders(name))}
             if whole - set(found) and not e["it"].get("more"):
                 self.broken["a search leaves someone out, and does not say so"].append((e, sorted(whole - set(found))))

@@ -96,7 +96,7 @@ def save_while_down(record, found):
 def pass_nothing(record, found):
     f = found.faults("outage")[0]
     record[:] = [e for e in record if not (e["k"] == "read" and f["t"] < e["t"] < f["t"] + 95)]
-    return found.counts["passed a cell that was down"]
+    return found.counts["owed a way past a cell that was down"]
 
 
 def serve_revoked(record, found):

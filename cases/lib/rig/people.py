@@ -122,7 +122,7 @@ class People(Run):
 
     def addressee(self, life):
         dice = self.rnd.random()
-        return person(life.name) if dice < 0.02 else DESKS[0] if dice < 0.06 else self.rnd.choice(self.sleepers) if self.sleepers and dice < 0.12 else self.pick()
+        return person(life.name) if dice < 0.02 and life.kind != "courier" else DESKS[0] if dice < 0.06 else self.rnd.choice(self.sleepers) if self.sleepers and dice < 0.12 else self.pick()
 
     def everybody(self, life):
         return sorted(set(self.rnd.sample(self.names, len(self.names) - 2) + self.sleepers) - {person(life.name)})
@@ -175,12 +175,20 @@ class People(Run):
         code, lines = ask(life.folder, "POST", "help" + path, f"{tag}|".encode(), limit=20)
         self.note("help_step", life=life.folder, step=step, tag=tag, code=code, lines=lines)
 
+    def bury(self, life, wiped=False):
+        """A courier's last act is a call for help, and it is destroyed as soon as that is saved."""
+        if life.kind == "courier" and within(lambda: state(life.folder).get("duty"), 5) is not None:
+            self.ask_about_help(life, "", "call")
+            if within(lambda: any(c.get("state") in ("saved", "delivered", "taken", "closed") for c in ask(life.folder, "GET", "help")[1]), 20) is not None:
+                self.note("help_saved", life=life.folder)
+        super().bury(life, wiped)
+
     def look_at_help(self, life, shown):
         t0, (code, calls) = self.t(), ask(life.folder, "GET", "help", limit=10)
         if code == 200 and calls != shown.get("help", []):
             shown["help"] = calls
             self.note("help", life=life.folder, t0=t0, calls=calls)
-        for c in [c for c in calls if self.loading and code == 200 and not c["mine"] and c["state"] != "closed" and self.rnd.random() < 0.12]:
+        for c in [c for c in calls if self.loading and code == 200 and not c["mine"] and c["state"] != "closed" and c["from"][-1] not in "0369" and self.rnd.random() < 0.12]:  # some are left to ring
             step = "close" if c["state"] == "taken" else "take"
             self.ask_about_help(life, f"/{c['id']}/{step}", step, c)
 
