@@ -1,5 +1,5 @@
 """Plants one fault at a time in a record, to show that check/brief.py and check/people.py see it. Each plant returns nothing if the record has no place for it."""
-import copy
+import pickle
 from check.brief import person
 
 
@@ -88,7 +88,7 @@ def send_expired(record, found):
 
 def save_while_down(record, found):
     f = found.faults("outage")[0]
-    key = next(key for key in found.stored if f["t"] + 3 < found.began[key[0]] < f["t"] + 30 and found.homes(key[1], f["t"], f["t"] + 95) == {f["who"]})
+    key = next(key for key in found.stored if f["t"] + 3 < found.began[key[0]] < f["t"] + 30 and found.homes(key[1], f["t"], f["t"] + 95) == {f["who"]} and len(found.folders(key[1])) == 1)
     row = next(row for k, _, _, row in found.views if k == key)
     return add(record, k="event", t=f["t"] + 31, kind="outgoing", life=found.requests[key[0]]["life"], it=row | {"state": "saved", "copies": None})
 
@@ -149,9 +149,9 @@ OF_PEOPLE = [lose_at_one, save_while_down, pass_nothing, serve_revoked, hide_own
 
 
 def main(record, judge):
-    found, missed = judge(record), 0
+    found, missed, whole = judge(record), 0, pickle.dumps(record)
     for plant in OF_THE_BRIEF + OF_PEOPLE * hasattr(found, "outages"):
-        changed = copy.deepcopy(record)
+        changed = pickle.loads(whole)
         try:
             planted = plant(changed, found)
         except (StopIteration, IndexError):
