@@ -54,14 +54,14 @@ class People(Run):
         life.files = {m["pos"]: (m, set(range(len(m["attachments"])))) for m in more.get("inbox", []) if m.get("attachments")}
         life.called = {}
         self.lives.append(life)
-        self.note("born", name=name, life=folder, kind=kind, web=name in self.web, **more)
+        self.note("born", name=name, life=folder, kind=kind, web=folder in self.web, **more)
         self.start(life)
         for work in (self.watch, self.follow, self.use):
             self.spawn(work, life, wait=False)
         return life
 
     def start(self, life):
-        open_phone(life.folder) if life.name in self.web else super().start(life)
+        open_phone(life.folder) if life.folder in self.web else super().start(life)
 
     def upset(self, who, what, *args):
         super().upset(who, "kill" if who in self.web and what == "full" else what, *args)
@@ -101,7 +101,7 @@ class People(Run):
     def change_phone(self, life, kind):
         with life.busy:
             name, others = person(life.name), [other for other in self.devices_of(person(life.name)) if other is not life]
-            if not self.loading or not life.alive or life.name in self.web and kind != "add-device":
+            if not self.loading or not life.alive or life.folder in self.web and (kind == "restore" or not others):
                 return
             if kind == "restore":
                 self.restore(life, f"{life.name}+{next(self.numbers)}", kind)
@@ -131,7 +131,7 @@ class People(Run):
         m = super().compose(life, simple, bulky)
         m["query"].pop("expires_in", None)
         m["size"] = min(m["size"], 300_000)
-        if m["how"] == "unsent" or m["how"] == "command" and life.name in self.web:
+        if m["how"] == "unsent" or m["how"] == "command" and life.folder in self.web:
             m["how"] = "send"
         if m["how"] == "alert" and (life.name in self.names[:6] or life.kind == "courier" or "--" in life.name):
             m["to"] = self.everybody(life)
@@ -181,7 +181,13 @@ class People(Run):
             self.ask_about_help(life, "", "call")
             if within(lambda: any(c.get("state") in ("saved", "delivered", "taken", "closed") for c in ask(life.folder, "GET", "help")[1]), 20) is not None:
                 self.note("help_saved", life=life.folder)
+        if life.folder in self.web:  # no command can list its folder
+            self.note("inbox", life=life.folder, last=False, rows=[self.brief(m) for m in ask(life.folder, "GET", "inbox")[1]])
+            self.end(life.folder)
         super().bury(life, wiped)
+
+    def boxes(self, folder):
+        return {} if folder in self.web else super().boxes(folder)
 
     def look_at_help(self, life, shown):
         t0, (code, calls) = self.t(), ask(life.folder, "GET", "help", limit=10)
@@ -220,10 +226,10 @@ class People(Run):
         self.note("found", life=life.folder, t0=t0, words=words, code=code, it=lines[0] if lines else None)
 
     def list_the_staff(self):
-        """A seized phone searches as fast as it can, while the directory is killed again and again."""
+        """One person searches from all her devices as fast as she can, while the directory is killed again and again."""
         while self.loading:
             for _ in range(self.rnd.randint(3, 12)):
-                self.search(self.life[self.names[-1]]), self.nap(0.2, 1)
+                self.search(self.rnd.choice(self.devices_of(self.names[3]) or [self.life[self.names[3]]])), self.nap(0.2, 1)
             with (life := self.life[DIRECTORY]).busy:
                 self.upset(life.folder, self.rnd.choice(["kill"] + ["power"] * ("power" in self.faults)), lambda: self.start(life), [], 2)
 
@@ -235,7 +241,7 @@ class People(Run):
         while self.loading:
             self.nap(1, 5)
             life = self.life[r.choice(self.names[:16])] if r.random() < 0.5 else self.pick_life()
-            if life.name in self.web or not life.busy.acquire(blocking=False):
+            if life.folder in self.web or not life.busy.acquire(blocking=False):
                 continue
             if life.alive and self.loading:
                 relays, at = [o for o in ip if o.startswith("c")], ip[life.folder]
@@ -248,12 +254,14 @@ class People(Run):
                 self.end(life.folder, r.choice([signal.SIGKILL, signal.SIGTERM]))
                 sh(f"nft add element ip t no_tcp {{ {at} }}"), self.sever(life.folder, relays, -1)
                 t0 = self.t()
-                self.start(life), time.sleep(r.choice([0.05, 0.2, 2, 2]))
+                self.start(life), within(lambda: state(life.folder), 20), time.sleep(r.choice([0, 0, 0.05, 0.2, 2]))
+                if crashes := r.random() < 0.5:  # a letter that has left must not be cancelled, whatever the crash has lost
+                    (self.power_off([life.folder]), self.power_on([life.folder])) if "power" in self.faults and r.random() < 0.5 else self.end(life.folder)
+                    self.sever(life.folder, relays, 1), self.start(life), within(lambda: state(life.folder), 20)
                 for row in self.list_outbox(life, state="queued")[-3:]:
-                    if row["pos"] in life.mine and r.random() < 0.5:
+                    if row["pos"] in life.mine and r.random() < 0.6:
                         self.cancel(life, row["pos"])
-                if r.random() < 0.4:
-                    self.end(life.folder), self.start(life), time.sleep(r.choice([0.2, 2]))
+                self.sever(life.folder, relays, -1) if crashes else time.sleep(1)
                 self.note("only_datagrams", life=life.folder, t0=t0)
                 sh(f"nft delete element ip t no_tcp {{ {at} }}"), self.fault("over", life.folder)
             life.busy.release()
