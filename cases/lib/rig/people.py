@@ -100,7 +100,7 @@ class People(Run):
 
     def change_phone(self, life, kind):
         with life.busy:
-            name, others = person(life.name), [other for other in self.devices_of(person(life.name)) if other is not life]
+            name, others = person(life.name), [other for other in self.devices_of(person(life.name)) + self.dormant if other is not life and person(other.name) == person(life.name)]
             if not self.loading or not life.alive or life.folder in self.web and (kind == "restore" or not others):
                 return
             if kind == "restore":
