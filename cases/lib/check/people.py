@@ -240,12 +240,12 @@ class Staff(Brief):
                     for a in [a for a in answers if a["state"] == "help" and known(a)]:
                         if not any(o["state"] == "safe" and o["t"] > a["t"] and (self.name(o["life"]) == self.name(a["life"]) or self.ended[a["life"]] < e["t"]) for o in answers):
                             self.broken["a row is safe, and a call for help stands"].append((*case, a))
-                    if e.get("last") and any(person(self.name(life)) == who and life in self.final and not any(o["state"] == "safe" and o["t"] > began for o in answers) and began > counted["stored"]
+                    if e.get("last") and e["state"] == "open" and any(person(self.name(life)) == who and life in self.final and not any(o["state"] == "safe" and o["t"] > began for o in answers) and began > counted["stored"]
                                              for began, _, life in self.calls_for_help):
                         self.broken["a row is safe, and she has since pressed the help button"].append(case)
-                    if e.get("last") and not any(life in self.final for life in self.phone(counted["life"])):
+                    if e.get("last") and e["state"] == "open" and not any(life in self.final for life in self.phone(counted["life"])):
                         self.broken["a row is safe on the word of a revoked device"].append(case)
-                elif row["state"] == "not_reached" and e.get("last") and e["mine"] and any(life in self.final for life in self.folders(who)):
+                elif row["state"] == "not_reached" and e.get("last") and e["mine"] and e["state"] == "open" and any(life in self.final for life in self.folders(who)):
                     self.broken["a row is not reached at rest"].append(case)
                 if e.get("last") and row["answer"] in given and any(
                         o["body"] in row["answers"] and o["state"] == row["state"] and o["life"] in self.final and o["t"] > given[row["answer"]]["stored"] + 3 for o in answers):

@@ -96,7 +96,8 @@ class People(Run):
     def change_phones(self):
         while self.loading:
             self.nap(3 / self.pace, 12 / self.pace)
-            self.spawn(self.change_phone, self.pick_life(), self.rnd.choice(sorted(self.faults & {"restore", "revoke", "add-device"})))
+            life = self.rnd.choice(self.devices_of(DESKS[0]) or [self.pick_life()]) if self.rnd.random() < 0.2 else self.pick_life()
+            self.spawn(self.change_phone, life, self.rnd.choice(sorted(self.faults & {"restore", "revoke", "add-device"})))
 
     def change_phone(self, life, kind):
         with life.busy:
@@ -205,7 +206,11 @@ class People(Run):
             if view != shown.get(c["id"]):
                 shown[c["id"]] = view
                 self.note("call", life=life.folder, t0=t0, **view)
-            if self.loading and "counts" not in c and r.random() < (0.25 if c.get("owed") else 0.01):
+            if self.loading and c["mine"] and c["state"] == "open" and r.random() < 0.01:
+                self.call_step(life, c["id"], "close", f"z{next(self.tags)}|".encode())
+            elif self.loading and "counts" not in c and c.get("answers") and r.random() < 0.004:
+                self.note("call_deleted", life=life.folder, id=c["id"], code=ask(life.folder, "DELETE", f"rollcalls/{c['id']}")[0])
+            elif self.loading and "counts" not in c and r.random() < (0.25 if c.get("owed") else 0.01):
                 self.call_step(life, c["id"], "answer", f"a{next(self.tags)}|".encode(), state="help" if r.random() < 0.15 else "safe", wait=r.choice(["queued", "saved", "delivered"]), timeout="2s")
 
     def view(self, life, c):
