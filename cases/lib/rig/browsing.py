@@ -31,7 +31,11 @@ class WebFarm(Farm):
             self.room(name, 1000), machine(name), (WORK / name).mkdir(exist_ok=True)
             open_phone(name, (WORK / f"phones/{name}.txt").read_text().strip())
         for name in self.web:
-            until(lambda: state(name), 180, f"{name} joins")
+            until(lambda: state(name) or running[name].poll() is not None, 180, f"{name} joins")
+            if not state(name):  # the app says that its download failed, and its user tries again
+                print(f"noted: {name} did not join at first: {log(name)!r}")
+                stop(name), open_phone(name, (WORK / f"phones/{name}.txt").read_text().strip())
+                until(lambda: state(name), 180, f"{name} joins")
             stop(name)
         stop("redeem")
 
