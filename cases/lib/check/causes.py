@@ -125,7 +125,18 @@ class Traced(Findings):
         return "two copies of its sender wrote at once, and it is marked" if self.held[case[0]][case[1]][1].get("order_unknown") else None
 
     def timed(self, case):
+        if "saved" in case[-1] and self.left_unwatched(case[0]):
+            return "it left a living sender, as only a delivered one does, while no program kept that folder open for the rig"
         return "its recipient had acknowledged it" if "delivered" in case[-1] else None if "saved" in case[-1] else "it was never saved, and its sender is gone"
+
+    def left_unwatched(self, key):
+        """A restored folder had a timed message, and lacked it at its next listing. Meanwhile its event stream was down for longer than that message's life."""
+        life_of_text = int(self.requests[key[0]]["query"]["expires_in"][:-1])
+        for (life, pos), other in self.slot.items():
+            if other == key and life in self.final and (views := self.seen.get((life, pos))) and not any((e["life"], e["box"], e["pos"]) == (life, "outbox", pos) for e in self.of["delete"]):
+                streams = [e["t0"] for e in self.of["status"] if e["life"] == life and e["first"] and e["t0"] > views[-1][1]]
+                if streams and streams[0] - views[-1][1] > life_of_text and views[-1][3] != "outbox":
+                    return True
 
     def unsure_gap(self, e):
         name, sender = self.name(e["life"]), e["it"]["from"]
@@ -184,20 +195,30 @@ class Traced(Findings):
         return all(any(e.get("parent") == life and e["how"] != "copy" and not any(o["tag"] == key[0] for o in e["inbox"]) and has_gap(e["life"], m["from"]) for e in self.changed(key[1], "restored"))
                    for life, _, _, m in arrivals)
 
+    def was_recovered_for_files(self, life, m):
+        """A former phone had shown it, and its sender had not been told of all its files. It then has no place in its sender's order."""
+        told = self.shown[m["tag"], self.name(life)].get("delivered", (NEVER,))[0]
+        return m.get("attachments") and m.get("may_repeat") and self.recovered_by(life, m["pos"]) and self.was_taken_whole(life, m) and self.lives[life]["t"] < told
+
     def had_one_relay(self, life, pos):
-        """From its start until a message came, a device had a link to only one relay that had caught up, and to another that had not."""
+        """From its start until a message came, a device had a link to only one relay that had caught up. Another had not, or a fault can have kept it away."""
         came = self.came(life, pos)
         said = [e for e in self.of["status"] if e["life"] == life and e["t"] <= came]
         started = max([e["t0"] for e in said if e["first"]], default=came)
-        linked = {relay for e in said if e["t0"] == started for relay in e.get("connected") or []}
+        linked = {relay for e in said if e["t0"] == started and e["t"] < came - ACK_TIME for relay in e.get("connected") or []}  # it is shown once it is on disk
         first_link = lambda relay: min(e["t"] for e in said if e["t0"] == started and relay in (e.get("connected") or []))
         behind = {e["who"] for e in self.of["catching_up"] if e["who"] in linked and e["t0"] <= first_link(e["who"]) and came - ACK_TIME <= e["until"]}
-        return behind and len(linked - behind) <= 1
+        cells = [r["cells"] for r in self.of["roster"] if r["at"] <= came][-1]
+        cell = home(self.name(life), list(cells))
+        others = set(cells[cell]) - linked
+        is_kept_away = self.upset(life.__eq__, started + 2, came) or self.upset(cell.__eq__, started, came) or others and all(self.upset(relay.__eq__, started, came) for relay in others)
+        return len(linked & set(cells[cell]) - behind) <= 1 and (behind or is_kept_away)
 
     def marks(self):
         for key, arrivals in self.got.items():
             for life, pos, t, m in arrivals:
                 for mark, end in (("order_unknown", m["from"]), ("may_repeat", key[1])):
                     self.counts[mark] += bool(m.get(mark))
-                    if m.get(mark) and len(self.by_name[end]) == 1 and not self.damaged(end) and not self.came_for_files(life, m) and not (mark == "may_repeat" and self.had_one_relay(life, pos)):
+                    if m.get(mark) and len(self.by_name[end]) == 1 and not self.damaged(end) and not self.came_for_files(life, m) and not self.was_recovered_for_files(life, m) \
+                            and not (mark == "may_repeat" and self.had_one_relay(life, pos)):
                         self.broken[f"{mark}, though that end never changed"].append((key, life, pos, t, m["from"]))

@@ -45,7 +45,8 @@ class Erasing(Strict):
 
     def is_erased_with_its_post(self, case):
         e, key = case
-        has_left = any(self.came(*a[:2]) < e["t"] for other in self.copies_of(key) for a in self.got.get(other, []))
+        has_left = any(self.came(*a[:2]) < e["t"] for other in self.copies_of(key) for a in self.got.get(other, [])) or \
+            any((o["life"], o["pos"]) == (e["life"], e["pos"]) for o in self.of["had_left"])
         return key[1] == "nobody-here" and has_left and self.rows.get((e["life"], e["pos"]), {}).get("erased")
 
     def is_still_listed(self, case):

@@ -422,6 +422,8 @@ class Run:
                 pos = life.done.pop(r.randrange(max(0, len(life.done) - 20), len(life.done)))
                 code, lines = ask(life.folder, "DELETE", f"outbox/{pos}")
                 self.note("delete", life=life.folder, t0=t0, box="outbox", pos=pos, code=code, lines=lines, text=self.text_left(life, pos))
+                if code == 200:
+                    self.ask_if_left(life, pos)
             elif dice < 0.35:
                 text = f"d{next(self.tags)}|" * r.choice([1, 1, 9000])
                 code, _ = ask(life.folder, "PUT", f"conversations/{(to := r.choice(self.names[:2]))}/draft", text.encode(), limit=10)
@@ -429,6 +431,13 @@ class Run:
             elif dice < 0.7:
                 if waiting := [m for m in self.list_outbox(life) if m["state"] == "queued" and m["pos"] in life.mine]:
                     self.cancel(life, r.choice(waiting)["pos"])
+
+    def ask_if_left(self, life, pos):
+        """A copy for a name without a device may be erased only once its post has left. Until some other copy is saved, only a refused cancel shows that."""
+        erased = next(iter(ask(life.folder, "GET", f"outbox/{pos}")[1]), {})
+        others = [m for m in ask(life.folder, "GET", "outbox", limit=10)[1] if m.get("id") == erased.get("id") and m.get("pos") != pos] if erased.get("to") == "nobody-here" and erased.get("erased") else []
+        if any(m["state"] in ("saved", "delivered") for m in others) or any(Run.cancel(self, life, m["pos"]) == "left" for m in others if m["state"] == "queued"):
+            self.note("had_left", life=life.folder, pos=pos)
 
     def text_left(self, life, pos):
         """How many bytes of a sent message's text and first file the device still gives."""
@@ -438,6 +447,7 @@ class Run:
         t0 = self.t()
         code, lines = ask(life.folder, "POST", f"outbox/{pos}/cancel")
         self.note("cancel", life=life.folder, t0=t0, pos=pos, code=code, lines=lines)
+        return lines[0].get("code") if lines else None
 
     # Requests
 
