@@ -434,8 +434,8 @@ class Run:
 
     def ask_if_left(self, life, pos):
         """A copy for a name without a device may be erased only once its post has left. Until some other copy is saved, only a refused cancel shows that."""
-        erased = next(iter(ask(life.folder, "GET", f"outbox/{pos}")[1]), {})
-        others = [m for m in ask(life.folder, "GET", "outbox", limit=10)[1] if m.get("id") == erased.get("id") and m.get("pos") != pos] if erased.get("to") == "nobody-here" and erased.get("erased") else []
+        sent = lambda **query: [m for m in ask(life.folder, "GET", "outbox", **query)[1] if "pos" in m]
+        others = [other for m in sent(to="nobody-here") if m["pos"] == pos and m.get("erased") for other in sent() if other["id"] == m["id"] and other["pos"] != pos]
         if any(m["state"] in ("saved", "delivered") for m in others) or any(Run.cancel(self, life, m["pos"]) == "left" for m in others if m["state"] == "queued"):
             self.note("had_left", life=life.folder, pos=pos)
 
