@@ -159,8 +159,14 @@ class Strict(Traced):
                 spared = (*key, n) in self.declined or key in dropped or "expires_in" in self.requests[key[0]]["query"] or self.damaged(key[1]) or self.damaged(self.name(at[0]))
                 wiped = any(e["wiped"] and self.name(e["life"]) == key[1] for e in self.of["buried"])
                 self.counts["senders' files checked"] += 1
-                if not spared and not wiped and (f["state"] == "complete") != self.had_file(key, n):
+                if not spared and not wiped and (f["state"] == "complete") != self.had_file(key, n) and not (f["state"] == "lost" and self.had_it_only_as_it_ended(key, n)):
                     self.broken["ATT-3 a sender is told wrongly whether a file came"].append((at, key, n, f, [a[:3] for a in self.got[key]]))
+
+    def had_it_only_as_it_ended(self, key, n):
+        """Each folder that had a file was destroyed within a moment of the first sign of that, so its ack may not have left. The next says rightly that it lacks the file."""
+        signs = [e for e in self.of["file"] if (e["tag"], self.name(e["life"]), e["n"], e["code"]) == (*key, n, 200)] + \
+            [e for e in self.of["inbox"] + self.of["read"] if self.name(e["life"]) == key[1] for m in e.get("rows", [e.get("it")]) if m.get("tag") == key[0] and m["attachments"][n]["state"] == "complete"]
+        return signs and all(e["t"] > self.killed.get(e["life"], NEVER) - ACK_TIME for e in signs)
 
     def sent_timers(self):
         for e in self.of["event"]:
