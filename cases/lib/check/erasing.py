@@ -22,6 +22,7 @@ class Erasing(Strict):
                 ("MAIL-11/SEC-1 not what was sent", "it is the notice of an erased message, at a phone that cannot read that yet", self.is_unread_notice),
                 ("ERA-1 files stay when every message is deleted", "each is the start of a long text whose sender was lost, which is awaited for days", self.are_unfinished_texts),
                 ("MAIL-5/MAIL-16 still undelivered at rest", "it is a long text that one of two copies took under an earlier release, so it shows as saved for a day", self.is_an_old_twins_text),
+                ("MSG-7 a gap at a device that lacks nothing", "one copy of its sender wrote while the other's long text was unsaved", self.passed_a_twins_text),
                 ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text)):
             self.trace(rule, cause, holds)
         self.erased_texts(), self.abandoned_texts(), self.timers(), self.team_calls(), self.dead_relays()
@@ -89,6 +90,14 @@ class Erasing(Strict):
         life, m, _ = case
         return m.get("unreadable") == "kept" and not m["size"] and not self.runs_this_release(life, self.held[life][m["pos"]][0]) and \
             any("abandoned" in states and key[1] == self.name(life) and self.name(states["abandoned"][1]) == m["from"] for key, states in self.shown.items())
+
+    def passed_a_twins_text(self, e):
+        """To its recipient, the copy is a restored phone whose lost store left a letter without its body."""
+        name, copies = self.name(e["life"]), [c for c in self.changed(e["it"]["from"], "copy") if c["t"] < e["t"]]
+        return e["it"].get("unsure") and any(
+            to == name and self.requests[tag]["size"] > 4096 and any(self.requests[tag]["life"] in (c["life"], c["parent"]) and c["backup"][0] < stored for c in copies)
+            and self.first_try[tag] < e["t"] < self.shown[tag, to].get("saved", (NEVER,))[0] and not any(self.came(*a[:2]) < e["t"] for a in self.got.get((tag, to), []))
+            and "cancelled" not in self.shown[tag, to] and self.shown[tag, to].get("abandoned", (NEVER,))[0] > e["t"] - ACK_TIME for (tag, to), stored in self.stored_by.items())
 
     def is_an_old_twins_text(self, case):
         """Release 4.0.0 erases the key by which the other copy could tell that the open claim is only for the text."""
