@@ -56,3 +56,43 @@ Five loads ran side by side on one build, each time. No run was repeated, and no
 | | 1020303 | failed | Checker: a long order came again for its file, which it brought whole. The checker knew such a message only if it was no order. The record passes the mended one. |
 
 **Five passes on one build are still not shown.** The best was four, twice.
+
+## A fourth series
+
+Seeds were chosen before each set, and no run was repeated. The machine's load was 60 to 240. No run lost a text or a saved file that the manual does not allow for. Three found a bug of the product.
+"Checker" means that the record passes the mended one.
+
+| Build | Passed | Failed | Cause |
+| --- | --- | --- | --- |
+| 5a5de8f3 | 1030101, 1030104, 1030105 | 1030102 | Checker. A manager appointed someone whose removal her device had just taken, which adds her again. Its list's version shows that it had the removal. |
+| | | 1030103 | [A demoted manager's newcomer was never told](bugs/a-demoted-managers-newcomer-was-never-told.md). Fixed. The checker also took the four files of one unfinished long text for four texts. |
+| | | Upgrade 1030201 | The rig asked for a lost file after its own last deletion, and recorded the refusal. |
+| 5a5de8f3 | 1030106 to 1030109, upgrades 1030203 and 1030204 | Upgrade 1030202 | Checker. Two cancels never left: one phone's cell was down, and the other's enroller was disowned. |
+| | | Upgrade 1030205 | [A twin's long text stayed `saved`](bugs/a-delivered-long-text-stayed-saved.md). Fixed, but not for a text that was taken under 4.0.0, which the checker now allows. |
+| With the team's fix | 1030111, 1030113, 1030115 | 1030112 | [A disowning ended a roll call's checks](bugs/a-disowning-ended-a-roll-calls-checks.md), so a revoked phone stayed `safe`. Fixed. |
+| | | 1030114 | Checker. A restored folder hides a timed post until relays say the time, so the checker lost track of it. And a message that came again lacked the file that the lost store had fetched. |
+| With all three | 1030122 to 1030124 | 1030121 | Checker. `doctor` ended the links within a second of a cancel, as the device's log shows, and the folder was destroyed before it had another. |
+| | | 1030125 | Checker. It dated a destroyed copy's last mail by the listing that followed its end. |
+| A later one | 1030133, 1030135, upgrade 1030231 | 1030131 | Checker. A message that `recover` brings again for its file is marked `order_unknown`, by design. |
+| | | 1030132 | Checker. A text with 10 s to live came and expired while [commands kept `run` from its folder](open-without-a-test.md). Its sender's outbox shows that it was delivered. |
+| | | 1030134 | Not shown either way. An alert's copy for a name without a device was erased 5 s before the first other copy arrived. That is right if the alert had left, and the rig now asks. |
+| A later one | 1030141 to 1030143, 1030145 | 1030144 | Checker. An `unsure` gap was named for a long text that was unsaved when a copy of its sender started. That text never came. Which letter of the copy's passed it is not in the record. |
+| | | Upgrade 1030241 | Checker. A phone had a file only as it was destroyed, and its backup rightly told the sender `lost`. |
+
+Of the third series' failures, these have changed:
+
+- **1020203.** The rig now runs `team accept` after `old_list`, and the checker fails if a member who never went back could have answered.
+- **1020204.** The rig notes when it has sent the kill, since a busy disk can keep the process for seconds more. That record still proves nothing.
+- **1020202.** The checker allows `may_repeat` if a device has had only one home relay since its start, and the record shows why. There, the second was catching up for 15 s.
+- **1010102** is still not traced, and has not recurred.
+
+### Beside 4.0.0
+
+The load gives nobody a duty address, so its devices deposit no acceptances. And a phone asks for a cover (frame 62) only from a relay that has offered one. So two tests on the real programs now cover both.
+
+| Relays on 4.0.0 | A restored phone's saved file, if the phone runs this release |
+| --- | --- |
+| 0 or 1 | It came, marked `may_repeat`, from a sender of either release. |
+| 2 | It was lost in one run, as it is on 4.0.0. In another it came, and its sender was told `lost` all the same, since the second relay's word arrived before the file. |
+
+A phone on 4.0.0 gave the file up in each case, and both ends said so. A manager on 4.0.0 is shown nothing of an acceptance, and keeps none. So that member's next phone has the team as `invited` until she accepts it.
