@@ -224,6 +224,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [baseline](baseline.md): The first commit that kept every promise, and the gain over it.
 - [figures-2.0.0](figures-2.0.0.md): The manual's figures for 2.0.0.
 - [figures-3.0.0](figures-3.0.0.md): The manual's figures for 3.0.0.
+- [figures-5.0.0](figures-5.0.0.md): Every run behind the figures of 5.0.0, beside 4.0.0, the first version and NATS.
 - [cost-of-the-fixes-since-3.0.0](cost-of-the-fixes-since-3.0.0.md): What the fixes between 3.0.0 and 4.0.0 cost in one calm cell.
 - [command-times](command-times.md): Every command's time, in a small network and in a fleet.
 - [bridges-deal-was-slow](bridges-deal-was-slow.md): One pattern was compiled again for each of 40,000 links.
