@@ -1,0 +1,108 @@
+# An independent check of 5.0.0
+
+The real programs ran under load and faults, with what is new in 5.0.0 in use together. Whoever wrote the new rig and its checker had written none of the product, and worked from the brief and the manual.
+
+**First pass.** No run broke one of the four promises outside the [stated limits](../docs/threat-model.md#stated-limits). One wrong answer was found, and [is fixed](bugs/a-row-showed-her-first-devices-older-answer.md).
+
+## The promises
+
+"Load" is `cases/load`, and "people" is `cases/load-of-people`.
+
+| Source | Promise | Checked by |
+| --- | --- | --- |
+| Brief 1 | No roster is taken that the root did not sign, or that is not newer, also across crashes. | both; people also offers old, altered and foreign rosters |
+| Brief 2 | Saved mail arrives once, unaltered and in order, though a relay in each cell crashes or is burned. | both, with senders that are destroyed at `saved` and recipients that are off until the end |
+| Brief 3 | Each device with a path has a new roster within 60 s, and keeps no link to a burned relay. | both |
+| Brief 4 | Nothing is sent under an expired roster. | both; people also starts devices with queued mail under one |
+| Devices | The meaning of each state, repeats under a key, cancels, files, gaps, marks, erasure, cursors, drafts, revocations, teams' lists and the desk's verdicts. | load; [the list for 3.0.0](independent-check-3.0.0.md#the-promises-checked) still holds |
+| Web app | The four promises hold while it is open, through kills, pauses and power cuts. | both |
+| People | Each of her devices gets what was written after it joined, once and in order. A restored one names its gaps. | people |
+| | `saved` covers each device that the sender knows. A copy is `delivered` only if that device has it. | people |
+| | What she sends shows once on her other devices, and not in their inboxes. | people |
+| | A revoked device gets no new mail and sends none, while her others go on. | people |
+| Letters to many | A list of 32 names goes up once, and each name keeps promise 2. | people: under 500 bytes a name for a text of 500 |
+| A cell is down | Nothing is `saved` for its people. Mail passes between connected devices, and nothing comes twice when it returns or is replaced. Its devices say so within a minute. | people |
+| Early letters | A letter that has left in a datagram cannot be cancelled, even after a crash. A cancelled one never arrives. | people: only UDP passes for a while after a start |
+| Help | A call is never refused, and reaches every desk, even if her phone is gone. It rings at the first address, and three minutes later at the second. | people |
+| | `taken` and `closed` need that dispatcher's touch. A later call reopens it, and so does her revocation. | people |
+| Roll calls | `safe` is her own latest word, from a working device, with no doubt and no open call for help. An open call shows as `help` at its desk. At rest everyone is reached, and the table is exact. | people, for the caller's table and its copies; load, for one device each |
+| Finder | Five people at most, all true and with a device, or `more`. 50 searches a day for each person, across her devices and the directory's crashes. | people |
+
+## Method
+
+`cases/load` already had web devices. It had no second devices, duty addresses or directory. Its lists were too short to go up once, and its cells were down for 8 s at most, which is before any relay says so.
+So `cases/load-of-people` was added, on the same faults. It has three or four cells, and 36 people, of whom eight start with two or three devices. It has two duty addresses with four devices, a directory, five senders
+that are destroyed at `saved`, and ten devices that sleep until the end. Two devices run in Chromium, and the owner of each also has a laptop. A cell is down for 74 to 92 s: killed, silent, or with one relay restarted.
+
+`check/brief.py` judges a record of either load by the four promises alone, and shares no rule with the other checkers. `check/people.py` adds the rest.
+
+The checkers were tested with planted faults. The older one caught all 39 that fit the record of 5100101. The new ones caught all 21, over the records of 5100205 and 5100207. One plant was missed at first,
+and was caught once it chose a person with one device.
+
+Reading the older checker showed three places where it is loose. After any lapse of a roster, it accepts `expired` from every device for the rest of the run, and likewise `revoked` after a change of enrollers.
+Any fault of a device restarts its minute, so a device that is shaken often is hardly timed. The new checker does that too. And neither compares `saved` with the relays' disks: only the destroyed senders test it.
+
+## First pass
+
+The machine's load was 50 to 470, on 32 cores. No run was repeated.
+
+| Commit | Load, seed | Beside the usual faults | Verdict as it ran | Trace |
+| --- | --- | --- | --- | --- |
+| 5a5de8f3 | load 5100101 | browsers, wakes | passed | |
+| | people 5100201 | no faults | failed | Rig: its measure of a list's bytes included the first cards and keys. |
+| | people 5100202 | browsers | failed | **Finding 1.** Rig: a silent cell was still open to machines that were made later. Checker: it asked for the warning after 47 s, and for copies to revoked devices. |
+| | people 5100203 | power, lost cells | failed | Finding 1. Checker: `saved` was for her other devices, since the one in the dead cell was revoked. |
+| | people 5100204 | browsers, no moves | failed | Finding 1. Rig: a sender that is destroyed wrote to itself. Checker: a note to herself goes to her other devices, in other cells. |
+| | people 5100205 | power, succession | failed | Finding 1. A stated limit that the checker lacked: a phone that was restored after an outage had not yet named a gap. |
+| 33321c07 | load 5100102 | browsers, wakes, reboots, splits | failed | 43 needless `may_repeat` marks. A web device on a lossy link had one home relay for 7 s after its start. The manual allows that, and the checker knew no such cause. |
+| | people 5100206 | browsers, power, lost cells | failed | **Finding 2.** |
+| | people 5100207 | browsers, three outages, 27 restores | passed | |
+| | people 5100208 | power, twice the pace, no outage | failed | Rig: it revoked a person with all her devices, and still expected mail at her sleeping laptop. |
+| dd450f0c | people 5100209 | browsers | did not start | **Finding 3.** |
+| | people 5100210 | browsers, power | passed | |
+| abdb51fb | people 5100211 | browsers, power, twice the pace, no outage | passed | |
+
+`check/brief.py` passes both records of `cases/load`. [The record of 5100205](records/people-5100205.jsonl.xz) is kept here. `CHECK=FILE cases/load-of-people` judges it again.
+
+| In the nine runs of people with faults | Count |
+| --- | ---: |
+| Messages stored, and arrivals at devices | 46,503 and 62,283 |
+| Arrived after the sender's end | 4,426 |
+| Arrived while her cell was down (counted in three runs) | 2,893 |
+| Arrived while only the sender's datagrams passed | 113 |
+| Calls for help; taken; closed | 498; 629; 628 |
+| Answers to roll calls; searches | 1,803; 838 |
+| False rosters, and sends under an expired one, all refused | 314 and 1,247 |
+| Burns; cells moved; added; retired; down; lost | 17; 6; 14; 11; 15; 4 |
+| Kills; power cuts; short wakes | 293; 223; 317 |
+| Restores; revocations; devices added | 110; 70; 57 |
+| The slowest roster | 49 s, at an idle device whose cell was down |
+
+## Findings
+
+1. **A roll call's row showed her first device's older answer,** with its place, after a later one from her laptop. [Fixed](bugs/a-row-showed-her-first-devices-older-answer.md).
+2. **The warning that her cell is down can lapse.** A device believes two relays, and a relay that restarts needs 20 to 30 s to call a cell down again. Two of a device's three had restarted within 4 s, and for 16 s
+   its status had no warning. No mail was lost. This is open. The checker counts it as a limit when fewer than two of the device's relays have run for 35 s.
+3. **A web device did not join in three minutes.** That run kept no log. In one of 12 joins that followed, the app said that its download had failed, and offered to try again, which the rig never did.
+   The site was on loopback, and the cause is not traced. The rig now tries once more.
+
+## What was excused
+
+| Case | Count | The manual's words |
+| --- | ---: | --- |
+| One of her devices lacks a message that another has. Its sender ended before it knew that device, or before that copy was saved. | 162 | "A sender must run to catch up." It is excused only if the sender had under 20 calm seconds. |
+| Saved mail was lost with a whole cell, and its sender was gone. | 50 | "Mail whose sender is gone may be lost." |
+| Mail came again to a new or restored device, marked `may_repeat`. Those that were traced had passed a cell that was down, or came as the old folder ended. | 73 | "Old mail comes again … if no relay that answers knows of its ack." |
+| It came again unmarked, since the old folder was killed as it took it. | 1 | The same. |
+
+The first row deserves a reader's attention: a sender's first `saved` to a person may cover only her first device.
+
+## Not checked
+
+- Relays that lie, and floods. Only the simulation and the audit have those.
+- Links under 30 kbit/s, and long round trips: this kernel has no `netem`. The load of people has no thin links, damaged disks, deletions, timers or changes of enroller.
+- A real phone, Safari, Firefox under load, certificates, Web Push, and a web device's backup. The rig calls the page's own interface to the device, and taps nothing after the passphrase.
+- Lists of over 44 names, and roll calls of thousands.
+- Mixed networks with 4.0.0 that use the new features. Camps and bridges together with several devices.
+- Blocking, requests, reports by radio, `--not-safe-in`, a second directory device, and `sync` under faults.
+- Anything that takes over ten minutes, such as a call's hourly repeat.
