@@ -83,7 +83,7 @@ The machine's load was 50 to 470, on 32 cores. No run was repeated.
 1. **A roll call's row showed her first device's older answer,** with its place, after a later one from her laptop. [Fixed](bugs/a-row-showed-her-first-devices-older-answer.md).
 2. **The warning that her cell is down can lapse.** A device believes two relays, and a relay that restarts needs 20 to 30 s to call a cell down again. Two of a device's three had restarted within 4 s, and for 16 s
    its status had no warning. No mail was lost. This is open. The checker counts it as a limit when fewer than two of the device's relays have run for 35 s.
-3. **A web device did not join in three minutes.** That run kept no log. In one of 12 joins that followed, the app said that its download had failed, and offered to try again, which the rig never did.
+3. **A web device did not join in three minutes.** That run kept no log. In two of the 14 joins that followed, the app said that its download had failed, and offered to try again, which the rig never did.
    The site was on loopback, and the cause is not traced. The rig now tries once more.
 
 ## What was excused
