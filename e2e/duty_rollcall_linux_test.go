@@ -81,6 +81,7 @@ func TestDutyACallerWithoutAuthorityIsTold(t *testing.T) {
 }
 
 func TestDutyThePageRefusesSafeUntilADispatcherCloses(t *testing.T) {
+	t.Parallel()
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), dt.Context(t)
 	words := strings.Fields(dt.Must(net.Operate(ctx, "add-device --duty --web security")))
@@ -109,6 +110,7 @@ func TestDutyThePageRefusesSafeUntilADispatcherCloses(t *testing.T) {
 }
 
 func TestDutyASharedRollCallOnThePage(t *testing.T) {
+	t.Parallel()
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), dt.Context(t)
 	join := func() *webtest.Tab {

@@ -44,6 +44,10 @@ The stage `release` took 1,162 s. These runs of it shared a machine whose load w
 **What stands in the way.** The build with an empty cache took all 811 s. Its compression of the web app is over four minutes on one core, and must give the release's very bytes.
 Next is `e2e` under the detector, at 700 s. The load stays behind `release`, since there the machine is quietest. No whole run has been timed yet.
 
+A later whole run took 996 s. Its longest lanes were `test` with `phones` (990 s), `race` (964 s), and `release` with `load` (892 s), and `e2e` was nearly all of the first two.
+Six of its tests, five with browsers, lacked `t.Parallel`, so they ran in turn before any other began. Beside the others, `e2e` took 261 s where it had taken 546,
+in one run each on a machine whose load was 60 to 230. The lane `release` is unchanged, so the whole cannot fall below about 15 minutes.
+
 ## The earlier scripts
 
 431 scripts for single bugs ran on the programs of eea79241, twelve at once, and 422 passed. The loads and the fleet were left out, and `fault-positions-start-again` had [its change](changed-scripts.md#fault-positions-start-again).
