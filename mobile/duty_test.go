@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,19 +10,29 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/nameplate"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
+func publish(t *testing.T, n *dt.Network, c *card.Card) {
+	dt.Check(ops.Client{Key: n.Enroller, Patience: dt.Patience}.PublishCards(dt.Context(t), n.Bundle, []*card.Card{c}))
+}
+
 func openSeat(t *testing.T, n *dt.Network, name string, role card.Role) *Device {
+	seat, _ := openAs(t, n, name, role)
+	return seat
+}
+
+func openAs(t *testing.T, n *dt.Network, name string, role card.Role) (*Device, *card.Card) {
 	dir := filepath.Join(t.TempDir(), name)
 	request := dt.Must(card.ParseRequest(dt.Must(device.Init(dir, name))))
 	draft := dt.Must(holder.Read(name, nil, n.Bundle.Roster).Enrol(request, holder.Leave{Role: role}, time.Now()))[0]
 	pass := card.Pass{Card: card.Reissue(n.Bundle.Roster.Network, n.Enroller, draft, draft.Serial), Bundle: n.Bundle}
-	dt.Check(ops.Client{Key: n.Enroller, Patience: dt.Patience}.PublishCards(dt.Context(t), n.Bundle, []*card.Card{pass.Card}))
+	publish(t, n, pass.Card)
 	dt.Check(device.Join(dir, pass.Bytes(), n.Bundle.Fingerprint()))
-	seat := dt.Must(Open(dir, ""))
-	t.Cleanup(func() { seat.Close() })
-	return seat
+	d := dt.Must(Open(dir, ""))
+	t.Cleanup(func() { d.Close() })
+	return d, pass.Card
 }
 
 func TestDispatchersPhonesShareARollCall(t *testing.T) {
@@ -58,4 +69,64 @@ func TestDispatchersPhonesShareARollCall(t *testing.T) {
 	}
 	dt.Must(day.WithdrawReport(id, "BILAL"))
 	eventually(t, "the report is gone", func() bool { return dt.Must(night.Find(id)).ReportedSafe == 0 })
+}
+
+type helpCounter struct{ changes atomic.Int64 }
+
+func (c *helpCounter) OnHelp() { c.changes.Add(1) }
+
+func TestAPhoneCallsForHelpAndADispatchersPhoneTakesAndClosesTheCall(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	phone, hers := openAs(t, n, "amina", card.Role{})
+	desk, her, heard := openSeat(t, n, "security", card.Role{Duty: true}).Help(), phone.Help(), new(helpCounter)
+	if _, err := her.Call("", nil); err == nil {
+		t.Error("a phone with no duty address has called")
+	}
+	network := n.Bundle.Roster.Network
+	plate := nameplate.Sign(network, n.Enroller, "amina", "", time.Now().Truncate(time.Second))
+	contents := nameplate.Contents{Plate: plate, Profile: nameplate.Profile{Duty: []string{"security"}}, HasProfile: true}
+	publish(t, n, card.Reissue(network, n.Enroller, dt.Must(contents.Record(hers, [32]byte(plate.Sig[:]))), 0))
+	desk.Listen(heard)
+	only := func(h *Help, what string, holds func(*HelpCall) bool) (call *HelpCall) {
+		t.Helper()
+		eventually(t, what, func() bool {
+			list := dt.Must(h.List())
+			call = list.At(0)
+			return list.Len() == 1 && list.At(1) == nil && holds(call)
+		})
+		return call
+	}
+	var first *HelpCall
+	eventually(t, "her phone has its duty address", func() bool {
+		var err error
+		first, err = her.Call("two injured", &Location{Latitude: 33.5, Longitude: 36.25})
+		return err == nil
+	})
+	rung := only(desk, "the desk rings", func(c *HelpCall) bool { return c.Ringing })
+	if rung.CallID != first.CallID || rung.From != "amina" || rung.FromDevice != "amina" || rung.Mine || !first.Mine ||
+		rung.Text != "two injured" || rung.Location.Longitude != 36.25 || rung.Since == 0 || rung.Alerts == 0 {
+		t.Errorf("she has %+v, and the desk has %+v", first, rung)
+	}
+	only(her, "it is delivered", func(c *HelpCall) bool { return c.State == "delivered" })
+	if _, err := her.CloseCall(first.CallID, ""); err == nil {
+		t.Error("she has closed her own call")
+	}
+
+	before := heard.changes.Load()
+	if taken := dt.Must(desk.Take(rung.CallID, "A car is on its way")); taken.State != "taken" || taken.Ringing {
+		t.Errorf("the desk has %+v", taken)
+	}
+	eventually(t, "the listener is told", func() bool { return heard.changes.Load() > before })
+	only(her, "she sees it taken", func(c *HelpCall) bool {
+		return c.State == "taken" && c.By == "security" && c.Reply == "A car is on its way"
+	})
+
+	dt.Must(her.Call("now three", nil))
+	added := only(desk, "the desk has her addition", func(c *HelpCall) bool { return c.Text == "now three" })
+	if _, err := desk.CloseCall(rung.CallID, ""); err == nil {
+		t.Error("a call was closed under the id that it had before her addition")
+	}
+	dt.Must(desk.CloseCall(added.CallID, "All are in hospital"))
+	only(her, "she sees it closed", func(c *HelpCall) bool { return c.State == "closed" && c.Reply == "All are in hospital" })
 }
