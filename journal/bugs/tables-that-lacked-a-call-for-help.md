@@ -34,5 +34,6 @@ A stolen seat can now put a false `help` in a table. It cannot end a true one: a
 `Musters` took an answer's time from the table, asked only whether she had ever said `safe`, and never stopped or restored the starting seat. It now numbers all that each person says,
 and knows a `safe` in any table by a place that only that one has. On the code before these fixes, 39 of 200 seeds failed. Seeds 38 and 62 showed the first fault, 172 the second, and 73, 148 and 157 the fourth.
 It also found that a seat which joined while the starting one lacked a report never got that (1139). The starting seat now passes on those that it gets back.
+And a seat that was off refused a withdrawal whose author had since been revoked, and went on counting the report (3). The others now pass that on.
 
 **Tests.** `helps_test.go` and `age_test.go` in `internal/app/rollcall`, and `TestDutyNoTableLosesACallForHelpToARestoreADeadSeatOrADeletion` in `e2e`.

@@ -112,6 +112,11 @@ func TestATableThatHasEndedShowsHerOpenCall(t *testing.T) {
 	d.closeRoll()
 	d.callForHelp(d.her, "two injured")
 	d.awaitRows(rollcall.Help, d.seats...)
+	added := d.AddDevice("security") // it is sent her row while the call is open
+	d.Run(time.Second)
+	added.Start()
+	d.seats = append(d.seats, added)
+	d.awaitRows(rollcall.Help, added)
 	d.closeCall(d.seats[1])
 	d.neverOtherThan(rollcall.Safe, d.seats...)
 }

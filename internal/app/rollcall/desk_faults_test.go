@@ -225,3 +225,19 @@ func TestOnePhonesAnswersHoldUpNoCheck(t *testing.T) {
 		t.Errorf("her phone was checked %d times in a minute", checks)
 	}
 }
+
+func TestAWithdrawalReachesASeatThatWasOffUntilItsAuthorWasRevoked(t *testing.T) {
+	d := newDesk(t)
+	d.start(0)
+	d.awaitRows(rollcall.Reached, d.seats...)
+	d.reportSafe(d.seats[1])
+	d.awaitRows(rollcall.ReportedSafe, d.seats...)
+	d.caller.Kill()
+	d.On(d.seats[2], func() { d.Must(d.seats[2].RollCalls.WithdrawReport(d.id, d.her.Identity.Name)) })
+	d.awaitRows(rollcall.Reached, d.seats[1])
+	d.PublishCards(d.seats[2].Revoke())
+	d.seats[2].Destroy()
+	d.Run(2 * time.Minute)
+	d.caller.Start()
+	d.awaitRows(rollcall.Reached, d.caller)
+}

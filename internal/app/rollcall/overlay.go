@@ -61,7 +61,10 @@ func (s *Set) overlay(t *table) overlay {
 		if _, found := t.rows.find(call.From); !found || (beganAfter(call, t.endMs) && (!call.Open || beganAfter(call, lastKeptMs(t.endMs)))) {
 			continue
 		}
-		if o.spokeMs[call.From] = max(o.spokeMs[call.From], call.Spoke.UnixMilli()); call.Open {
+		if !beganAfter(call, t.endMs) {
+			o.spokeMs[call.From] = max(o.spokeMs[call.From], call.Spoke.UnixMilli())
+		}
+		if call.Open {
 			o.states[call.From], o.calls[call.From] = Help, append(o.calls[call.From], call)
 		}
 	}

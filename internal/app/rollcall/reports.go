@@ -203,9 +203,7 @@ func (s *Set) takeReports(via signer, list *reportList) {
 		}
 	}
 	if c := s.byID[list.call]; regained && c != nil && c.mine { // a seat that has joined meanwhile was sent the table without them
-		for _, seat := range slices.DeleteFunc(s.colleagues(), func(seat string) bool { return seat == via.seat }) {
-			s.restateReports(list.call, seat)
-		}
+		s.restateReportsToAll(list.call, via.seat)
 	}
 }
 
@@ -215,14 +213,21 @@ func (s *Set) isSuspect(r *safeReport) bool {
 	return !r.withdrawn && s.earliestMs()-r.cameMs < suspectFor.Milliseconds() && (isOut(r.by) || isOut(r.via))
 }
 
-func (s *Set) dropSuspectReports() {
+// dropSuspectReports follows a change to a seat's card. If that is out, it also passes its withdrawals on, since a seat that
+// has yet to take them will now refuse its mail.
+func (s *Set) dropSuspectReports(seat string) {
 	for _, i := range slices.SortedFunc(maps.Keys(s.reports), func(a, b id) int { return slices.Compare(a[:], b[:]) }) {
-		before := len(s.reports[i])
+		before, hasWithdrawn := len(s.reports[i]), false
 		for _, name := range slices.Sorted(maps.Keys(s.reports[i])) {
-			if s.isSuspect(s.reports[i][name]) {
+			r := s.reports[i][name]
+			hasWithdrawn = hasWithdrawn || (r.withdrawn && r.via.seat == seat && s.Cards.View(seat).Excludes(r.via.key))
+			if s.isSuspect(r) {
 				delete(s.reports[i], name)
 				s.Env.Store.Delete(reportKey(i, name))
 			}
+		}
+		if hasWithdrawn {
+			s.Env.Host.After(0, func() { s.restateReportsToAll(i, seat) })
 		}
 		if len(s.reports[i]) < before { // some may have been sound ones that the seat had only passed on
 			s.announce(i)
@@ -235,6 +240,14 @@ func (s *Set) askForReports(i id, except string) {
 	for _, seat := range s.colleagues() {
 		if seat != except && s.Outbox.MayKeep(0, 1) == nil {
 			s.tellSeat(seat, &want{call: i, onlyReports: true})
+		}
+	}
+}
+
+func (s *Set) restateReportsToAll(i id, except string) {
+	for _, seat := range s.colleagues() {
+		if seat != except {
+			s.restateReports(i, seat)
 		}
 	}
 }

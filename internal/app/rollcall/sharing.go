@@ -98,7 +98,7 @@ func (s *Set) followSeat(name string) {
 	if !s.Duty.IsSeat() || s.Cards.AddressOf(name) != s.Persons.Own() {
 		return
 	}
-	s.dropSuspectReports()
+	s.dropSuspectReports(name)
 	for _, m := range s.mirrors {
 		s.announce(m.id)
 	}
