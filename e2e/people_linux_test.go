@@ -107,7 +107,6 @@ func TestPeopleAreNotSafeWhileAnyOfTheirCallsForHelpStands(t *testing.T) {
 	n.start("driftwood run --dir amina")
 	n.start("driftwood run --dir bilal")
 	n.addDevice("amina", "laptop")
-	n.awaitOutput("driftwood status --dir amina", "A new device has your name") // only then can her phone tell the caller of it
 	n.run("driftwood team set --dir bilal north amina")
 	id := objects[struct{ ID string }](n.site, "driftwood rollcall start --dir bilal --team north 'Are you safe?' --json")[0].ID
 	awaitRow := func(state string) {

@@ -1,7 +1,9 @@
 package endpoint
 
 import (
+	"iter"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/duty"
 	"tideline.example/driftwood/internal/endpoint/people"
@@ -14,6 +16,7 @@ import (
 func (e *Endpoint) openPeople(counts *rows.Counts) {
 	e.people.Open(e.env, people.Parts{
 		Links: e.links, Cards: e.cards, Index: e.index, Grants: e.grants, Outbox: e.outbox, Totals: counts,
+		Senders: func(from string) iter.Seq2[string, time.Time] { return e.inbox.Senders(from) },
 		Joined: func(address, name string) {
 			e.teams.NewDevice(address, name)
 			e.duty.Restate(name)

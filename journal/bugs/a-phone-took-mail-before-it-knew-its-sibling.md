@@ -1,10 +1,13 @@
 # A phone took mail before it knew of her new laptop
 
-**Open.** `TestPeopleAreNotSafeWhileAnyOfTheirCallsForHelpStands` failed once: a roll call never reached a laptop that had just been added. It did so again in one of 120 runs of its first steps.
+**How it showed.** `TestPeopleAreNotSafeWhileAnyOfTheirCallsForHelpStands` failed once: a roll call never reached a laptop that had just been added. It did so again in one of 120 runs of its first steps.
 
 **Cause.** A phone learns of a sibling when that first runs. The roll call reached the phone 5 ms before then, so the phone did not tell the caller that he had left a device out. His message was delivered, so he had no cause to look.
-He finds the laptop when either next writes, or in his weekly round, and it then gets all that was written since its card. Nothing is lost, and her phone has the message meanwhile.
+He found the laptop when either next wrote, or in his weekly round. Nothing was lost, and her phone had the message meanwhile.
 
-**The likely fix.** A device that learns of a sibling tells those whose mail it has taken since that one's card.
+**Fix.** A device that learns of a sibling sends its hint to those whose last letter is dated since that one's card. The inbox already has that date for each sender, so a text costs nothing more, and a deleted message counts too.
+It leaves out those who have sent nothing for the user, or a new seat would cost a letter to everyone who has answered a roll call.
 
-**Tests.** That test is about calls for help, so it now waits until the phone knows of the laptop, and checks all that it did before. `TestKnownANewDeviceSoonGetsWhatHerPhoneTookBeforeItKnewOfThatDevice` has the gap itself.
+**Not chosen.** Walking the inbox backwards, which misses deleted mail. Having the desk tell her phone, which would need a new kind of record at the relays.
+
+**Tests.** `TestANewDeviceSoonGetsWhatHerPhoneTookBeforeItKnewOfThatDevice`. The first test no longer waits for her phone to know of the laptop.

@@ -166,13 +166,13 @@ func (s *Set) checkSlots(of string, slot int, done func(works bool, err error)) 
 			done(false, ErrUnchecked)
 		case c != nil && address.Of(c) == of:
 			done(true, nil)
-		case !s.Cards.Known(name) || slot == address.Slots || len(of) > address.LongestWithSlots:
+		case !s.Cards.Exists(name) || slot == address.Slots || len(of) > address.LongestWithSlots:
 			done(false, nil)
 		default:
 			s.Env.Host.After(0, func() { s.checkSlots(of, slot+1, done) })
 		}
 	}
-	if s.Cards.Known(name) { // a look-up would answer from memory
+	if s.Cards.Exists(name) { // a look-up would answer from memory
 		s.Cards.Refresh(name, judge)
 	} else {
 		s.Cards.Lookup(name, func(err error) { judge(err == nil || errors.Is(err, report.ErrUnknownName)) })

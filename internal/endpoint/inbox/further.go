@@ -1,8 +1,12 @@
 package inbox
 
 import (
+	"iter"
+	"time"
+
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
 )
 
 // attribute notes the address of a new message's sender. If that is the user's own, the message may be what she has sent to someone else.
@@ -19,6 +23,21 @@ func (in *Inbox) attribute(m *rows.Message, address string) {
 	m.To = m.Fields.OwnCopyTo()
 	if ref, isPost := m.Fields.Team(label.Post); isPost {
 		m.To = ref.String()
+	}
+}
+
+// Senders yields those who have written, from a name on, with the date of the last letter. That is zero if none was for the user.
+func (in *Inbox) Senders(from string) iter.Seq2[string, time.Time] {
+	return func(yield func(string, time.Time) bool) {
+		for key, v := range record.Values[correspondent](in.env.Store, []byte{rows.CorrespondentTable}, record.Key(rows.CorrespondentTable, from)) {
+			var last time.Time
+			if !v.onlyUnseen {
+				last = v.highest.Time()
+			}
+			if !yield(string(key[1:]), last) {
+				return
+			}
+		}
 	}
 }
 

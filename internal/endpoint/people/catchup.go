@@ -166,7 +166,7 @@ func (s *Set) runErrands() {
 		of := e.line[0]
 		e.line = e.line[1:]
 		p := s.find(of)
-		if e.stuck = p != nil && !(s.catchUp(p) && s.sendPutOff(p) && s.sendHints(p)); e.stuck || (p != nil && p.in(catching) != 0) {
+		if e.stuck = p != nil && !(s.catchUp(p) && s.sendPutOff(p) && s.sendHints(p) && s.spreadNews(p)); e.stuck || (p != nil && (p.in(catching) != 0 || p.hasNews())) {
 			e.line = append(e.line, of)
 			continue
 		}

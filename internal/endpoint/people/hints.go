@@ -1,6 +1,7 @@
 package people
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -116,14 +117,71 @@ func (s *Set) answer(m *rows.Message, by wire.KeyID, hint label.Hint) {
 	if !m.Fields.Automatic() {
 		row.protected = hint.Protected && (hint.Yours == 0 || knows.Covers(live))
 	}
-	isTold := row.key == by && row.told == live && (time.Duration(s.nowMs()-row.toldMs)*time.Millisecond).Abs() < tellAgain
-	if !knows.Covers(live) && !isTold && s.Outbox.MayKeep(0, 1) == nil {
-		row.key, row.told, row.toldMs = by, live, s.nowMs()
-		s.Outbox.SendHint(m.Peer, label.Hint{Own: live})
+	if !knows.Covers(live) {
+		s.tell(m.Peer, by, &row, live)
 	}
 	if row != was {
 		record.Put(s.env.Store, record.Key(rows.ToldTable, m.Peer), &row)
 	}
+}
+
+// tell sends a device the user's live slots, unless it has lately been told of just those. It reports whether the disk had room.
+func (s *Set) tell(name string, key wire.KeyID, row *correspondent, live address.Set) (hadRoom bool) {
+	if row.key == key && row.told == live && (time.Duration(s.nowMs()-row.toldMs)*time.Millisecond).Abs() < tellAgain {
+		return true
+	}
+	if s.Outbox.MayKeep(0, 1) != nil {
+		return false
+	}
+	row.key, row.told, row.toldMs = key, live, s.nowMs()
+	s.Outbox.SendHint(name, label.Hint{Own: live})
+	return true
+}
+
+func (p *person) hasNews() bool {
+	return slices.ContainsFunc(p.slots[:], func(at slot) bool { return at.isNews })
+}
+
+// spreadNews takes a step through those whose mail this device took while it did not know of a sibling. Their mail was
+// delivered, so nothing else would make them look. It reports whether the disk had room.
+func (s *Set) spreadNews(p *person) (hadRoom bool) {
+	if !p.hasNews() {
+		return true
+	}
+	sinceMs := s.nowMs()
+	for _, at := range p.slots {
+		if at.isNews {
+			sinceMs = min(sinceMs, at.floorMs)
+		}
+	}
+	since := time.UnixMilli(sinceMs).Add(-s.Links.ClockOffset().Abs() - clockSlack)
+	due, next, read := []string(nil), "", 0
+	for name, last := range s.Senders(s.newsFrom) {
+		if read++; read > rowsAStep {
+			next = name
+			break
+		}
+		if last.After(since) {
+			due = append(due, name)
+		}
+	}
+	for _, name := range due {
+		holder, row := s.Cards.Usable(name), s.correspondent(name)
+		if holder == nil || s.Cards.AddressOf(name) == p.address {
+			continue
+		}
+		if !s.tell(name, holder.KeyID(), &row, p.open()|p.in(catching)) {
+			return false
+		}
+		record.Put(s.env.Store, record.Key(rows.ToldTable, name), &row)
+	}
+	if s.newsFrom = next; next == "" {
+		for i := range p.slots {
+			p.slots[i].isNews = false
+		}
+		s.save(p)
+	}
+	return true
 }
 
 // sendHints tells the slots that are owed it what this device knows of their address, and reports whether the disk had room.

@@ -180,7 +180,7 @@ func (s *Set) ask(l *look, n int, inUse bool) {
 		return
 	}
 	name := address.Name(l.address, n)
-	switch known := s.Cards.Known(name); {
+	switch known := s.Cards.Exists(name); {
 	case s.Cards.Usable(name) != nil || (!known && !inUse && !l.hinted.Has(n)):
 		s.ask(l, n+1, inUse)
 	case known && s.Cards.Awaits(name) && !l.closed.Has(n): // only a slot's retirement needs two relays' word afresh

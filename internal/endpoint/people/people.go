@@ -8,7 +8,9 @@
 package people
 
 import (
+	"iter"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -34,6 +36,8 @@ type Parts struct {
 	Outbox *outbox.Outbox
 	Totals *rows.Counts
 
+	// Senders yields those who have written to this device, from a name on, with the date of their last mail.
+	Senders func(from string) iter.Seq2[string, time.Time]
 	// Joined follows a device that gets an address's mail from now on, and did not before.
 	Joined func(address, name string)
 	// Changed follows any change to an address's devices.
@@ -51,7 +55,8 @@ type Set struct {
 	looks   looks
 	rounds  rounds
 
-	oldMail map[string]*oldMail // by the name of the device that may be owed it
+	newsFrom string              // the sender with which spreadNews goes on
+	oldMail  map[string]*oldMail // by the name of the device that may be owed it
 }
 
 // Open comes before any other call. The outbox may have been given the Set already.

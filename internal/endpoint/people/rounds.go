@@ -186,7 +186,7 @@ func (s *Set) checkBacklogs() {
 	}
 	for _, of := range order {
 		v := silent[of]
-		if v.devices < len(s.Others(of)) || of == s.Own() || !s.Cards.Known(of) && s.find(of) == nil || s.rounds.settled[of] {
+		if v.devices < len(s.Others(of)) || of == s.Own() || !s.Cards.Exists(of) && s.find(of) == nil || s.rounds.settled[of] {
 			continue
 		}
 		gap := max(min(v.age/2, max(time.Hour, v.age/24)), shortestGap)

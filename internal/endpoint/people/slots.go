@@ -29,6 +29,7 @@ type slot struct {
 	putOff  uint64     // or zero; from this position to the cursor, older mail that may be untaken has yet to be asked about
 
 	owesHint bool // it has yet to be told what this device knows of the address
+	isNews   bool // it is a sibling, of which those who have written since its card have yet to be told
 	outdated bool // it is a sibling whose release cannot read own copies
 }
 
@@ -47,7 +48,7 @@ func (p *person) Code(c *wire.Coder) {
 			c.Fixed(s.key[:])
 			c.Uint(&s.cursor)
 			c.Count(&s.floorMs)
-			c.Flags(&s.owesHint, &s.outdated)
+			c.Flags(&s.owesHint, &s.outdated, &s.isNews)
 		}
 	}
 	wire.Int(c, &p.vouched, 0xff)
@@ -180,6 +181,9 @@ func (s *Set) followHolder(p *person, n int, c *card.Card) {
 		return
 	}
 	at.outdated, at.owesHint = false, own
+	if own && at.stage == catching {
+		at.isNews, s.newsFrom = true, ""
+	}
 	if isFirst && !s.cameWithHer(p, c) {
 		s.Cards.Announce(c.Name)
 	}
