@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -96,4 +97,32 @@ func TestBothEndsAreToldOfAFileWhoseLetterIsOfNoUseToARestoredPhone(t *testing.T
 	if shown := m.Outgoing().Attachments[0]; shown.State != report.Lost || len(to.Gaps()) == 0 {
 		t.Errorf("the sender shows %+v, and the recipient's gaps are %v", shown, to.Gaps())
 	}
+}
+
+// A former owner that lies, or runs release 4.0.0, hands a claim on without its letter. It may be the first to reach all three new owners.
+func TestARestoredPhoneKeepsAFileWhoseLetterIsStillAtItsFormerHome(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		s.ByCommand = true
+		m, backup := takeTextOnly(s.Network, s.to, func() *sim.Message { return s.from.SendFile(s.to, sim.PhotoSize) })
+		s.from.Kill()
+		s.to.Kill()
+		slowUntil := s.Elapsed() + 3*minute
+		for i, r := range s.to.Home() {
+			s.taps[r].Speak = func(l host.Link, f wire.Frame) {
+				manifest, hands := f.(*wire.ClaimManifest)
+				if hands && i == 0 {
+					for at := range manifest.Items {
+						manifest.Items[at].Cover = nil
+					}
+				}
+				if !hands || i == 0 || s.Elapsed() > slowUntil {
+					l.Send(f)
+				}
+			}
+		}
+		s.RetireCell(s.to.Home()[0].Cell)
+		s.Publish()
+		s.to.Restore(backup)
+		s.Await("the saved file", 15*minute, func() bool { return s.to.HasFiles(m) })
+	})
 }

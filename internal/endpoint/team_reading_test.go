@@ -102,18 +102,26 @@ func TestAPostWaitsForNoSecondOwnerWhileHerCellIsDown(t *testing.T) {
 
 // She is added, removed, added and removed while she is away. The last removal comes first, from a manager who was appointed after the first.
 func TestAFarewellThatComesEarlyOutlastsAnOlderOne(t *testing.T) {
-	w := startCrew(t)
-	away := w.outsider
-	away.Kill()
-	w.backlog(w.manager, away)
-	for _, u := range []team.Update{{Add: membersOf(away)}, {Remove: just(away)}, {Appoint: just(w.a)}, {Add: membersOf(away)}} {
-		w.save(w.manager, u)
-	}
-	w.awaitList(w.manager, w.a)
-	w.save(w.a, team.Update{Remove: just(away)})
-	w.Run(minute)
-	away.Start()
-	if w.Run(spread); w.team(away).State != report.Removed {
-		t.Errorf("she has %+v", w.team(away))
+	for _, was := range []string{"a member", "a stranger"} {
+		t.Run("the second manager was "+was, func(t *testing.T) {
+			w := startCrew(t)
+			away := w.outsider
+			away.Kill()
+			w.backlog(w.manager, away)
+			if was == "a stranger" {
+				w.save(w.manager, team.Update{Remove: just(w.a)})
+			}
+			for _, u := range []team.Update{{Add: membersOf(away)}, {Remove: just(away)}, {Appoint: just(w.a)}, {Add: membersOf(away)}} {
+				w.save(w.manager, u)
+			}
+			w.awaitList(w.manager, w.a)
+			w.On(w.a, func() { _, err := w.a.Endpoint.Teams().Accept(w.id); w.Must(err) })
+			w.save(w.a, team.Update{Remove: just(away)})
+			w.Run(minute)
+			away.Start()
+			if w.Run(spread); w.team(away).State != report.Removed {
+				t.Errorf("she has %+v", w.team(away))
+			}
+		})
 	}
 }

@@ -165,7 +165,7 @@ func New(config Config) (*Relay, error) {
 	r.claims = claims.Load(claims.Config{
 		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Stamps: r.stamps, Files: config.Files, Key: config.Key,
 		Ready: r.replicator.Ready, Settled: r.replicator.Settled, Serving: r.ingress.Serving, Reply: r.owner.Reply, Confirmed: r.replicator.BlobsConfirmed,
-		OfferLetter: r.replicator.OfferAgain, Leeway: r.replicator.Leeway, HasTakenLetters: r.replicator.HasTakenLetters,
+		OfferLetter: r.replicator.OfferAgain, Leeway: r.replicator.Leeway, HasTakenLetters: r.replicator.HasTakenLetters, AwaitsFiles: r.replicator.AwaitsFiles,
 	})
 	r.replicator.Include(r.claims)
 	r.claims.Blobs().Follow(r.replicator)

@@ -22,6 +22,10 @@ A long text is gone by then, so that message shows as `incomplete`.
 
 **Not chosen.** The cover could come with every notice. A phone with a hundred photos put off would then be sent each letter again and again, by three owners.
 
-**What remains.** Two owners on 4.0.0 have no cover, and the file is lost as before. So it is if the backup lacks the keys of a protected letter, as one from before forward secrecy does (`Upgraded` 43). In both cases the phone lists a gap and the sender shows the file as `lost`, and each has a test. A phone that hears of the claim only by pouch leaves it open until it has a link.
+**In a move,** an independent test lost the file all the same. A former owner that lied, or ran 4.0.0, reached all three new ones first, with no cover. They then told the phone that they had none.
+An owner now gives no notice of such a claim while it is still being handed files (`TestARestoredPhoneKeepsAFileWhoseLetterIsStillAtItsFormerHome`). One that has no room for a handed claim still asks the phone, without a cover.
+
+**What remains.** For a day after the restore, the phone takes a cover only once it has been connected for 10 s. With 30 wakes of 4 s the file stayed with the owners, and came in the first longer one.
+Two owners on 4.0.0 have no cover, and the file is lost as before. So it is if the backup lacks the keys of a protected letter, as one from before forward secrecy does (`Upgraded` 43). In both cases the phone lists a gap and the sender shows the file as `lost`, and each has a test. A phone that hears of the claim only by pouch leaves it open until it has a link.
 
 **Tests.** Those of `restore_files_test.go`. In every simulation, a phone fails if it gives up a saved file whose letter two honest owners have.

@@ -62,7 +62,7 @@ func (s *Set) judge(n *news) (work int) {
 		s.drop(n)
 	default:
 		work += s.merge(h, n, fresh)
-		s.keepLaterFarewell(h, n, batch.Changes)
+		s.keepLaterFarewell(h, n)
 	}
 	if isFirstLook && len(fresh) > 0 && h.ref.Version == had {
 		s.answerUndoneFarewell(h, n, batch.Changes)
@@ -74,17 +74,21 @@ func (s *Set) judge(n *news) (work int) {
 	return work
 }
 
-// keepLaterFarewell follows a farewell that has put the device out by an older removal, of several. The last may be of a manager
-// whom the old list lacked, and may end a later membership whose list is still on its way.
-func (s *Set) keepLaterFarewell(h *held, n *news, changes []*team.Change) {
-	if n.ref.Version != 0 || !h.hasFarewell() || slices.Contains(s.kept, n) {
-		return
+// isLaterFarewell reports whether news has a removal of the user that the device has not taken. A farewell has all her removals.
+// The last may be of a manager whom an old list lacks, and may end a later membership whose list is still on its way.
+func (s *Set) isLaterFarewell(h *held, n *news) bool {
+	if n.ref.Version != 0 || n.standing == declined || h.state == report.Left {
+		return false
 	}
-	taken := h.changes()
-	isUntaken := func(c *team.Change) bool {
-		return c.Removes(s.self()) && !slices.ContainsFunc(taken, func(other *team.Change) bool { return other.Hash() == c.Hash() })
-	}
-	if slices.ContainsFunc(changes, isUntaken) {
+	return slices.ContainsFunc(n.changes(), func(c *team.Change) bool {
+		isKept := func(other *team.Change) bool { return other.Hash() == c.Hash() }
+		return c.Removes(s.self()) && !h.list.Knows(c) && !slices.ContainsFunc(h.changes(), isKept)
+	})
+}
+
+// keepLaterFarewell takes back such news if its judging has dropped it.
+func (s *Set) keepLaterFarewell(h *held, n *news) {
+	if !slices.Contains(s.kept, n) && s.isLaterFarewell(h, n) {
 		n.standing, n.judgedBy, n.pressing = early, h.ref.Version, false
 		s.keep(h, n)
 	}

@@ -255,7 +255,11 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 		h.guides = nil
 	}
 	if list.Changes == nil && wasOpen {
+		ofList := s.newsOf(list.ID)
 		s.dropNews(func(n *news) bool { return n.ref.ID == list.ID && (n.standing != unjudged || state == report.Left) })
+		for _, n := range ofList {
+			s.keepLaterFarewell(h, n)
+		}
 	}
 	if s.isManagedByAnother(h) && !s.reading.caughtUp && !s.reading.running {
 		s.read()

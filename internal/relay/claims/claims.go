@@ -48,6 +48,7 @@ type Config struct {
 	Settled         func() bool                      // others have confirmed what the relay holds, and so have checked its stamp
 	OfferLetter     func(*mesh.Peer, *mailbox.Queue) // a peer lacks a claim's letter, which it may have had before
 	HasTakenLetters func(*mesh.Peer) bool            // a round under this roster has left the peer nothing to take
+	AwaitsFiles     func() bool                      // other relays are still handing it some
 	Leeway          func(*mesh.Contact) int64        // multiplies the room for what a link hands in
 }
 

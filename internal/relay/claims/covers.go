@@ -157,6 +157,12 @@ func (t *Table) awaitsCover(c *claim) bool {
 	return !c.uncovered && c.takesCover() && c.message == acknowledged && !kept
 }
 
+// mayYetGetCover reports whether a notice would deny a letter that a former owner may still bring. Two such have a restored phone give the file up.
+func (t *Table) mayYetGetCover(c *claim) bool {
+	_, kept := t.covers[c.subject(c.Message)]
+	return !kept && c.takesCover() && t.AwaitsFiles()
+}
+
 // CoverAfter implements mailbox.Pins.
 func (t *Table) CoverAfter(lost mailbox.Address, after wire.Bookmark) (at wire.Bookmark, found bool) {
 	t.Node.Store.Scan(coverRows(lost), coverKey(lost, after), func(key, _ []byte) bool {

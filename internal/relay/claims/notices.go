@@ -85,7 +85,7 @@ func (t *Table) awaitAck(c *claim, notices int) {
 		if device == nil && (t.recipients[c.Route.To] == nil || c.box.Lost()) {
 			return
 		}
-		if device != nil && (c.message == acknowledged || c.message == notNeeded) && !t.isAskedFor(c) {
+		if device != nil && (c.message == acknowledged || c.message == notNeeded) && !t.isAskedFor(c) && !t.mayYetGetCover(c) {
 			device.Send(t.noticeOf(c))
 			t.awaitAck(c, notices+1)
 		} else {
