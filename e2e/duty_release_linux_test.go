@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestDutyScreensDevicesOfTheLastReleaseAndBeginsOnUpgrading(t *testing.T) {
+func TestReleaseScreensDevicesOfTheLastAndBeginsOnUpgrading(t *testing.T) {
 	t.Parallel()
 	last := buildRelease(t, lastRelease)
 	n, _ := startDuty(t)
@@ -52,7 +52,7 @@ func (s *site) owes(device, question string) (owed bool) {
 	return owed
 }
 
-func TestDutyAuthorityFollowsHerToEachDevice(t *testing.T) {
+func TestReleaseLetsAuthorityFollowHerToEachDevice(t *testing.T) {
 	t.Parallel()
 	n, running := startDuty(t)
 	n.enrol("bilal", "mallory")

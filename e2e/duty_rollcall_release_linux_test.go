@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestDutyARollCallIsSharedOnRelaysAndWithPhonesOfTheLastRelease(t *testing.T) {
+func TestReleaseSharesARollCallOnRelaysAndWithPhonesOfTheLast(t *testing.T) {
 	t.Parallel()
 	last := buildRelease(t, lastRelease)
 	n := newNetwork(t, last, "bilal", "chen")

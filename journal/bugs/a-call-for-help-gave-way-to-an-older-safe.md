@@ -23,4 +23,4 @@ answer it for a later call, so only her own desk's table shows that. The startin
 
 **The checkers.** `Watches` let a seat show any later text, even another person's, once a caller had ever been restored. `Musters` believed the table under test about her later answer. Both now go by the storm's own record of what a restore took.
 
-**Test.** `internal/app/rollcall/desk_faults_test.go`, `TestDutyThePageRefusesSafeUntilADispatcherCloses` and `TestDutyARollCallIsSharedOnRelaysAndWithPhonesOfTheLastRelease`. The copy's date has none.
+**Test.** `internal/app/rollcall/desk_faults_test.go`, `TestDutyThePageRefusesSafeUntilADispatcherCloses` and `TestReleaseSharesARollCallOnRelaysAndWithPhonesOfTheLast`. The copy's date has none.

@@ -25,4 +25,4 @@ It now asks only the managers whose cards it has (`TestAStrangersInvitationsDoNo
   The caller is then warned, as before. A manager's new phone is sent it again.
 - Her phone's thief can accept a friend's team, and a manager who lies can return the acceptance of a team that she has left. She can leave it again.
 
-Held by `TestAManagersRollCallAlarmsAPhoneThatHasLostHerTeam`, `team_acceptances_test.go` and `TestDutyAuthorityFollowsHerToEachDevice`.
+Held by `TestAManagersRollCallAlarmsAPhoneThatHasLostHerTeam`, `team_acceptances_test.go` and `TestReleaseLetsAuthorityFollowHerToEachDevice`.
