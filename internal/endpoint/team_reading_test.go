@@ -125,3 +125,24 @@ func TestAFarewellThatComesEarlyOutlastsAnOlderOne(t *testing.T) {
 		})
 	}
 }
+
+// The last manager's mail comes first. Without the change before it, her farewell would seem to cross the team's earlier end.
+func TestChangesThatComeEarlyOutlastAnOlderRemoval(t *testing.T) {
+	w := startCrew(t)
+	away := w.outsider
+	away.Kill()
+	w.backlog(w.manager, away)
+	everyone, end := only(w.a, w.b, w.c, away), team.Update{Replace: true, Remove: just(w.manager)}
+	for _, u := range []team.Update{everyone, end, everyone, {Appoint: just(w.a)}, {Remove: just(w.manager)}} {
+		w.save(w.manager, u)
+		w.Run(sim.Soon)
+	}
+	w.On(w.a, func() { _, err := w.a.Endpoint.Teams().Accept(w.id); w.Must(err) })
+	w.save(w.a, team.Update{Remove: just(w.c)})
+	w.save(w.a, team.Update{Remove: just(away)})
+	w.Run(minute)
+	away.Start()
+	if w.Run(spread); w.team(away).State != report.Removed {
+		t.Errorf("she has %+v", w.team(away))
+	}
+}

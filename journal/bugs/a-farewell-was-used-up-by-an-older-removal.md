@@ -13,3 +13,8 @@ If its sender was on that list, the device took the first removal from it. If no
 **What failed.** The first fix kept it only if it had put the device out. That passed a script in which the second manager was a member, and the real programs failed as before, since there she was not.
 
 **Test.** `TestAFarewellThatComesEarlyOutlastsAnOlderOne`, with both.
+
+## The change before it
+
+A second seed of that load then left one team of 334 with her removal in doubt. The farewell was kept, but the change before it had been dropped when an older end of the team put her out.
+Without that parent, the farewell seemed to cross that end, which had dismissed its signer too. Changes that lack their parents now outlast a removal, as they already did if they came just after it (`TestChangesThatComeEarlyOutlastAnOlderRemoval`).

@@ -256,7 +256,9 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	}
 	if list.Changes == nil && wasOpen {
 		ofList := s.newsOf(list.ID)
-		s.dropNews(func(n *news) bool { return n.ref.ID == list.ID && (n.standing != unjudged || state == report.Left) })
+		// Changes that lack their parents may be of a later membership, as if they had come just after this.
+		mayComeDue := func(n *news) bool { return n.standing == unjudged || (n.standing == early && !n.pressing) }
+		s.dropNews(func(n *news) bool { return n.ref.ID == list.ID && (!mayComeDue(n) || state == report.Left) })
 		for _, n := range ofList {
 			s.keepLaterFarewell(h, n)
 		}
