@@ -20,7 +20,7 @@ That is one calm cell on loopback. Each file in [`bugs/`](bugs) has what its own
 - The median time until saved rose from 8.2 to 9.2 ms. The highest rate, CPU, bytes and photos did not change beyond the spread of the runs.
 - In the worst run, a failing relay adds about one round trip more to a text's p99. Our guess is the rule that a device sends only as fast as answers come. We did not test that.
 
-17cefac5 and 832e7d78 each ran the three fleet scenarios once, with 16,000 devices. [The fleet](../docs/fleet.md) has the rosters' times.
+17cefac5 and 832e7d78 each ran the three fleet scenarios once, with 16,000 devices. [The last section](#rosters-in-the-fleet) has the rosters' times.
 
 | | 3.0.0 | 832e7d78 |
 | --- | --- | --- |
@@ -42,3 +42,18 @@ and the list of bridges 149 s where it had taken 18. That is more than the load 
 | Link bytes a message | 1,594 (1,592 to 1,600) | 1,589 (1,589 to 1,596) |
 
 That agrees with the manual's figures. This cell is never quiet, so it does not show what [the stamp after a quiet second](bugs/a-rollback-before-the-next-stamp.md) costs.
+
+## Rosters in the fleet
+
+| Seconds until the last device holds a new roster | LTE | 3G | 2G | 30 kbit/s | 2 kbit/s | 2 kbit/s, in 3.0.0 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `fleet-burn-storm`: one burn | 0.8 | 1.0 | 1.1 | 2.9 | 30 | 53 |
+| The same: a cell is replaced as 4,000 devices return | 12 | 10 | 14 | 14 | 28 | 28 |
+| `fleet-mixed-window`: the slowest of three rosters | 10 | 9.7 | 11 | 13 | 45 | **80** |
+| `fleet-freeze`: a hostile relay is burned | 1.3 | 1.3 | 1.3 | 2.2 | 40 | 41 |
+
+No promise was broken. In the storm, the burned cell was safe to burn again after 1.4 s, and the replaced one after 1.8 s.
+
+**Method.** Each row is one run of 4.0.0, shortly before its last fixes, with `--scale 0.4 --cells 20`. All the [shares](../docs/lab.md#run-on-several-machines) ran on one
+machine with 32 AMD EPYC cores, which was a third to a half idle. Devices kept their stores in memory and did not crash, links were shaped above TCP, and there was no mirror.
+A machine with no CPU to spare can miss the minute.

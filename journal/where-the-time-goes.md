@@ -101,6 +101,27 @@ rose from 11.3 to 13.9 ms, and the p99 wait at 2 kbit/s from 108 to 144 s. [The 
 
 Do the 40,000 still pass all three failures on the code of 5.0.0, with its early letters, its ration on the roll and its changes to a relay's chores? `fleet-freeze` has not run at full size since 4.0.0.
 
+## The third table
+
+**All three passed the checker,** in one run each of b7f65069, on machines of the same sizes. [Their verdicts](records/fleet-5.0.0.txt) are kept. The three cost 50 core-hours. This is `fleet-burn-storm`, with the limits of the first table.
+
+| Phase | Half | 90% | 99% | Last | Half and last in the second table | Relays' machines until 90% | Devices' machines | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | --- | --- |
+| A start: one link | 0.62 s | 6.4 s | 6.5 s | 6.6 s | 0.63; 6.8 s | 11, 18, 0, 0, 70 | 13, 16, 0, 0, 70 | Their round trip of 2 s |
+| The same: three links | 1.04 s | 8.8 s | 8.9 s | 8.9 s | 1.05; 14.8 s | the same | the same | The same |
+| A burn reaches every device | 0.54 s | 1.5 s | 2.3 s | 23 s | 0.65; 29 s | 17, 37, 4, 1, 41 | 25, 31, 0, 0, 43 | 2 kbit/s (56%) |
+| The burned cell is safe again | | | | 1.8 s | 2.9 s | | | |
+| A cell is replaced: the roster | 0.95 s | 2.1 s | 3.3 s | 16 s | 1.3; 20 s | 35, 43, 1, 11, 9 | 48, 32, 0, 13, 7 | One cell (27%), and 2 kbit/s (26%) |
+| 10,000 return: their mail has moved | 5.1 s | 13.9 s | 28 s | 48 s | 6.7; 42 s | 26, 41, 3, 6, 24 | 33, 29, 0, 4, 33 | 2 kbit/s (75%) |
+| The replaced cell is safe again | | | | 15 s | 22 s | | | Both kinds of machine were nearly full. |
+| A text | 0.43 s | 2.8 s | 8.7 s | 60 s | 0.47; 67 s | 15, 31, 4, 2, 48 | 18, 17, 0, 1, 63 | The 10 s after the return (63%), and 2 kbit/s (46%) |
+
+Most figures are a tenth to a third better, and a relay's CPU for a message fell from 9.8 to 8.3 ms. **That is no proof of a gain:** other tenants took 2% of the relays' time here, and 17% in the second table.
+The gaps of [the last section](#what-stands-in-the-way) stand.
+
+`fleet-mixed-window` brought all 447,000 messages, and its slowest roster took 33 s. `fleet-freeze` ran whole, with the devices' stores on disk and 600 of them killed and restarted. Its frozen devices refused 11,642 sends after their roster
+had expired, and the other 360,898 arrived. **One phone at 2 kbit/s had the burn after 59.2 s,** so that link has no margin. It was the second roster within 10 s. We did not trace it further.
+
 ## A relay at a fleet's pace
 
 This is `fleet-burn-storm` with 6,000 devices and 60 relays, on one very busy machine, with `--counts` and `--cpu-profile`. It had 23,499 messages, and relays spent 13.7 ms on each.
