@@ -105,7 +105,7 @@ class Traced(Findings):
             return f"the first folder ended within {ACK_TIME} s of taking it"
         if self.upset(first.__eq__, came, came + ACK_TIME):
             return "the first folder was cut off, stopped or revoked as it took it"
-        if self.was_disowned(came, ended):
+        if self.was_disowned(came, ended) or self.was_shut_out(first, came + ACK_TIME, ended):
             return "every enroller was disowned as it took it, and its folder ended before it was adopted"
         read = {e["n"] for e in self.of["file"] + self.of["decline"] if (e["life"], e["pos"]) == (first, pos) and e["code"] in (200, 204) and e["t"] < ended - ACK_TIME}
         if len(read) < len(self.requests[key[0]]["files"]):

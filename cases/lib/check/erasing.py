@@ -20,9 +20,14 @@ class Erasing(Strict):
                 ("BAK-6 late, though its sender was never restored or replaced", "it was abandoned, and `recover` brought it", lambda case: "abandoned" in case[-1] and self.recovered_by(*case[1:3])),
                 ("order_unknown, though that end never changed", "it was abandoned, and `recover` brought it", lambda case: self.shown[case[0]].get("abandoned", (NEVER,))[0] < case[3] and self.recovered_by(*case[1:3])),
                 ("MAIL-11/SEC-1 not what was sent", "it is the notice of an erased message, at a phone that cannot read that yet", self.is_unread_notice),
+                ("MAIL-4/MAIL-13 a message left the inbox", "it is such a notice, and the phone has been upgraded and read it",
+                 lambda case: self.is_unread_notice((case[0], self.held[case[0]][case[1]][1], None))),
                 ("ERA-1 files stay when every message is deleted", "each is the start of a long text whose sender was lost, which is awaited for days", self.are_unfinished_texts),
                 ("MAIL-5/MAIL-16 still undelivered at rest", "it is a long text that one of two copies took under an earlier release, so it shows as saved for a day", self.is_an_old_twins_text),
                 ("MSG-7 a gap at a device that lacks nothing", "one copy of its sender wrote while the other's long text was unsaved", self.passed_a_twins_text),
+                ("ATT-2/BAK-4 a file is still pending at rest", "its text was given up, and a lost store took that notice under an earlier release", self.lacks_an_old_notice),
+                ("MAIL-5/MAIL-16 still undelivered at rest", "a lost store took its text, and its files wait a day for a copy that may be asleep", lambda case: case[1] and self.awaits_a_copys_day(case[1])),
+                ("ATT-2 a saved file reached no phone", "the same, so the run was too short to show", lambda case: self.awaits_a_copys_day(case[0])),
                 ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text)):
             self.trace(rule, cause, holds)
         self.erased_texts(), self.abandoned_texts(), self.timers(), self.team_calls(), self.dead_relays()
@@ -90,6 +95,19 @@ class Erasing(Strict):
         life, m, _ = case
         return m.get("unreadable") == "kept" and not m["size"] and not self.runs_this_release(life, self.held[life][m["pos"]][0]) and \
             any("abandoned" in states and key[1] == self.name(life) and self.name(states["abandoned"][1]) == m["from"] for key, states in self.shown.items())
+
+    def lacks_an_old_notice(self, case):
+        life, pos, key = case[:3]
+        return self.was_given_up(key) and self.came_for_files(life, self.held[life][pos][1]) and not self.runs_this_release(*self.got[key][0][:3:2])
+
+    def awaits_a_copys_day(self, key):
+        """Only destroyed folders have the text. The living one has named a gap and warns of a copy, and the sender still says that the files are to come."""
+        sender, arrivals = self.requests[key[0]]["life"], self.got.get(key, [])
+        row, living = self.rows.get((sender, self.place.get(key)), {}), [self.final[e["life"]] for e in self.by_name[key[1]] if e["life"] in self.final]
+        return arrivals and living and living[0]["status"].get("copied") and self.changed(key[1], "copy") and any(g["from"] == self.name(sender) for g in living[0]["gaps"]) \
+            and all(life in self.buried and self.line(life)[-1] == self.line(living[0]["life"])[-1] for life, *_ in arrivals) \
+            and not any(m["tag"] == key[0] for _, m in self.held[living[0]["life"]].values()) \
+            and row.get("state") == "saved" and {f["state"] for f in row.get("attachments", [])} in ({"pending"}, {"pending", "complete"})
 
     def passed_a_twins_text(self, e):
         """To its recipient, the copy is a restored phone whose lost store left a letter without its body."""

@@ -171,6 +171,13 @@ class Findings:
             self.counts["cancel " + ("done" if e["code"] == 200 else "refused")] += 1
             if e["code"] == 200:
                 seen[e["life"], e["pos"]].append((e["t0"], e["t"], e["lines"][0], "cancel"))
+        tags = {m["id"]: m["tag"] for e in of["read"] + of["inbox"] for m in e.get("rows", [e.get("it")]) if m.get("tag") in self.requests}
+        for (life, pos), views in seen.items():  # a call that got no answer may have stored its message all the same
+            _, t, it, _ = min(views, key=lambda v: v[1])
+            key = tags.get(it.get("id")), it["to"]
+            if (life, pos) not in slot and key[0] and self.requests[key[0]]["life"] == life and key not in self.place:
+                slot[life, pos], self.place[key], self.stored_by[key] = key, pos, t
+                self.first_try.setdefault(key[0], self.requests[key[0]]["t"])
         for e in of["born"]:  # a restored folder holds its parent's messages
             hidden = [views[0][2] for (life, pos), views in seen.items() if life == e["life"] and "source" in e and views and views[0][2].get("id")
                       and any(v[2].get("id") == views[0][2]["id"] for v in seen.get((e["source"], pos), []))]  # a timed one is not listed until relays have said the time

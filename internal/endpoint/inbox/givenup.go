@@ -39,6 +39,9 @@ func (in *Inbox) readNotice(h *held) {
 			in.env.Store.Put(key, []byte{noticeOpen})
 			in.markGivenUp(h, wire.ID(id), h.ref.ID)
 			in.files.StopAwaiting(h.from.Key, wire.ID(id))
+			if in.ledger.knows(h.letter.From, wire.ID(id)) {
+				in.markForBackups(h, wire.ID(id))
+			}
 		}
 	}
 }
@@ -47,6 +50,17 @@ func (in *Inbox) readNotice(h *held) {
 func (in *Inbox) followNotice(h *held) {
 	if in.hasOpenNotice(h) {
 		in.files.StopAwaiting(h.from.Key, h.ref.ID)
+		if len(h.message.Fields.Attachments()) > 0 {
+			in.markForBackups(h, h.ref.ID)
+		}
+	}
+}
+
+// markForBackups is for a text that has come. A store that goes back takes it again for its files, and gets no second notice.
+// A replacement has left that mark already.
+func (in *Inbox) markForBackups(h *held, text wire.ID) {
+	if !in.stranded.needed() {
+		in.giveGivenUpMark(h, text, h.ref.ID)
 	}
 }
 
@@ -70,10 +84,14 @@ func (in *Inbox) followOldNotices(from fetch.Cursor) {
 // They may list it as soon as they have the letter's answer, so the mark leaves ahead of that.
 func (in *Inbox) markGivenUp(h *held, text, toldBy wire.ID) {
 	if in.stranded.needed() {
-		mark := subject{kind: wire.Acked, from: h.letter.From, ref: wire.Ref{ID: letter.GivenUpMark(h.letter.FromKey, text)}, sum: toldBy}
-		in.unreported.add(mark, 0)
-		in.answers.give(mark, 0, h.carriers())
+		in.giveGivenUpMark(h, text, toldBy)
 	}
+}
+
+func (in *Inbox) giveGivenUpMark(h *held, text, toldBy wire.ID) {
+	mark := subject{kind: wire.Acked, from: h.letter.From, ref: wire.Ref{ID: letter.GivenUpMark(h.letter.FromKey, text)}, sum: toldBy}
+	in.unreported.add(mark, 0)
+	in.answers.give(mark, 0, h.carriers())
 }
 
 // markErased follows the notice of an erased text, whose gap has just been reported. The owners would list that text's old letter for a second one.
