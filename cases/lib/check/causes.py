@@ -130,7 +130,7 @@ class Traced(Findings):
         return "its recipient had acknowledged it" if "delivered" in case[-1] else None if "saved" in case[-1] else "it was never saved, and its sender is gone"
 
     def left_unwatched(self, key):
-        """A restored folder had a timed message, and lacked it at its next listing. Meanwhile its event stream was down for longer than that message's life."""
+        """A living folder had a timed message, and lacked it at its next listing. Meanwhile its event stream was down for longer than that message's life."""
         life_of_text = int(self.requests[key[0]]["query"]["expires_in"][:-1])
         for (life, pos), other in self.slot.items():
             if other == key and life in self.final and (views := self.seen.get((life, pos))) and not any((e["life"], e["box"], e["pos"]) == (life, "outbox", pos) for e in self.of["delete"]):
@@ -179,10 +179,13 @@ class Traced(Findings):
         for key, arrivals in list(self.got.items()):
             q = self.requests[key[0]]
             for n in range(len(q["files"])) if arrivals and "saved" in self.shown[key] and "delivered" not in self.shown[key] and key not in dropped and "expires_in" not in q["query"] else []:
-                if (*key, n) not in self.declined and not self.had_file(key, n):
+                if (*key, n) not in self.declined and not self.had_file(key, n) and not self.had_file_a_day_later(key[1], q["sums"][n], arrivals):
                     case = key, n, q["life"], self.shown[key], [a[:3] for a in arrivals]
                     self.judge(self.came_before_covers(arrivals) and self.went_with_a_restore(key, arrivals),
                                "a saved file is lost: an earlier release took its text, which then fell in a restored phone's gap", "ATT-2 a saved file reached no phone", case)
+
+    def had_file_a_day_later(self, name, digest, arrivals):
+        return any((self.name(e["life"]), e["id"], e.get("sha")) == (name, arrivals[0][3]["id"], digest) for e in self.of["a_day_later"])
 
     def came_before_covers(self, arrivals):
         """Release 4.0.0 keeps no letter for its files, and asks for none. Some machine still ran it when the text was taken."""

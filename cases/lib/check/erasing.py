@@ -26,8 +26,7 @@ class Erasing(Strict):
                 ("MAIL-5/MAIL-16 still undelivered at rest", "it is a long text that one of two copies took under an earlier release, so it shows as saved for a day", self.is_an_old_twins_text),
                 ("MSG-7 a gap at a device that lacks nothing", "one copy of its sender wrote while the other's long text was unsaved", self.passed_a_twins_text),
                 ("ATT-2/BAK-4 a file is still pending at rest", "its text was given up, and a lost store took that notice under an earlier release", self.lacks_an_old_notice),
-                ("MAIL-5/MAIL-16 still undelivered at rest", "a lost store took its text, and its files wait a day for a copy that may be asleep", lambda case: case[1] and self.awaits_a_copys_day(case[1])),
-                ("ATT-2 a saved file reached no phone", "the same, so the run was too short to show", lambda case: self.awaits_a_copys_day(case[0])),
+                ("MAIL-5/MAIL-16 still undelivered at rest", "its files waited a day for a copy that might be asleep, and then came", self.came_a_day_later),
                 ("ATT-2/ATT-3 a file never came", "its sender gave the message up before it was saved", self.is_file_of_given_up_text)):
             self.trace(rule, cause, holds)
         self.erased_texts(), self.abandoned_texts(), self.timers(), self.team_calls(), self.dead_relays()
@@ -100,14 +99,16 @@ class Erasing(Strict):
         life, pos, key = case[:3]
         return self.was_given_up(key) and self.came_for_files(life, self.held[life][pos][1]) and not self.runs_this_release(*self.got[key][0][:3:2])
 
-    def awaits_a_copys_day(self, key):
-        """Only destroyed folders have the text. The living one has named a gap and warns of a copy, and the sender still says that the files are to come."""
-        sender, arrivals = self.requests[key[0]]["life"], self.got.get(key, [])
-        row, living = self.rows.get((sender, self.place.get(key)), {}), [self.final[e["life"]] for e in self.by_name[key[1]] if e["life"] in self.final]
-        return arrivals and living and living[0]["status"].get("copied") and self.changed(key[1], "copy") and any(g["from"] == self.name(sender) for g in living[0]["gaps"]) \
-            and all(life in self.buried and self.line(life)[-1] == self.line(living[0]["life"])[-1] for life, *_ in arrivals) \
-            and not any(m["tag"] == key[0] for _, m in self.held[living[0]["life"]].values()) \
-            and row.get("state") == "saved" and {f["state"] for f in row.get("attachments", [])} in ({"pending"}, {"pending", "complete"})
+    def came_a_day_later(self, case):
+        """Only destroyed folders had the text. Once the living one's clock was a day on, it showed that again, with each file that none of them had fetched or declined."""
+        row = self.rows[case[0], case[2]["pos"]]
+        takers = [(life, m) for life, box in self.held.items() for _, m in box.values() if m["id"] == row["id"] and self.name(life) == row["to"]]
+        files = [e for e in self.of["a_day_later"] if e["id"] == row["id"] and self.name(e["life"]) == row["to"]]
+        if not takers or not files or any(life not in self.buried for life, _ in takers):
+            return False
+        tag = takers[0][1]["tag"]
+        sums = next(e["sums"] for e in self.of["request"] + self.of["order"] if e["tag"] == tag)
+        return all(f.get("marked") and (f["sha"] == sums[f["n"]] or f["state"] != "pending" and row["attachments"][f["n"]]["state"] != "pending") for f in files)
 
     def passed_a_twins_text(self, e):
         """To its recipient, the copy is a restored phone whose lost store left a letter without its body."""

@@ -547,9 +547,12 @@ class Findings:
                     before.add(key)
 
     def brought_back(self, name, removal, call):
-        """An appointment adds someone too, if its author's list has her as gone. That list then has more changes than the removal's."""
+        """An appointment adds someone too, if its author's list has her as gone. It must then have been sent a list since, and have more changes than the removal's."""
         changes = lambda e: (e["after"]["version"] or 0) >> VERSION_HASH_BITS
-        return removal["t0"] < call["t"] and (name in call["add"] or name in call["appoint"] and (call["code"] != 200 or changes(call) > changes(removal)))
+        had_news = lambda: any(life == removal["life"] and it.get("automatic") and (it.get("team_id"), it["to"]) == (removal["team"], self.name(call["life"])) and removal["t0"] < t < call["t"] + 2
+                               for (life, _), views in self.seen.items() for _, t, it, _ in views if it["state"] == "delivered")
+        is_done = call["code"] in (0, 503) or call["code"] == 200 and changes(call) > changes(removal)  # one that broke off may be done
+        return removal["t0"] < call["t"] and (name in call["add"] or name in call["appoint"] and is_done and had_news())
 
     def teams(self):
         changes = defaultdict(list)

@@ -163,10 +163,11 @@ class Strict(Traced):
                     self.broken["ATT-3 a sender is told wrongly whether a file came"].append((at, key, n, f, [a[:3] for a in self.got[key]]))
 
     def had_it_only_as_it_ended(self, key, n):
-        """Each folder that had a file was destroyed within a moment of the first sign of that, so its ack may not have left. The next says rightly that it lacks the file."""
+        """Each folder that had a file was destroyed soon after the text came, and within a moment of the first sign of the file, so its ack may not have left. The next says rightly that it lacks the file."""
         signs = [e for e in self.of["file"] if (e["tag"], self.name(e["life"]), e["n"], e["code"]) == (*key, n, 200)] + \
             [e for e in self.of["inbox"] + self.of["read"] if self.name(e["life"]) == key[1] for m in e.get("rows", [e.get("it")]) if m.get("tag") == key[0] and m["attachments"][n]["state"] == "complete"]
-        return signs and all(e["t"] > self.killed.get(e["life"], NEVER) - ACK_TIME for e in signs)
+        came = {life: self.came(life, pos) for life, pos, *_ in self.got[key]}
+        return signs and all(e["t"] > (end := self.killed.get(e["life"], NEVER)) - ACK_TIME and came.get(e["life"], 0) > end - RESEND_TIME for e in signs)
 
     def sent_timers(self):
         for e in self.of["event"]:
@@ -227,7 +228,7 @@ class Strict(Traced):
                     self.noted["an order came to a later folder under another id, unmarked"].append((tag, a, round(self.buried.get(a, NEVER) - self.came(a, pa), 1), b, tb))
             deleted = any(e.get("tag") == tag for e in self.of["delete"] + self.of["decline"])
             if orders[tag]["files"] and arrivals and not deleted and not lost_unread and any(e["life"] in self.final for e in made) and not self.had_file((tag, to), 0) \
-                    and not self.fell_in_a_gap(orders[tag], made, arrivals):
+                    and not self.fell_in_a_gap(orders[tag], made, arrivals) and not self.had_file_a_day_later(to, orders[tag]["sums"][0], arrivals):
                 self.broken["ATT-2/MAIL-8 an order's file reached no phone"].append((tag, [a[:3] for a in arrivals], [(e["life"], e["t"]) for e in made]))
         for e in self.of["file"]:
             if e["tag"] in orders and e["code"] == 200 and e["sha"] != orders[e["tag"]]["sums"][e["n"]]:

@@ -1078,6 +1078,9 @@ class Run:
                 found.append({"tag": m["id"], "to": c["id"], "sha": sha(m.get("body", "").encode()), "reason": m.get("reason"), "sums": [sha(data) if code == 200 else code for code, data in files]})
         return found
 
+    def after_listings(self, living):
+        """A variant may look at more, before every message is deleted."""
+
     def go(self):
         self.published = self.net.newest
         self.spawn(self.load), self.spawn(self.courier), self.spawn(self.supervise, wait=False)
@@ -1131,6 +1134,7 @@ class Run:
                       conversations=[{k: c.get(k) for k in ("id", "order", "unread", "read", "protected", "shared_timer")} | {"draft": sha(c.get("draft", {}).get("body", "").encode())} for c in ask(life.folder, "GET", "conversations")[1]], unsent=self.kept(life),
                       calls=[c | {"people": c["mine"] and self.table(life, c["id"])} for c in ask(life.folder, "GET", "rollcalls")[1] if "caller" in c])
         self.watching = False
+        self.after_listings(living)
         for life in living:  # is all erased when all is deleted?
             s = state(life.folder)
             [ask(life.folder, "DELETE", f"conversations/{m['to']}/unsent/{m['tag']}") for m in self.kept(life)]
