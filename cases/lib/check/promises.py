@@ -420,6 +420,9 @@ class Findings:
             if e["code"] not in (0, 200) or e["last"] and not e["code"]:
                 broken["DEV-3 a box cannot be listed"].append((life, box, e["code"], e.get("said")))
                 continue
+            if box == "outbox" and e["last"]:  # a device may write a note of its own just as it is listed
+                present = {pos: m for pos, m in present.items() if not (m.get("automatic") and self.seen[life, pos][0][1] >= e["t0"] and
+                                                                        any(it["state"] == "delivered" and t < e["t"] + 5 for _, t, it, _ in self.seen[life, pos]))}
             for pos, m in present.items():
                 if deleted.get((life, box, pos), set()) & {200, 204}:
                     broken["ERA-1 a deleted message is back"].append((life, box, pos))
