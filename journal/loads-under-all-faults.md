@@ -59,7 +59,7 @@ Five loads ran side by side on one build, each time. No run was repeated, and no
 
 ## A fourth series
 
-Seeds were chosen before each set, and no run was repeated. The machine's load was 60 to 240. No run lost a text or a saved file that the manual does not allow for. Three found a bug of the product.
+Seeds were chosen before each set, and no run was repeated. The machine's load was 60 to 240. No run lost a text or a saved file that the manual does not allow for. Four found a bug of the product.
 "Checker" means that the record passes the mended one.
 
 | Build | Passed | Failed | Cause |
@@ -78,6 +78,9 @@ Seeds were chosen before each set, and no run was repeated. The machine's load w
 | | | 1030134 | Not shown either way. An alert's copy for a name without a device was erased 5 s before the first other copy arrived. That is right if the alert had left, and the rig now asks. |
 | A later one | 1030141 to 1030143, 1030145 | 1030144 | Checker. An `unsure` gap was named for a long text that was unsaved when a copy of its sender started. That text never came. Which letter of the copy's passed it is not in the record. |
 | | | Upgrade 1030241 | Checker. A phone had a file only as it was destroyed, and its backup rightly told the sender `lost`. |
+| A later one | 1030152, 1030153, 1030155 | 1030151, 1030154 | The rig. A lost store had taken a text, and the living folder had seen a copy of itself, so it left the files alone for a day, by design. These records cannot show that the files then came. The rig now puts that clock forward and requires them, and the manual states the wait. |
+| | | Upgrade 1030251 | [A given-up text's files were awaited after a restore](bugs/a-given-up-texts-file-was-awaited-for-days.md). Fixed. The checker also lost a post whose call had got no answer, and missed that a phone was disowned as it took a text. |
+| With that fix, at a load of 700 to 1,300 | 1030165 | 1030161 to 1030164 | Each took 18 minutes for 400 messages, and the checker is left as it is for them. `inbox --follow` gave up three times on a holder that was silent for 15 s. Six messages came again to a later folder. One of the two that were traced had come through a stand-in cell, and the other's files 6 s before its folder's end. A timed text expired unread. |
 
 Of the third series' failures, these have changed:
 

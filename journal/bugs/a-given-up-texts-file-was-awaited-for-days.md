@@ -17,3 +17,6 @@ That was not enough, as seed 950108 showed: owners that have the file's claim go
 (`TestAFileOfATextThatWasGivenUpBeforeAnUpgradeIsSoonShownAsLost`).
 
 **After two new phones.** In seed 1010108 the second phone took the notice, and the third recovered the text. The owners have the second's mark, so `Leftovers` now says that such a letter was given up.
+
+**After a restore.** In upgrade 1030251 a phone took the text and its notice, and went back to before both. It showed the message again for its files, and awaited them. Only a replacement had left the mark, and now any phone does once the text has come
+(`TestAGivenUpTextsFileIsSoonLostAtARestoredPhoneToo`). A notice that was taken under 4.0.0 has no mark, so that wait can still last three days.
