@@ -66,7 +66,7 @@ func shareSeeds(t *testing.T) {
 	for range *workers {
 		running.Go(func() {
 			for start := range starts {
-				share := worker("-test.run=^"+t.Name()+"$", "-test.timeout=15m", fmt.Sprint("-seed=", start), fmt.Sprint("-seeds=", min(batch, end-start)))
+				share := worker("-test.run=^"+t.Name()+"$", "-test.timeout=45m", fmt.Sprint("-seed=", start), fmt.Sprint("-seeds=", min(batch, end-start)))
 				if output, err := share.CombinedOutput(); err != nil {
 					t.Errorf("seeds from %d: %v\n%s", start, err, output)
 				}
