@@ -37,8 +37,8 @@ class Staff(Brief):
             if "cancelled" in said or gone and not {"saved", "delivered"} & set(said):
                 continue
             for life in [life for life in self.folders(key[1]) if life in self.final and self.lives[self.line(life)[-1]]["t"] < self.began[key[0]]]:
-                if self.name(life) == sender and len(self.folders(key[1])) > 1:
-                    continue
+                if self.name(life) == sender and len(self.folders(key[1])) > 1 or self.lives[q["life"]].get("old") and self.name(life) != key[1]:
+                    continue  # a note to herself is for her others, and 4.0.0 writes only to a first device
                 self.counts["copies owed"] += 1
                 case = key, q["life"], q["how"], self.began[key[0]], said, "lacks at", life, "has at", [c[:2] for c in self.got.get(key, [])]
                 if any(m["tag"] == key[0] for _, m in self.box[life].values()):
@@ -126,7 +126,7 @@ class Staff(Brief):
                     self.broken["saved, while her cell is down"].append((key, life, t, row))
             at_home = {life for life in self.lives if there(self.name(life))}
             self.counts["arrived while her cell was down"] += sum(down < t < back for came in self.got.values() for life, t, _ in came if life in at_home)
-            steady = {life for life, e in self.lives.items() if e["kind"] in ("first", "added") and e["t"] < self.of["loading"][0]["t"] and self.ended[life] > back
+            steady = {life for life, e in self.lives.items() if e["kind"] in ("first", "added") and not e.get("old") and e["t"] < self.of["loading"][0]["t"] and self.ended[life] > back
                       and not any(a < back and b > down for a, b, _ in self.spans(life))}
             lapsed = any(g["t"] < back and g["ends"] + 15 > down for g in self.faults("lapse"))
             for key in [key for key in self.stored if down + 40 < self.began[key[0]] < back - 25 and self.requests[key[0]]["life"] in steady and "cancelled" not in self.said[key] and not lapsed]:

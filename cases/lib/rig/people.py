@@ -13,10 +13,26 @@ def desk_words(net):
     return "--dir", "desk", "--roster", net.newest, *SECRET
 
 
+def keep_old(names, programs):
+    """These names run the `driftwood` of an earlier release, in every folder that they have."""
+    new = BIN.resolve()
+    BIN.unlink() if BIN.is_symlink() else (new := BIN.rename(WORK / "new-bin"))
+    BIN.mkdir(), [(BIN / program).symlink_to(new / program) for program in ("driftwood-relay", "driftwood-ops", "driftwood-root")]
+    (BIN / "driftwood").write_text(f"""#!/bin/sh
+for word; do [ "$last" = --dir ] && dir=$word; last=$word; done
+case ${{dir%%+*}} in {"|".join(names)}) exec {programs}/driftwood "$@";; esac
+exec {new}/driftwood "$@"
+""")
+    (BIN / "driftwood").chmod(0o755)
+
+
 class People(Run):
     """Its own kinds of fault are outage, lost-cell, wakes, add-device and false-rosters."""
 
-    def __init__(self, seed, seconds, cells, devices, faults, *args, browsers=False):
+    def __init__(self, seed, seconds, cells, devices, faults, *args, browsers=False, old=""):
+        self.old = [f"n{seed}x{i:02}" for i in (8, 9, 11, 14, 20)] if old else []
+        if old:
+            keep_old(self.old, old)
         self.web = [f"n{seed}x{i:02}" for i in (2, 5)] if browsers else []
         if browsers:
             rig.run.Farm, WebFarm.web = WebFarm, self.web
@@ -33,7 +49,7 @@ class People(Run):
         for name in [DESKS[0], DESKS[0], DESKS[0], DESKS[1]]:
             need(self.add_device(name, "--duty"), f"set-up: no device for {name}")
         call("driftwood-ops", "duty", *desk_words(self.net), *DESKS)
-        until(lambda: all((s := state(life.folder)).get("directory") and (s.get("duty") or s.get("on_duty") or life.name == DIRECTORY) for life in self.lives), 120, "every device knows the desks")
+        until(lambda: all((s := state(life.folder)).get("directory") and (s.get("duty") or s.get("on_duty") or life.name == DIRECTORY) for life in self.lives if life.name not in self.old), 120, "every device knows the desks")
         self.seats = [name for name in self.life if person(name) in DESKS]
 
     def sync_staff(self):
@@ -54,7 +70,7 @@ class People(Run):
         life.files = {m["pos"]: (m, set(range(len(m["attachments"])))) for m in more.get("inbox", []) if m.get("attachments")}
         life.called = {}
         self.lives.append(life)
-        self.note("born", name=name, life=folder, kind=kind, web=folder in self.web, **more)
+        self.note("born", name=name, life=folder, kind=kind, web=folder in self.web, old=name in self.old, **more)
         self.start(life)
         for work in (self.watch, self.follow, self.use):
             self.spawn(work, life, wait=False)
@@ -106,7 +122,7 @@ class People(Run):
                 return
             if kind == "restore":
                 self.restore(life, f"{life.name}+{next(self.numbers)}", kind)
-            elif kind == "add-device" and len(others) < 2:
+            elif kind == "add-device" and len(others) < 2 and name not in self.old:
                 self.fault(kind, name), self.add_device(name, *["--duty"] * (name in DESKS))
             elif kind == "revoke" and not others and life.name == name:
                 self.replace(life, f"{life.name}+{next(self.numbers)}", kind)
@@ -155,7 +171,7 @@ class People(Run):
             if life.name == DIRECTORY or not hasattr(self, "seats"):
                 continue
             self.look_at_help(life, shown), self.look_at_roll_calls(life, shown)
-            if self.loading and person(life.name) in self.names and life.alive:
+            if self.loading and person(life.name) in self.names and life.alive and life.name not in self.old:
                 if r.random() < (0.03 if person(life.name) in self.names[:10] else 0.004):
                     self.ask_about_help(life, "", "call")
                 if r.random() < 0.015:
@@ -371,7 +387,10 @@ class People(Run):
         self.note("calm")
         for thread in self.threads:
             thread.join(120)
+        first_relays = {relay for relays in next(e for e in self.record if e["k"] == "roster")["cells"].values() for relay in relays}
         for life in self.dormant:
+            if not first_relays & set(self.net.seated()):  # this network has no mirror, so she has no path
+                attempt("driftwood", "roster", "import", "--dir", life.folder, self.published)
             self.start(life), self.fault("over", life.folder), life.busy.release()
         if any(e["k"] == "op" and e["code"] and e["args"][1] in ("revoke", "enrol") for e in self.record):
             self.operator("driftwood-ops", "republish", *desk_words(self.net))
@@ -390,7 +409,7 @@ class People(Run):
             for box in ("inbox", "outbox"):
                 code, lines = ask(life.folder, "GET", box)
                 self.note(box, life=life.folder, t0=t0, last=True, code=code, rows=[self.brief(m) for m in lines] if box == "inbox" else lines)
-            self.note("final", life=life.folder, status=state(life.folder), gaps=ask(life.folder, "GET", "gaps")[1], help=ask(life.folder, "GET", "help")[1], written_elsewhere=self.conversations(life),
+            self.note("final", life=life.folder, status=state(life.folder), gaps=ask(life.folder, "GET", "gaps")[1], help=ask(life.folder, "GET", "help")[1] * (life.name not in self.old), written_elsewhere=self.conversations(life),
                       calls=[self.view(life, c) for c in ask(life.folder, "GET", "rollcalls")[1] if "caller" in c])
         self.watching = False
         for path in WORK.glob("*.log"):
