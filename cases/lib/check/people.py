@@ -266,7 +266,7 @@ class Staff(Brief):
                 if not any(born["t"] < e["t"] + 30 and self.ended[life] > e["t0"] for life in self.folders(self.name(r["life"])) if life != r["life"] and (born := self.lives[life])):
                     self.broken["a search gives someone who has no device"].append((e, r["life"], r["t"]))
             whole = {name for name in matches if name != who and not self.faults("revoke", at=self.folders(name))}
-            if whole - set(found) and not e["it"].get("more"):
+            if whole - set(found) and not e["it"].get("more") and not any(f["t"] < e["t"] for f in self.faults("disown-enroller")):  # the rig signs no new list
                 self.broken["a search leaves someone out, and does not say so"].append((e, sorted(whole - set(found))))
         for who, times in answered.items():
             self.counts["most searches of one person"] = max(self.counts["most searches of one person"], times)

@@ -9,10 +9,6 @@ DESKS, DIRECTORY = ["nsecurity", "nhq"], "ndirectory"
 person = lambda name: name.split("--")[0]
 
 
-def desk_words(net):
-    return "--dir", "desk", "--roster", net.newest, *SECRET
-
-
 def keep_old(names, programs):
     """These names run the `driftwood` of an earlier release, in every folder that they have."""
     new = BIN.resolve()
@@ -42,24 +38,35 @@ class People(Run):
           chain datagrams { type filter hook forward priority 4; ip saddr @no_tcp ip protocol tcp drop; }
           set dark { type ipv4_addr; }; chain outage { type filter hook prerouting priority 1; ip saddr @dark drop; ip daddr @dark drop; }; }""")
         self.published = self.net.newest
-        start("redeem", "driftwood-ops", "redeem", *desk_words(self.net))
+        start("redeem", "driftwood-ops", "redeem", *self.at_desk())
         self.sync_staff()
         for name in [*self.names[:8], self.names[0], self.names[3], self.names[4]]:
             need(self.add_device(name), f"set-up: no further device for {name}")
         for name in [DESKS[0], DESKS[0], DESKS[0], DESKS[1]]:
             need(self.add_device(name, "--duty"), f"set-up: no device for {name}")
-        call("driftwood-ops", "duty", *desk_words(self.net), *DESKS)
+        call("driftwood-ops", "duty", *self.at_desk(), *DESKS)
         until(lambda: all((s := state(life.folder)).get("directory") and (s.get("duty") or s.get("on_duty") or life.name == DIRECTORY) for life in self.lives if life.name not in self.old), 120, "every device knows the desks")
         self.seats = [name for name in self.life if person(name) in DESKS]
+
+    def at_desk(self):
+        return "--dir", self.desk, "--roster", self.published, *SECRET
+
+    def operator(self, program, *args):
+        """A desk that has adopted the devices of a dropped enroller redeems their invitations, and names the duty addresses again."""
+        code, said = super().operator(program, *args)
+        if args[0] == "adopt" and not code:
+            stop("redeem"), start("redeem", "driftwood-ops", "redeem", *self.at_desk())
+            self.operator("driftwood-ops", "duty", *self.at_desk(), *DESKS)
+        return code, said
 
     def sync_staff(self):
         staff = {name: {"desk_name": f"Person {chr(65 + i % 26)}{'ou' * (1 + i // 26)}x", "job": self.rnd.choice(JOBS), "station": self.rnd.choice(STATIONS)} for i, name in enumerate(self.names)}
         (WORK / "export.csv").write_text("id,name,device,status,job,station\n" + "".join(f"{i + 1},{p['desk_name']},{name},active,{p['job']},{p['station']}\n" for i, (name, p) in enumerate(staff.items())))
         self.note("staff", people=staff)
-        sync = "driftwood-ops", "sync", *desk_words(self.net), "--out", "invitations", "export.csv"
+        sync = "driftwood-ops", "sync", *self.at_desk(), "--out", "invitations", "export.csv"
         call(*sync, "--apply", call(*sync).split()[-1])
         Farm.enrol(self.net, [DIRECTORY])
-        call("driftwood-ops", "directory", *desk_words(self.net), "--out", "invitations", DIRECTORY)
+        call("driftwood-ops", "directory", *self.at_desk(), "--out", "invitations", DIRECTORY)
         call("driftwood", "directory", "--dir", DIRECTORY, "invitations/directory.list")
         self.born(DIRECTORY, DIRECTORY, "first")
 
@@ -90,7 +97,7 @@ class People(Run):
     def add_device(self, name, *flags):
         t0, out = self.t(), f"invited{next(self.numbers)}"
         with self.desk_lock:
-            if self.operator("driftwood-ops", "add-device", "--dir", "desk", "--roster", self.published, *SECRET, "--out", out, *flags, name)[0]:
+            if self.operator("driftwood-ops", "add-device", *self.at_desk(), "--out", out, *flags, name)[0]:
                 return None
         invitation = next((WORK / out).glob("*.txt"))
         folder = f"{invitation.stem}+{next(self.numbers)}"
@@ -129,7 +136,7 @@ class People(Run):
             elif kind == "revoke" and others:
                 self.fault(kind, life.folder)
                 with self.desk_lock:
-                    code, said = self.operator("driftwood-ops", "revoke", "--dir", "desk", "--roster", self.published, *SECRET, *["--only"] * (life.name == name), life.name)
+                    code, said = self.operator("driftwood-ops", "revoke", *self.at_desk(), *["--only"] * (life.name == name), life.name)
                 self.note("revoked", life=life.folder, code=code, said=said)
                 self.nap(0, 8), self.bury(life), self.nap(0, 10)
                 if self.loading and not code:
@@ -315,7 +322,7 @@ class People(Run):
             self.net.burn({old: f"{cell}-r{next(self.numbers)}" for old in self.net.cells[cell]})
             self.publish("--write-off", cell)
             with self.desk_lock:
-                self.operator("driftwood-ops", "republish", *desk_words(self.net))
+                self.operator("driftwood-ops", "republish", *self.at_desk())
 
     def operate(self):
         """As in rig/run.py, but the signer is held from a signature until its roster is published, since `lose` signs too."""
@@ -393,7 +400,7 @@ class People(Run):
                 attempt("driftwood", "roster", "import", "--dir", life.folder, self.published)
             self.start(life), self.fault("over", life.folder), life.busy.release()
         if any(e["k"] == "op" and e["code"] and e["args"][1] in ("revoke", "enrol") for e in self.record):
-            self.operator("driftwood-ops", "republish", *desk_words(self.net))
+            self.operator("driftwood-ops", "republish", *self.at_desk())
         living = [life for life in self.lives if life.alive]
         reachable = {name for life in living for name in (life.name, person(life.name))}
 
