@@ -161,7 +161,7 @@ class Staff(Brief):
         touches = defaultdict(list)
         for e in tries.values():
             if e["about"] and not any(s["tag"] == e["tag"] and 400 <= s["code"] < 500 for s in self.of["help_step"]):
-                touches[e["about"]["from"]].append(e)
+                touches[person(e["about"]["from"])].append(e)
         self.counts.update(f"help: {e['step']}" for e in done.values())
         at_desks = {(c["device"], c.get("text")) for life, _, c in views if not c["mine"]}
         for life, t, c in views:
@@ -169,15 +169,21 @@ class Staff(Brief):
             case = life, t, c
             if said and self.name(said["life"]) != c["device"]:
                 self.broken["a call has another's text"].append(case)
-            if RANK[c["state"]] >= RANK["taken"] and not any(e["t"] < t and (c["state"] == "taken" or e["step"] == "close") and self.name(e["life"]) == c.get("by") for e in touches[c["from"]]):
+            if RANK[c["state"]] >= RANK["taken"] and not any(e["t"] < t and (c["state"] == "taken" or e["step"] == "close") and self.name(e["life"]) == c.get("by") for e in touches[person(c["from"])]):
                 self.broken["a call is taken or closed, and that dispatcher has not touched it"].append(case)
-            if c["state"] == "closed" and said and not any(e["step"] == "close" and said["t"] < e["t"] < t for e in touches[c["from"]]):
+            if c["state"] == "closed" and said and not any(e["step"] == "close" and said["t"] < e["t"] < t for e in touches[person(c["from"])]):
                 self.broken["a call is closed, though she has called since"].append(case)
             if c.get("ringing") and c["state"] == "closed":
                 self.broken["a closed call rings"].append(case)
         lasting = set(self.final) | {e["life"] for e in self.of["help_saved"] if not self.faults("lost-cell")}
         for e in [e for e in self.of["help_step"] if e["step"] == "call" and e["code"] >= 400 and e["lines"][0]["code"] not in ("stopped", "revoked")]:
-            self.judge(e["lines"][0]["code"] == "no_duty" and self.lives[e["life"]]["t"] > self.of["loading"][0]["t"] and "a new device has yet to hear of its duty addresses", "a call for help was refused", e)
+            is_new = self.lives[e["life"]]["t"] > self.of["loading"][0]["t"] and not self.ran_calmly(e["life"], e["t"] - 20, 20) or self.lives[e["life"]]["t"] > e["t"] - 20
+            is_disowned = any(a < e["t"] < b + 20 for a, b, what in self.spans("desk") if what == "disown-enroller")
+            limit = "a new device has yet to hear of its duty addresses" if is_new else is_disowned and "nobody has a duty address from a disowning until `duty` is run again"
+            self.judge(e["lines"][0]["code"] == "no_duty" and limit, "a call for help was refused", e)
+        for life, e in self.final.items():
+            if person(self.name(life)) in self.of["staff"][0]["people"] and not self.lives[life].get("old") and not e["status"].get("duty"):
+                self.broken["at rest a device has no help button"].append((life, self.lives[life]["kind"], self.lives[life]["t"]))
         for tag, e in [(tag, e) for tag, e in done.items() if e["step"] == "call" and e["life"] in lasting]:  # her last words are at every desk
             name, began = self.name(e["life"]), tries[tag]["t"]
             if any(o["step"] == "call" and self.name(o["life"]) == name and o["t"] > began for o in tries.values()):
@@ -201,7 +207,7 @@ class Staff(Brief):
             for c in [c for c in e["help"] if c["mine"] and c["state"] in ("delivered", "taken") and not any(device == c["device"] for device, _ in at_desks)]:
                 self.broken["a call is called delivered, and no desk has shown it"].append((life, c))
             for c in [c for c in e["help"] if not c["mine"] and c.get("by") and c["state"] in ("taken", "closed")]:
-                hands = [o["life"] for o in touches[c["from"]] if o["tag"] == c.get("reply", "")[:-1]]
+                hands = [o["life"] for o in touches[person(c["from"])] if o["tag"] == c.get("reply", "")[:-1]]
                 if hands and not set(self.phone(hands[0])) & set(self.final) and self.ended[hands[0]] < e["t"] - 70:
                     self.broken["a call stays taken or closed by a revoked dispatcher"].append((life, c))
             for c, table in [(c, table) for c in e["help"] for table in e["calls"] if not c["mine"] and c["state"] != "closed" and c["from"] in (table["people"] or {})]:
@@ -251,7 +257,8 @@ class Staff(Brief):
                         o["body"] in row["answers"] and o["state"] == row["state"] and o["life"] in self.final and o["t"] > given[row["answer"]]["stored"] + 3 for o in answers):
                     self.broken["a row shows an older answer than her latest of that kind"].append(case)
                 if e.get("last") and e["mine"] and row["state"] != "help" and answers and (a := answers[-1])["stored"] < NEVER and a["life"] in self.final and row["state"] != a["state"]:
-                    self.judge("at rest a row doubts her `safe`" if row["doubt"] and a["state"] == "safe" else None, "at rest a row lacks her last answer", (*case, a))
+                    deleted = any(d["id"] == e["id"] and d["code"] in (0, 200) and person(self.name(d["life"])) == who for d in self.of["call_deleted"])
+                    self.judge(row["doubt"] and a["state"] == "safe" and deleted and "a row doubts her `safe` for good, since she has deleted the roll call", "at rest a row lacks her last answer", (*case, a))
 
     def searches(self):
         staff, answered = self.of["staff"][0]["people"], defaultdict(int)

@@ -52,11 +52,11 @@ class People(Run):
         return "--dir", self.desk, "--roster", self.published, *SECRET
 
     def operator(self, program, *args):
-        """A desk that has adopted the devices of a dropped enroller redeems their invitations, and names the duty addresses again."""
+        """A desk that has adopted the devices of a dropped enroller redeems their invitations, and signs the display names and duty addresses again."""
         code, said = super().operator(program, *args)
         if args[0] == "adopt" and not code:
             stop("redeem"), start("redeem", "driftwood-ops", "redeem", *self.at_desk())
-            self.operator("driftwood-ops", "duty", *self.at_desk(), *DESKS)
+            self.operator("driftwood-ops", "names", *self.at_desk(), "export.csv"), self.operator("driftwood-ops", "duty", *self.at_desk(), *DESKS)
         return code, said
 
     def sync_staff(self):
@@ -237,8 +237,11 @@ class People(Run):
                 self.call_step(life, c["id"], "answer", f"a{next(self.tags)}|".encode(), state="help" if r.random() < 0.15 else "safe", wait=r.choice(["queued", "saved", "delivered"]), timeout="2s")
 
     def view(self, life, c):
+        people = self.table(life, c["id"]) if "counts" in c else None
+        if c.get("stale"):  # it may have caught up while its rows were read
+            c["stale"] = any(again.get("stale") for again in ask(life.folder, "GET", f"rollcalls/{c['id']}", limit=10)[1])
         return {k: c.get(k) for k in ("id", "mine", "text", "state", "owed", "delivery", "counts", "stale", "shared_by")} | {
-            "answers": [[a.get("text", "")[:-1], a["state"], a.get("device")] for a in c.get("answers", [])], "people": self.table(life, c["id"]) if "counts" in c else None}
+            "answers": [[a.get("text", "")[:-1], a["state"], a.get("device")] for a in c.get("answers", [])], "people": people}
 
     def call_the_roll(self):
         for _ in range(3):
