@@ -191,7 +191,9 @@ class Staff(Brief):
             closed = any(o["step"] == "close" and o["t"] > began for o in touches[person(name)])
             for seat in [life for life in self.final if person(self.name(life)) in DESKS and self.lives[life]["t"] < began]:
                 self.counts["calls owed to a desk"] += 1
-                theirs = [c for c in self.final[seat]["help"] if c["from"] == person(name)]
+                theirs = [c for c in self.final[seat]["help"] if person(c["device"]) == person(name)]
+                if strays := [c for c in theirs if c["from"] != person(name)]:
+                    self.judge(self.faults("disown-enroller") and "after a disowning, a desk shows a call under her device's name", "a call is shown under the wrong name", (seat, strays))
                 if not closed and not any(c["state"] != "closed" and c["device"] == name for c in theirs) and e["life"] in self.final:
                     self.broken["an open call is not open at a desk"].append((tag, e["life"], began, seat, theirs))
                 due = began + 20 if person(self.name(seat)) == DESKS[0] else min([t for life, t, c in views if life == seat and c["device"] == name], default=NEVER) + 190
