@@ -16,7 +16,9 @@ import (
 	library "tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/lab/run/shape"
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -38,10 +40,16 @@ const (
 // It makes the call that the command and the local API make.
 func BenchmarkDispatchersAlert(b *testing.B) {
 	n := newNetwork(b, dispatcherCells, dispatcherCells)
-	identities, cards := make([]*card.Identity, *asked), make([]*card.Card, *asked)
-	inParallel(*asked, func(i int) { identities[i], cards[i] = n.enrol(personName(i)) })
+	devices := *asked * *each
+	identities, cards := make([]*card.Identity, devices), make([]*card.Card, devices)
+	inParallel(devices, func(i int) {
+		slot := i%*each + 1
+		if identities[i], cards[i] = n.enrol(address.Name(personName(i / *each), slot)); slot > 1 {
+			cards[i] = n.cardWith(identities[i].Public(), holder.Further(false))
+		}
+	})
 	n.publish(cards)
-	inParallel(*asked, func(i int) { n.greetOnce(identities[i], cards[i]) })
+	inParallel(devices, func(i int) { n.greetOnce(identities[i], cards[i]) })
 	d := openDispatcher(n)
 	for _, round := range []string{"first", "second"} {
 		d.measure(round, func() {
@@ -50,9 +58,9 @@ func BenchmarkDispatchersAlert(b *testing.B) {
 			}
 		})
 	}
-	for _, sent := range dt.Must(d.Outbox(0, 2**asked)) {
-		if sent.State != library.Saved {
-			b.Fatalf("the alert to %s is %v", sent.To, sent.State)
+	for _, sent := range dt.Must(d.Outbox(0, 3**asked)) {
+		if sent.State != library.Saved || (!*cardless && sent.Post != "" && max(len(sent.Copies), 1) != *each) {
+			b.Fatalf("the alert to %s is %v, with the copies %v", sent.To, sent.State, sent.Copies)
 		}
 	}
 }
@@ -140,11 +148,16 @@ func openDispatcher(n *network) *dispatcher {
 		for some := range slices.Chunk(d.names, 100) {
 			lookups.Go(func() {
 				for _, name := range some {
-					dt.Check(first.Lookup(n.b.Context(), name))
+					for slot := 1; slot <= *each; slot++ {
+						dt.Check(first.Lookup(n.b.Context(), address.Name(name, slot)))
+					}
 				}
 			})
 		}
 		lookups.Wait()
+		for dt.Must(first.Saving()) { // it tells each person's first device of her others
+			time.Sleep(time.Second)
+		}
 	}
 	dt.Check(first.Close())
 	if d.link.Meter = new(shape.Meter); *kbit > 0 { // a full packet has 52 bytes of headers in 1,500
