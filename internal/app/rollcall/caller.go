@@ -314,13 +314,7 @@ func (s *Set) erase(c *call) {
 	trace, i := &call{caller: c.caller, closedMs: erasedMs, deleted: true, keySum: c.keySum}, traceID(c.caller, c.salt)
 	if !c.mine {
 		trace.source, trace.closedMs = c.source, max(c.closedMs, erasedMs)
-		if trace.answersCalls = s.phase(c) == Open && !s.isQuiet(c); trace.answersCalls {
-			trace.answered = len(s.peer(c, c.caller).answers) > 0
-		}
-		if trace.answersCalls && !c.guessed {
-			trace.untilMs = c.untilMs
-		}
-		defer s.helpChanged()
+		s.armTrace(trace, i, c)
 	} else {
 		helps := c.erasedHelps
 		for p := range s.peers(c, "") {

@@ -86,10 +86,31 @@ func (e *erasedHelp) Code(c *wire.Coder) {
 	c.Require(e.help)
 }
 
+// erasedID changes with each thing that she adds to her call.
+func (s *Set) erasedID(trace id, open report.HelpCall) answerID {
+	sum := keySum(open.ID + trace.String() + s.Env.Identity.Name)
+	return answerID(sum[:])
+}
+
+// armTrace lets the trace of someone else's open call answer for it. What the caller already has is not said again, since
+// that would bring the call back.
+func (s *Set) armTrace(trace *call, traceID id, c *call) {
+	if s.phase(c) != Open || s.isQuiet(c) {
+		return
+	}
+	p := s.peer(c, c.caller)
+	if trace.answersCalls, trace.answered = true, len(p.answers) > 0; !c.guessed {
+		trace.untilMs = c.untilMs
+	}
+	if open, isCalling := s.Duty.Calling(); isCalling && needsHelp(c, p) && !p.unsure {
+		trace.erasedHelps = []answerID{s.erasedID(traceID, open)}
+	}
+	s.helpChanged()
+}
+
 // answerErased speaks for another of her devices only if a "safe" from this one may stand.
 func (s *Set) answerErased(trace *call, open report.HelpCall) {
-	sum := keySum(open.ID + trace.id.String() + s.Env.Identity.Name)
-	e := erasedHelp{trace.id, answer{id: answerID(sum[:]), help: true, text: open.Text}}
+	e := erasedHelp{trace.id, answer{id: s.erasedID(trace.id, open), help: true, text: open.Text}}
 	isOwn := open.Device == s.Env.Identity.Name
 	if slices.Contains(trace.erasedHelps, e.id) || (!isOwn && !trace.answered) {
 		return

@@ -181,3 +181,14 @@ func TestADeletedRollCallThatHasEndedOrIsAStrangersHearsOfNoCallForHelp(t *testi
 		})
 	}
 }
+
+func TestARollCallThatSheDeletesDespiteHerCallStaysAwayUntilSheAddsToThat(t *testing.T) {
+	d := newDesk(t)
+	d.startAndBeSafe(0)
+	d.callForHelp(d.her, "two injured")
+	d.awaitRow(rollcall.Help, rollcall.NoDoubt)
+	d.On(d.her, func() { d.Must(d.her.RollCalls.DeleteDespiteHelp(d.id)) })
+	d.Never("it comes back", 10*time.Minute, func() bool { return len(d.her.RollCalls.List()) > 0 })
+	d.callForHelp(d.her, "now three")
+	d.Await("her addition", time.Minute, func() bool { return d.row().Answer.Text == "now three" })
+}
