@@ -11,6 +11,8 @@
 | A starting seat that had been off told the copies "as of now" before it had taken its mail. | A batch was dated by the clock. | The date stands still until two owners have shown that nothing more waits. |
 | A closed table showed `safe` beside her open call at the same desk. | Calls that began after the end were left out. | For two days an open one shows as `help`. Once it is closed the record is as it was. |
 
+On the real programs, a starting seat that ran only short commands took her `help` and never passed it on, since a batch waited 100 ms for more rows. A call for help is now queued at once.
+
 ## Options
 
 | Option | Verdict |

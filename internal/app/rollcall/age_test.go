@@ -120,3 +120,16 @@ func TestATableThatHasEndedShowsHerOpenCall(t *testing.T) {
 	d.closeCall(d.seats[1])
 	d.neverOtherThan(rollcall.Safe, d.seats...)
 }
+
+func TestACallForHelpIsQueuedForTheCopiesAsItIsTaken(t *testing.T) {
+	d := newDistantDesk(t)
+	d.startAndBeSafe(0)
+	queued := d.caller.Status().OutboxPos
+	d.answer(rollcall.Help)
+	for d.row().State != rollcall.Help {
+		d.Run(time.Millisecond)
+	}
+	if d.Run(50 * time.Millisecond); d.caller.Status().OutboxPos < queued+2 {
+		t.Error("a short command would end without a batch")
+	}
+}

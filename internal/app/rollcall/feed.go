@@ -80,12 +80,19 @@ func (s *Set) feedRow(c *call, p *peer, before State) {
 			f.owe(p.person(), p.state == Help || (before == Safe && p.state != Safe), now)
 		}
 	}
+	if p.state == Help { // a short command may end at any moment
+		s.shareAfter(c, 0)
+	}
 }
 
 func (s *Set) shareSoon(c *call) {
 	const together = 100 * time.Millisecond
+	s.shareAfter(c, together)
+}
+
+func (s *Set) shareAfter(c *call, wait time.Duration) {
 	if c.mine && !s.Offline && s.Duty.IsSeat() {
-		s.feeding.NoLater(s.Env.Host, s.Env.Now()+together, s.feedAll)
+		s.feeding.NoLater(s.Env.Host, s.Env.Now()+wait, s.feedAll)
 		s.tendSoon()
 	}
 }

@@ -23,7 +23,7 @@ func (s *Set) loadSharing() {
 	s.loadMirrors()
 	s.loadReports()
 	for _, c := range s.calls {
-		s.shareSoon(c)
+		s.shareAfter(c, 0)
 	}
 	s.tendSoon()
 }
