@@ -233,3 +233,34 @@ func TestACellThatIsDownHoldsUpNoListToTheOthers(t *testing.T) {
 	}
 	n.AwaitReceived(2*minute, alert...) // through the stand-in
 }
+
+// While the link is slow and full, the question about the list's readers is given minutes. That must not outlast the queue.
+func TestAListWhoseQuestionIsLostOnAFullLinkLeavesSoonAfterThatClears(t *testing.T) {
+	for run := range uint64(5) { // in about half, the link seems thin just as the question is repeated
+		loseQuestionOnAFullLink(sim.New(t, sim.Traced(sim.Config{Seed: *sim.FirstSeed + run, Cells: 2, Devices: 9, LeastCrowd: 4})))
+	}
+}
+
+func loseQuestionOnAFullLink(n *sim.Network) {
+	from, to, dropping := n.Devices[0], n.Devices[1:], false
+	for _, r := range from.Home() {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if _, is := f.(*wire.Readers); !is || !dropping {
+				l.Send(f)
+			}
+		}
+	}
+	sim.Radio(from, 8000, 60*time.Millisecond)
+	for _, d := range to { // for their cards
+		sim.AwaitDelivered(n, from.Send(d, 20))
+	}
+	n.Run(minute)
+	long := from.Send(to[0], 900_000)
+	n.Run(second / 2)
+	from.Radio.Rate, dropping = 250, true
+	alert := from.SendToAll(to[1:], 100)
+	n.Run(40 * second)
+	from.Radio, dropping = &world.Radio{Rate: 1 << 20}, false
+	n.AwaitReceived(3*minute, long)
+	n.AwaitReceived(15*second, alert...)
+}

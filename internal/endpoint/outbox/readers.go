@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"math"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/budget"
@@ -145,8 +146,18 @@ func (c *canvass) try(r *request) {
 	default:
 		set.Probe(ways[r.tries-1])
 	}
-	link := set.Budget()
-	o.env.After(&r.late, link.RetryTimeout()+pace.Transfer(2*link.Unanswered(), link.Rate()), func() { c.try(r) })
+	c.await(r, math.MaxInt64)
+}
+
+// await gives a request the time of the link's queue. That is looked at again now and then, since after a break it may be gone at once.
+func (c *canvass) await(r *request, latest time.Duration) {
+	env, link := c.sharer.env, c.sharer.outbox.parts.Links.Budget()
+	due := min(latest, env.Now()+link.RetryTimeout()+pace.Transfer(2*link.Unanswered(), link.Rate()))
+	if look := env.Now() + timers.SlowestRetry; look < due {
+		r.late.Set(env.Host, look, func() { c.await(r, due) })
+	} else {
+		r.late.Set(env.Host, due, func() { c.try(r) })
+	}
 }
 
 func (r *request) heard() (owners int) {
