@@ -7,4 +7,6 @@ The letter came in its place, and was marked `late`. Nothing was lost.
 
 **Fix.** The first letter since a restore is not late for that alone, if it follows mail that the store lacks. No relay has timed it, so it is marked `order_unknown`. Once other mail has been shown, the old rule holds.
 
-**Test.** `TestALetterWithAThiefsDateIsNotLateForFollowingAGap` in `internal/endpoint/inbox`.
+Harsh 41107248 had the mirror case. The backup had taken mail under the thief's time, so the true date of the first letter after the gap was lower. That letter is now `order_unknown` too.
+
+**Tests.** `TestALetterWithAThiefsDateIsNotLateForFollowingAGap` and `TestATrueLetterThatFollowsAGapIsNotLateForAThiefsDateBeforeIt` in `internal/endpoint/inbox`.

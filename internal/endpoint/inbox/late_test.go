@@ -62,3 +62,24 @@ func TestALetterWithAThiefsDateIsNotLateForFollowingAGap(t *testing.T) {
 		r.Expect(shownSince || r.in.List(1, 1)[0].OrderUnknown, "a letter that no relay has timed has a proved place")
 	}
 }
+
+// The phone took the first letter while it believed the thief's time too, so every true date is lower.
+func TestATrueLetterThatFollowsAGapIsNotLateForAThiefsDateBeforeIt(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.a.says(bilal.writes("one"))
+	r.do(func() {
+		from := r.in.ledger.correspondent("bilal")
+		from.highest = from.highest.Add(365 * 24 * time.Hour)
+		from.highestSure, from.highestTimed = from.highest, from.highest
+		r.in.ledger.putCorrespondent("bilal", from)
+	})
+	had := bilal.writes("two")
+	r.goBack()
+	r.c.says(&wire.Shown{Answers: []wire.Answer{answerBy(r.Identity, wire.Acked, "bilal", had.Letter.ID, r.a.greeting().Leaps[0].First+1)}})
+	three := bilal.writes("three", follows(had))
+	r.a.says(three, bilal.writes("four", after(three)))
+	r.wait(second, r.owners()...)
+	r.has("one", "three", "four")
+	r.Expect(r.in.List(1, 1)[0].OrderUnknown, "no date shows its place, and it has no mark")
+}

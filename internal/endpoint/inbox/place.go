@@ -37,8 +37,14 @@ const (
 
 // placeOf applies the rule to a letter whose turn has come.
 func (in *Inbox) placeOf(h *held, from *correspondent) place {
+	isBelow := from.showsLater(h.letter, in.now()) && h.goesByDate(from.highest)
+	belowThiefs := isBelow && in.isThiefsDate(from.highestSure) // as every true date is
 	switch {
-	case in.isOvertaken(h, from) || (from.showsLater(h.letter, in.now()) && h.goesByDate(from.highest)):
+	case in.isOvertaken(h, from):
+		return late
+	case belowThiefs && in.endsGap(h, from):
+		return unproved
+	case isBelow && !(belowThiefs && from.isInTurn(h.letter)):
 		return late
 	case !h.mayPassEarlier && in.followsAllShown(h, from):
 		return proved
@@ -97,9 +103,8 @@ func (v *correspondent) isInTurn(l *wire.Letter) bool {
 func (in *Inbox) isOvertaken(h *held, from *correspondent) bool {
 	l := h.letter
 	inTurn := !l.After.IsZero() && l.After.ID == from.last && !from.lastLate // so only earlier mail has been shown meanwhile
-	misdated := in.isDatedAhead(l) && l.Date > wire.DateOf(in.env.Roster().Expires)
 	return in.precedes(h.from, from.phone) || (!inTurn && in.ledger.overtaken(l.From, l.ID, from.last)) ||
-		(misdated && !l.Break && !names(l, from.tip) && !in.followsAllShown(h, from) && !in.endsGap(h, from))
+		(in.isThiefsDate(l.Date) && !l.Break && !names(l, from.tip) && !in.followsAllShown(h, from) && !in.endsGap(h, from))
 }
 
 // endsGap reports whether a letter follows mail that this store lacks, and is the first to be shown since the store went back.
@@ -140,10 +145,16 @@ func names(l *wire.Letter, id wire.ID) bool {
 
 func namesNothing(l *wire.Letter) bool { return l.After.IsZero() && l.Follows == wire.ShortID{} }
 
-func (in *Inbox) isDatedAhead(l *wire.Letter) bool {
+func (in *Inbox) isDatedAhead(l *wire.Letter) bool { return in.isAhead(l.Date) }
+
+func (in *Inbox) isThiefsDate(date wire.Date) bool {
+	return in.isAhead(date) && date > wire.DateOf(in.env.Roster().Expires)
+}
+
+func (in *Inbox) isAhead(date wire.Date) bool {
 	const relaysSlack = 2 * time.Minute // by which two cells' agreed times may differ
 	now, known := in.env.Keeper.Agreed()
-	return known && l.Date > wire.DateOf(now.Add(relaysSlack))
+	return known && date > wire.DateOf(now.Add(relaysSlack))
 }
 
 // mark gives a message that is to be shown its marks, and moves its name's mail on to it.
