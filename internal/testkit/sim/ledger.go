@@ -55,6 +55,7 @@ type Letter struct {
 
 	arrived bool // this very sealing has come to its recipient
 	keyless bool // it has come to a store without the seed, for which it is as good as garbled
+	inRun   bool // a copy's ack of the next letter says that it took this one just before
 	leftAt  time.Duration
 	synced  []*Relay // that have ever had this very sealing on their disks
 
@@ -82,6 +83,9 @@ func (l *Letter) String() string { return fmt.Sprintf("letter %.2x of %s", l.Ref
 func (l *Letter) Ack() *Ack { return l.To.Net.ackOf(l.Ref.ID, l.Sent.ToKey) }
 
 func (l *Letter) acknowledged() bool { return l.Ack() != nil }
+
+// wasTaken reports whether its recipient's key has signed for the letter, by itself or in a run.
+func (l *Letter) wasTaken() bool { return l.acknowledged() || l.inRun }
 
 // wasGivenUpUnsaved reports whether the letter's sender has given its text up, and no two relays hold that.
 func (l *Letter) wasGivenUpUnsaved() bool {
@@ -261,6 +265,11 @@ func (n *Network) enterAnswer(d *Device, a wire.Answer) {
 	for _, c := range n.claims[a.Ref.ID] {
 		if c.letter.Sent.ToKey == a.ToKey {
 			n.checkClaimAck(d, c, a.Kind == wire.FileMissed)
+		}
+	}
+	for _, l := range n.byID[a.Ref.ID] { // a copy may end before its own ack of that letter has left
+		if before := n.Letters[l.Sent.After]; before != nil && l.To.Node != d.Node && l.Sent.ToKey == a.ToKey && a.RunSum != (wire.ID{}) {
+			before.inRun = true
 		}
 	}
 	ack := n.ackOf(a.Ref.ID, a.ToKey)

@@ -278,7 +278,7 @@ func (m *Message) follows(other *Message) bool {
 }
 
 func (m *Message) Begun() bool {
-	return m.Received || slices.ContainsFunc(m.Letters, (*Letter).acknowledged)
+	return m.Received || slices.ContainsFunc(m.Letters, (*Letter).wasTaken)
 }
 
 // automatic stands for a report that a device writes by itself. No promise is checked for it.

@@ -138,7 +138,7 @@ func (d *Device) leavesFileToCopy(m *Message) bool {
 
 // lostToRestore reports whether a device acknowledged a part of the message, and then forgot it.
 func (m *Message) lostToRestore() bool {
-	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.acknowledged() && l.To.Restored })
+	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.wasTaken() && l.To.Restored })
 }
 
 // Outgoing is how the sender shows the message just now.
