@@ -108,7 +108,7 @@ class Erasing(Strict):
             return False
         tag = takers[0][1]["tag"]
         sums = next(e["sums"] for e in self.of["request"] + self.of["order"] if e["tag"] == tag)
-        return all(f.get("marked") and (f["sha"] == sums[f["n"]] or f["state"] != "pending" and row["attachments"][f["n"]]["state"] != "pending") for f in files)
+        return all(f.get("marked") and (f["sha"] == sums[f["n"]] or f["state"] != "pending" and (self.had_file((tag, row["to"]), f["n"]) or (tag, row["to"], f["n"]) in self.declined)) for f in files)
 
     def passed_a_twins_text(self, e):
         """To its recipient, the copy is a restored phone whose lost store left a letter without its body."""

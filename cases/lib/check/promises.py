@@ -357,7 +357,7 @@ class Findings:
     def unfinished_sizes(self, name, sender, t):
         """The size of the next text to a name, for each of a sender's folders that ended while uploading it. That letter comes without its body, so one gap is true."""
         taken = {m["id"] for e in self.by_name[name] for _, m in self.held[e["life"]].values()}
-        left = [[m for m in e["rows"] if m.get("to") == name and m["state"] == "queued" and m["id"] not in taken]
+        left = [[m for m in e["rows"] if m.get("to") == name and m["state"] == "queued" and m["id"] not in taken and not m.get("automatic")]  # no inbox shows those
                 for e in self.of["outbox"] if self.name(e["life"]) == sender and self.buried.get(e["life"], NEVER) < t]
         wiped = {e["life"] for e in self.of["buried"] if e["wiped"] and e["t"] < t and self.name(e["life"]) == sender}  # these have no last listing
         refused = {a["tag"] for a in self.of["answer"] if a["code"] in (400, 404, 409)}

@@ -56,24 +56,27 @@ class Repeating(Recovering):
     def after_listings(self, living):
         """A folder that has seen a copy of itself leaves another store's files alone for a day. So its clock is put forward, and they must then come."""
         listed, shown = len(self.record), []
-        waiting = [m for life in living for m in ask(life.folder, "GET", "outbox", state="saved")[1] if m.get("attachments")]
+        waiting = [m for life in living for m in ask(life.folder, "GET", "outbox", state="saved")[1] if m.get("attachments") or m.get("erased")]
         for life in [life for life in living if state(life.folder).get("copied")]:
             if ids := {m["id"] for m in waiting if m["to"] == life.name}:
                 life.dark, skew[life.folder] = True, skew.get(life.folder, 0) + 25 * 3600
                 [(p.kill(), p.wait()) for p in list(life.commands)], self.end(life.folder, signal.SIGTERM), self.start(life)
-                within(lambda: time.sleep(2) or not any(f["state"] == "pending" for f in self.files_of(life, ids)), 150)
-                shown += [{"life": life.folder, **f} for f in self.files_of(life, ids)]
+                files = {(id, 0): {"state": "pending"} for id in ids}
+                within(lambda: time.sleep(1) or self.look_a_day_later(life, files), 150)
+                shown += [{"life": life.folder, "id": id, "n": n, **f} for (id, n), f in files.items()]
         self.record[listed:] = [e for e in self.record[listed:] if e["k"] in ("died", "rig")]  # the other checks end at the listings
         for f in shown:
             self.note("a_day_later", **f)
 
-    def files_of(self, life, ids):
-        """A message that has not come counts as one pending file."""
-        inbox = [m for m in ask(life.folder, "GET", "inbox", max_body=0)[1] if m.get("id") in ids]
-        [raw(life.folder, "POST", f"inbox/{m['pos']}/attachments/{n}/fetch") for m in inbox for n in range(len(m["attachments"]))]
-        return [{"id": id, "n": 0, "state": "pending"} for id in ids - {m["id"] for m in inbox}] + \
-            [{"id": m["id"], "n": n, "state": f["state"], "marked": m.get("may_repeat"), "sha": sha(raw(life.folder, "GET", f"inbox/{m['pos']}/attachments/{n}")[1])}
-             for m in inbox for n, f in enumerate(m["attachments"])]
+    def look_a_day_later(self, life, files):
+        """Returns whether none is pending. It keeps what it has seen, since a timed message soon goes again."""
+        for m in [m for m in ask(life.folder, "GET", "inbox", max_body=0)[1] if (m.get("id"), 0) in files]:
+            for n, f in enumerate(m.get("attachments", [])):
+                if files.get((m["id"], n), {"state": "pending"})["state"] == "pending":
+                    path = f"inbox/{m['pos']}/attachments/{n}"
+                    raw(life.folder, "POST", path + "/fetch")
+                    files[m["id"], n] = {"state": f["state"], "marked": m.get("may_repeat"), "sha": sha(raw(life.folder, "GET", path)[1])}
+        return all(f["state"] != "pending" for f in files.values())
 
     def keep_timers(self, life):
         """Sets timers that outlast the run, and notes when the device first shows each, whoever set it."""
