@@ -278,7 +278,7 @@ class Findings:
     def was_taken_whole(self, life, m):
         """Its name has shown the text at another place. Only a wiped or damaged folder, or a timer, can have hidden that from the rig."""
         folders, sent = [e["life"] for e in self.by_name[self.name(life)]], self.first_try.get(m["tag"], 0)
-        return any(o["id"] == m["id"] and not o.get("textless") and o["cursor"] != m["cursor"] for folder in folders for _, o in self.held[folder].values()) or "expires" in m or \
+        return any(o["id"] == m["id"] and not o.get("textless") and o["cursor"] != m["cursor"] for folder in folders for _, o in self.held.get(folder, {}).values()) or "expires" in m or \
             any(e["wiped"] and e["life"] in folders and e["t"] > sent for e in self.of["buried"]) or any(e["who"] in folders and e["t"] > sent for e in self.of["damaged"])
 
     def losses(self):
