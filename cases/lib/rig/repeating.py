@@ -56,7 +56,7 @@ class Repeating(Recovering):
     def after_listings(self, living):
         """A folder that has seen a copy of itself leaves another store's files alone for a day. So its clock is put forward, and they must then come."""
         listed, shown = len(self.record), []
-        waiting = [m for life in living for m in ask(life.folder, "GET", "outbox", state="saved")[1] if m.get("attachments") or m.get("erased")]
+        waiting = [m for life in living for m in ask(life.folder, "GET", "outbox", state="saved")[1] if m.get("attachments") or m.get("erased")] + self.left_by_lost_senders()
         for life in [life for life in living if state(life.folder).get("copied")]:
             if ids := {m["id"] for m in waiting if m["to"] == life.name}:
                 life.dark, skew[life.folder] = True, skew.get(life.folder, 0) + 25 * 3600
@@ -67,6 +67,15 @@ class Repeating(Recovering):
         self.record[listed:] = [e for e in self.record[listed:] if e["k"] in ("died", "rig")]  # the other checks end at the listings
         for f in shown:
             self.note("a_day_later", **f)
+
+    def left_by_lost_senders(self):
+        """Saved messages of destroyed folders, of which only a destroyed folder has the text, and nobody has some file."""
+        name = lambda e: e["life"].split("+")[0]
+        had = {(e["tag"], name(e), e["n"]) for e in self.record if e["k"] == "decline" or e["k"] == "file" and e["code"] == 200}
+        shown = [(e, m) for e in self.record if e["k"] in ("read", "inbox") for m in e.get("rows", [e.get("it")]) if m.get("attachments")]
+        left = {(m["id"], name(e)) for e, m in shown if e["life"] in buried and any((m["tag"], name(e), n) not in had for n in range(len(m["attachments"])))}
+        left -= {(m["id"], name(e)) for e, m in shown if e["life"] not in buried}
+        return [m for e in self.record if e["k"] == "outbox" and not e["last"] for m in e["rows"] if m.get("state") == "saved" and (m["id"], m["to"]) in left]
 
     def look_a_day_later(self, life, files):
         """Returns whether none is pending. It keeps what it has seen, since a timed message soon goes again."""
