@@ -81,6 +81,12 @@ Seeds were chosen before each set, and no run was repeated. The machine's load w
 | A later one | 1030152, 1030153, 1030155 | 1030151, 1030154 | The rig. A lost store had taken a text, and the living folder had seen a copy of itself, so it left the files alone for a day, by design. These records cannot show that the files then came. The rig now puts that clock forward and requires them, and the manual states the wait. |
 | | | Upgrade 1030251 | [A given-up text's files were awaited after a restore](bugs/a-given-up-texts-file-was-awaited-for-days.md). Fixed. The checker also lost a post whose call had got no answer, and missed that a phone was disowned as it took a text. |
 | With that fix, at a load of 700 to 1,300 | 1030165 | 1030161 to 1030164 | Each took 18 minutes for 400 messages, and the checker is left as it is for them. `inbox --follow` gave up three times on a holder that was silent for 15 s. Six messages came again to a later folder. One of the two that were traced had come through a stand-in cell, and the other's files 6 s before its folder's end. A timed text expired unread. |
+| 2b665434 | | | Seeds 1030171 to 1030173, 1030271 and 1030272 were stopped after 13 s, to spare the machine's disk. The runs from here on kept their folders in memory. |
+| 2b665434 | 1030182, 1030183, upgrade 1030282 | 1030181 | Checker. A destroyed sender's unfinished long text, which makes a true gap, stood behind an automatic note. |
+| | | Upgrade 1030281 | The checker crashed, by a mistake in one of its new rules. The record passes. |
+
+Seeds 1030301 to 1030305 had `FAULTS=relays,devices,copy,restore,metered`, to try the day's wait. The files of 27 messages came whole once the clock was a day on. 1030302 and 1030304 passed.
+1030301 listed an outbox just as a note was written. In the other two the rig did not look for an erased message's files, or a destroyed sender's. It now does, which no run has tried yet.
 
 Of the third series' failures, these have changed:
 

@@ -73,6 +73,7 @@ class Repeating(Recovering):
         name = lambda e: e["life"].split("+")[0]
         had = {(e["tag"], name(e), e["n"]) for e in self.record if e["k"] == "decline" or e["k"] == "file" and e["code"] == 200}
         shown = [(e, m) for e in self.record if e["k"] in ("read", "inbox") for m in e.get("rows", [e.get("it")]) if m.get("attachments")]
+        had |= {(m["tag"], name(e), n) for e, m in shown for n, f in enumerate(m["attachments"]) if f["state"] == "complete"}
         left = {(m["id"], name(e)) for e, m in shown if e["life"] in buried and any((m["tag"], name(e), n) not in had for n in range(len(m["attachments"])))}
         left -= {(m["id"], name(e)) for e, m in shown if e["life"] not in buried}
         return [m for e in self.record if e["k"] == "outbox" and not e["last"] for m in e["rows"] if m.get("state") == "saved" and (m["id"], m["to"]) in left]
