@@ -43,3 +43,13 @@ and was exact after 27 s. It now writes 6,256, and was exact after 19 s, under a
 
 **Not shown: 40,000 people with two devices each, exact within 90 s.** On 32 idle cores, connecting 80,000 devices took 165 s or more of the 175 that each of three runs was given.
 The furthest had queued 26,000 questions after 11 s. The target is probably missed: one device each took 48 s, and a second one adds a hint, two look-ups, a question and an ack on the caller's one loop.
+
+**Missed: an alert to 40,000 people with two devices each, saved in 90 s.** `BenchmarkDispatchersAlert -asked 4000`, at 256 kbit/s, one run each on a busy machine:
+
+| Devices each | Saved after | Bytes up for each person | 40,000, by proportion |
+| --- | --: | --: | --: |
+| 1 | 10.7 s | 67 | 87 s, as measured |
+| 2 (`-each 2`) | 64 s | 476 | about 11 min |
+
+The link is full in both, so the bytes stand in the way. Even at 67 bytes a device, 80,000 would take three minutes. The second device costs six times that.
+From reading, and not traced: each copy has a note with its own message's id, so no two have the same content, and none can share a letter to many.
