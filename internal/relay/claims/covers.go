@@ -139,6 +139,16 @@ func (t *Table) coverOf(message subject) *wire.Letter {
 	return l
 }
 
+// coverToHand is the letter itself, if that still waits in a mailbox that is moving. The new owner may have had its ack already, and
+// so deleted it, and nothing would bring the cover once the claim is confirmed.
+func (t *Table) coverToHand(c *claim) *wire.Letter {
+	l := t.coverOf(c.subject(c.Message))
+	if l == nil && c.takesCover() && c.message == waiting && !t.Node.Owns(c.Route.To) {
+		l = t.Mail.Mailbox(c.to()).Pair(c.Route.From)[0].ReadSealing(c.place().Ref)
+	}
+	return l
+}
+
 // noteCover follows an offer. An entry relay can pass a sender off as one of release 4.0.0, which shows no letter. So that takes the word of two.
 func (c *claim) noteCover(from node.Origin, hasCover bool) {
 	switch {

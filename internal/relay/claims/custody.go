@@ -235,7 +235,7 @@ func (x *courier) sendManifest() {
 			continue
 		}
 		c := d.claim
-		item := wire.HandedClaim{Claim: c.Claim, Body: c.body, Cover: t.coverOf(c.subject(c.Message))}
+		item := wire.HandedClaim{Claim: c.Claim, Body: c.body, Cover: t.coverToHand(c)}
 		if item.Cover != nil {
 			covers += mailbox.SizeOf(item.Cover)
 		}

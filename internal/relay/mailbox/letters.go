@@ -62,6 +62,14 @@ func (q *Queue) HoldsMessage(ref wire.Ref) bool {
 	return len(q.sealings(ref.Date, ref.ID, 1)) > 0 || len(q.sealingsInFront(ref.ID)) > 0
 }
 
+// ReadSealing returns a letter with a ref's date and id, or nil. The queue may be nil.
+func (q *Queue) ReadSealing(ref wire.Ref) *wire.Letter {
+	if found := q.sealings(ref.Date, ref.ID, 1); len(found) > 0 {
+		return q.Read(found[0].Ref)
+	}
+	return nil
+}
+
 // HoldsOtherSealing reports whether the queue has another letter with a ref's date and id.
 func (q *Queue) HoldsOtherSealing(ref wire.Ref) bool {
 	_, found := q.SealingBesides(ref, ref.Date)
