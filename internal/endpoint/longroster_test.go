@@ -42,6 +42,34 @@ func TestALongRosterIsNotCutOffOnItsWay(t *testing.T) {
 	}
 }
 
+// Two relays that shook hands side by side would each send it, and it would take twice as long.
+func TestAPhoneThatHasSleptPastItsRosterIsSentTheNextOnce(t *testing.T) {
+	play(t, sim.Config{Cells: 9}, func(s *stage) {
+		s.from.Kill()
+		for range 2 {
+			s.Skip(4 * day)
+			s.Renew()
+			s.Publish()
+			s.Run(minute)
+		}
+		s.Sign(func(r *roster.Roster) {
+			for i := range 300 {
+				gone, _ := rostertest.NewRelay(s.Network, fmt.Sprint("gone-", i))
+				r.Removed = append(r.Removed, roster.Removed{Relay: gone, Cell: "gone", Version: r.Version, At: s.Time().Truncate(second)})
+			}
+		})
+		s.Publish(s.Seated()...)
+		s.Run(10 * second)
+		s.Confine(s.from, sim.Parties(s.Seated())...)
+		sent := count[*wire.Roster](s, s.from, nil)
+		s.start(link{700 * milli, 10}, s.from)
+		s.Await("the roster", minute, s.from.Current)
+		if *sent != 1 {
+			t.Errorf("it was sent %d times", *sent)
+		}
+	})
+}
+
 // P3: the dials of a long block must not count on the link that the device last measured.
 func TestALinkThatSlowsDuringABlockStillBringsTheRoster(t *testing.T) {
 	play(t, sim.Config{Cells: 3}, func(s *stage) {

@@ -42,9 +42,18 @@ func (l *Set) Start() {
 	record.Get(l.env.Store, lastLinkRow.Key(), &l.last)
 	l.FollowRoster()
 	defer l.Tend()
-	l.turns.mayPair = true
+	l.turns.mayPair = !l.expectsLongRoster()
 	l.third = l.seats[len(l.seats)-1]
 	l.third.heldUntil = l.env.Now() + timers.DialGrace + l.ExpectedTrip()
+}
+
+// expectsLongRoster is true of a device that has never run, or has slept past its roster, if a whole one takes more than a packet.
+// Two relays that shook hands side by side would each send it.
+func (l *Set) expectsLongRoster() bool {
+	const relaysInAPacket = 26
+	keeper, held := l.env.Keeper, l.env.Roster()
+	isLong := len(held.Cells)*len(l.seats)+len(held.Removed) > relaysInAPacket
+	return isLong && (keeper.Told().IsZero() || !keeper.Now().Before(held.Expires))
 }
 
 // ExpectedTrip is the last run's round trip if that was long, until a relay has answered. Otherwise it is zero.
