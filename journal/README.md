@@ -240,6 +240,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [audit-2.0.0](audit-2.0.0.md): The audit's runs of 2.0.0, and the checks that it had lacked.
 - [one-machine-2.1.0](one-machine-2.1.0.md): The fault tests for rosters, on one machine.
 - [independent-check-3.0.0](independent-check-3.0.0.md): 77 runs of 3.0.0, judged by a checker that was written from the manual.
+- [earlier-scripts-5.0.0](earlier-scripts-5.0.0.md): 438 earlier scripts before 5.0.0, the two bugs that they found, and attacks on acceptances and covers.
 - [independent-check-5.0.0](independent-check-5.0.0.md): What 5.0.0 promises, and runs with web devices, several devices, long lists, duty desks and cells that are down.
 - [check-of-the-record](check-of-the-record.md): Five loads with all faults, and the cause of each excused loss or repeat.
 - [check-of-the-record-with-repeats](check-of-the-record-with-repeats.md): More such loads, with repeats after restores.

@@ -9,15 +9,15 @@
 | 4.0.0 | 20 | 13 to 17 | 19 to 35 |
 | 5a5de8f3, two runs | 30 to 99; 29 to 46 | 17 to 19 | 40 to 117 |
 | The second link is closed once the first has brought 1,500 bytes of a roster, two runs | 41 to 42; 29 to 72 | 14 to 15 | 27 to 75 |
-| **No second handshake at such a start** | 20 | 13 to 21 | 19 to 37 |
+| **No second handshake at such a start,** two runs | 19 to 20 | 13 to 21 | 18 to 37 |
 
-The machine's load was 100 to 280 in all of these.
+The machine's load was 60 to 280 in all of these.
 
 **What failed.** Closing the second link comes too late. Its first ten packets have already filled the link's buffer, and the first relay's TCP backs off for up to 9 s. That was not kept.
 
 **Fix.** A device shakes hands with one relay at a time if no relays have ever told it the time, or its roster has expired, in a network of over 26 relays. A smaller roster fits a packet. Those are the starts that usually need a whole roster. Their waiting mail is shown one handshake later, as in 4.0.0.
 
-The table's last row is of a first version, which applied to networks of any size and is the same at the script's 60 relays. It changed what every simulation draws, and one test of overload then failed. That is [an open lead](../open-without-a-test.md), since nothing in it depends on a start.
+A first version applied to networks of any size, and gave one of the last row's runs. It changed what every simulation draws, and one test of overload then failed. That is [an open lead](../open-without-a-test.md), since nothing in it depends on a start.
 
 **What remains.** A device with an unexpired roster still gets two copies if its relays have no difference for it: after their restart, or 17 rosters later. So does one whose network changes. The second relay could be told the device's version only once the first has answered, but that was not tried.
 
