@@ -41,10 +41,11 @@ and was caught once it chose a person with one device.
 
 Reading the older checker showed three places where it is loose. After any lapse of a roster, it accepts `expired` from every device for the rest of the run, and likewise `revoked` after a change of enrollers.
 Any fault of a device restarts its minute, so a device that is shaken often is hardly timed. The new checker does that too. And neither compares `saved` with the relays' disks: only the destroyed senders test it.
+The older checker's changes up to b7f65069 were read too. The weakest new excuse is `left_unwatched`, which takes a timed message's leaving the outbox for its delivery.
 
 ## First pass
 
-The machine's load was 50 to 470, on 32 cores. No run was repeated.
+The machine's load was 50 to 1,450, on 32 cores. No run was repeated.
 
 | Commit | Load, seed | Beside the usual faults | Verdict as it ran | Trace |
 | --- | --- | --- | --- | --- |
@@ -61,22 +62,28 @@ The machine's load was 50 to 470, on 32 cores. No run was repeated.
 | dd450f0c | people 5100209 | browsers | did not start | **Finding 3.** |
 | | people 5100210 | browsers, power | passed | |
 | abdb51fb | people 5100211 | browsers, power, twice the pace, no outage | passed | |
+| | load 5100103 | browsers, wakes, timers | passed | |
+| | people 5100212 | power, lost cells, succession | failed | Rig: the sleepers woke when every relay of their roster was gone, and it has no mirror. So they had no path, and said so. **Finding 4.** |
+| | people 5100213 | five people on 4.0.0 | did not end | Its set-up took 17 minutes, while the machine's disk stalled. |
+| 05ff971f | people 5100214 | changes of enroller, no outage | failed | **Finding 5.** Checker: it knew a caller only by her person's name, which a desk lacks while all cards are void. |
+| | people 5100215 | five people on 4.0.0, thin links, an old disk | failed | Rig: a copy ceased to be stale between its reading of the heading and of the rows. |
+| | people 5100216 | three disownings, no outage | failed | **Finding 6.** |
 
 `check/brief.py` passes both records of `cases/load`. [The record of 5100205](records/people-5100205.jsonl.xz) is kept here. `CHECK=FILE cases/load-of-people` judges it again.
 
-| In the nine runs of people with faults | Count |
+| In the 13 whole runs of people with faults, up to 5100216 | Count |
 | --- | ---: |
-| Messages stored, and arrivals at devices | 46,503 and 62,283 |
-| Arrived after the sender's end | 4,426 |
-| Arrived while her cell was down (counted in three runs) | 2,893 |
-| Arrived while only the sender's datagrams passed | 113 |
-| Calls for help; taken; closed | 498; 629; 628 |
-| Answers to roll calls; searches | 1,803; 838 |
-| False rosters, and sends under an expired one, all refused | 314 and 1,247 |
-| Burns; cells moved; added; retired; down; lost | 17; 6; 14; 11; 15; 4 |
-| Kills; power cuts; short wakes | 293; 223; 317 |
-| Restores; revocations; devices added | 110; 70; 57 |
-| The slowest roster | 49 s, at an idle device whose cell was down |
+| Messages stored, and arrivals at devices | 63,741 and 84,328 |
+| Arrived after the sender's end | 5,460 |
+| Arrived while her cell was down (counted in five runs) | 4,216 |
+| Arrived while only the sender's datagrams passed | 172 |
+| Calls for help; takings; closings | 710; 827; 825 |
+| Answers to roll calls; searches | 2,398; 1,108 |
+| False rosters, and sends under an expired one, all refused | 377 and 1,371 |
+| Burns; cells moved; added; retired; down; lost | 24; 9; 15; 12; 19; 5 |
+| Kills; power cuts; short wakes | 463; 266; 449 |
+| Restores; revocations; tries to add a device | 140; 109; 83 |
+| The slowest roster, where there was a path | 49 s, at an idle device whose cell was down |
 
 ## Findings
 
@@ -84,14 +91,20 @@ The machine's load was 50 to 470, on 32 cores. No run was repeated.
 2. **The warning that her cell is down can lapse.** A device believes two relays, and a relay that restarts needs 20 to 30 s to call a cell down again. Two of a device's three had restarted within 4 s, and for 16 s
    its status had no warning. No mail was lost. This is open. The checker counts it as a limit when fewer than two of the device's relays have run for 35 s.
 3. **A web device did not join in three minutes.** That run kept no log. In two of the 14 joins that followed, the app said that its download had failed, and offered to try again, which the rig never did.
-   The site was on loopback, and the cause is not traced. The rig now tries once more.
+   The site was on loopback. Another 24 joins, with the browser's network log on, all worked. That log shows `ERR_NETWORK_CHANGED` in the rig's new namespaces, which may be the cause. The rig now tries once more.
+4. **A restored sender showed `saved` for 225 s, until the run ended,** for a post whose recipient had all four files. Her cell had moved meanwhile. The sender also had some 50 polls for the stranded sleepers,
+   so the polls' share of its link is the likely cause. That is not shown.
+5. **A change of enroller can take the help button away.** After a disowning, each call is refused with "use the radio" until `duty` is run again. After a retirement, `duty` at a new desk exits with 1 until `names` has run there,
+   and meanwhile that desk's new devices get no button, while `enrol` warns only of their display names. It goes on exiting with 1 for devices that no staff list has. [The steps](../docs/operating.md#changing-enrollers) now name those commands.
+6. **After a disowning, a desk can list a call under her device's name,** as from `amina--2`, with its text and state right. That lasted to the end of the run, 70 s, at the second address, which had no other cause to look her up. This is open.
+7. **A row stays in doubt if she has deleted the roll call.** When the caller is restored or its cell goes down, her phone no longer repeats its `safe`. The row shows `seen`, which errs the right way.
 
 ## What was excused
 
 | Case | Count | The manual's words |
 | --- | ---: | --- |
-| One of her devices lacks a message that another has. Its sender ended before it knew that device, or before that copy was saved. | 162 | "A sender must run to catch up." It is excused only if the sender had under 20 calm seconds. |
-| Saved mail was lost with a whole cell, and its sender was gone. | 50 | "Mail whose sender is gone may be lost." |
+| One of her devices lacks a message that another has. Its sender ended before it knew that device, or before that copy was saved. | 180 | "A sender must run to catch up." It is excused only if the sender had under 20 calm seconds. |
+| Saved mail was lost with a whole cell, and its sender was gone. | 476 | "Mail whose sender is gone may be lost." Of these, 426 are of 5100212, where the stranded sleepers could have taken none. |
 | Mail came again to a new or restored device, marked `may_repeat`. Those that were traced had passed a cell that was down, or came as the old folder ended. | 73 | "Old mail comes again … if no relay that answers knows of its ack." |
 | It came again unmarked, since the old folder was killed as it took it. | 1 | The same. |
 
@@ -100,9 +113,9 @@ The first row deserves a reader's attention: a sender's first `saved` to a perso
 ## Not checked
 
 - Relays that lie, and floods. Only the simulation and the audit have those.
-- Links under 30 kbit/s, and long round trips: this kernel has no `netem`. The load of people has no thin links, damaged disks, deletions, timers or changes of enroller.
+- Links under 30 kbit/s, and long round trips: this kernel has no `netem`. The load of people has no damaged or full disks, deletions of mail, or timers.
 - A real phone, Safari, Firefox under load, certificates, Web Push, and a web device's backup. The rig calls the page's own interface to the device, and taps nothing after the passphrase.
 - Lists of over 44 names, and roll calls of thousands.
-- Mixed networks with 4.0.0 that use the new features. Camps and bridges together with several devices.
+- Relays on 4.0.0 beside the new features, and a person with one device on each release. Camps and bridges together with several devices.
 - Blocking, requests, reports by radio, `--not-safe-in`, a second directory device, and `sync` under faults.
 - Anything that takes over ten minutes, such as a call's hourly repeat.
