@@ -3,6 +3,7 @@
 A message is (tag, the person whom it is for). `limits` has the cases that break a promise's words for a cause that the threat model states."""
 import collections, json
 from collections import defaultdict
+from check.promises import home
 
 NEVER = 1e9
 person = lambda name: name.split("--")[0]
@@ -110,8 +111,12 @@ class Brief:
             return "its recipient was wiped before the rig read it" if any(f["what"] == "wipe" for f in ends) else None
         if cannot_resend and ends:
             return "it was sealed for a phone that has ended, and its sender cannot send it again"
-        if cannot_resend and any(f["t"] > began for f in self.faults("lost-cell")):
+        if cannot_resend and self.lost_a_cell(folders, began):
             return "a whole cell was lost, and its sender is gone"
+
+    def lost_a_cell(self, folders, since):
+        """A cell was lost after that time, and some roster had made it the home of one of these."""
+        return any(f["t"] > since and home(self.name(life), list(r["cells"])) == f["who"] for f in self.faults("lost-cell") for r in self.of["roster"] if r["at"] < f["t"] for life in folders)
 
     def saved_arrives(self):
         for key, said in self.said.items():
@@ -144,7 +149,7 @@ class Brief:
 
     def ack_had_time(self, life, took, m):
         twin = any(e.get("how") == "copy" and e["name"] == self.name(life) for e in self.of["born"])
-        return not twin and not any(f["t"] > took for f in self.faults("lost-cell")) and not m.get("attachments") and self.ran_calmly(life, took, 10)
+        return not twin and not self.lost_a_cell([life], took) and not m.get("attachments") and self.ran_calmly(life, took, 10)
 
     def in_order(self):
         for life, box in self.box.items():

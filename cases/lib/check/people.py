@@ -54,7 +54,7 @@ class Staff(Brief):
                     unknown = gone and self.name(life) not in knew[key] and self.lives[self.line(life)[-1]]["kind"] != "first"
                     unsaved = gone and "saved" not in said and self.name(life) not in knew[key]
                     unknown, unsaved = (cause and not self.ran_calmly(q["life"], said.get("delivered", NEVER), 20) for cause in (unknown, unsaved))
-                    lost = gone and any(f["t"] > self.began[key[0]] for f in self.faults("lost-cell"))
+                    lost = gone and self.lost_a_cell([life], self.began[key[0]])
                     limit = "its sender ended before it knew that device, or had saved its copy" if unknown or unsaved else "a whole cell was lost, and its sender is gone" if lost else None
                     self.judge(limit, "one of her devices never got it", case)
 
