@@ -71,6 +71,7 @@ type Budget struct {
 	heldUntil    time.Duration // by overloaded relays
 	drainedAt    time.Duration // when the queue that made the round trip longer than any link's will be gone
 	needsRush    bool
+	hurriedUntil time.Duration // see HurryGuests
 	jammedUntil  time.Duration // see NoteJam
 	crampedUntil time.Duration
 	bulkUntil    time.Duration // when the part that is on the link will have passed

@@ -81,8 +81,14 @@ func (b *Budget) measuredTurn() time.Duration {
 // MeasuredThin is Thin by the link's latest times alone.
 func (b *Budget) MeasuredThin() bool { return b.measuredTurn() > b.thinTurn() && !b.filtered() }
 
+// HurryGuests lets them shake hands until some time as on a link that is not thin. A liar's tunnel then keeps none waiting.
+func (b *Budget) HurryGuests(until time.Duration) { b.hurriedUntil = max(b.hurriedUntil, until) }
+
 // GuestTurn is when a guest's handshake may begin. A sweep may use all of the link.
 func (b *Budget) GuestTurn() time.Duration {
+	if b.now() < b.hurriedUntil {
+		return min(b.after(1), b.latest.at+pace.Transfer(HandshakeBytes, GuessedRate))
+	}
 	if b.Thin() {
 		return b.after(1)
 	}

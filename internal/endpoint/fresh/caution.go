@@ -21,8 +21,7 @@ func (s *sweep) mayHaveSlowed() bool {
 // fitsThinLink reports whether datagrams alone could keep P3 on the thinnest link, and have yet to show what this one is.
 // A device that has other ways needs the time to dial through each.
 func (s *sweep) fitsThinLink() bool {
-	const enough = 3
-	shown := len(s.answers) >= enough && s.answers[len(s.answers)-enough] > s.rolledAt+timers.KeepAlive/2
+	shown := s.answeredSince(s.rolledAt + timers.KeepAlive/2)
 	return s.answeredAt != 0 && !shown && !s.links.Dialer().HasChoice() && scale.Factor*len(s.targets) <= thinAsks
 }
 

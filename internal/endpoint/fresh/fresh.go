@@ -8,6 +8,7 @@
 //	target.go   says what the device knows of each relay, and what it tries next
 //	sweep.go    times the datagrams and dials to the relays that the roll has missed
 //	caution.go  slows those datagrams on a link that has fallen silent
+//	rush.go     rushes the dials that one relay's late answers have held back
 //	return.go   holds the visits back for a moment when a blackout ends
 //	guests.go   judges those dials, and finds another way in for a device without a proof
 //	mirrors.go  polls the mirrors

@@ -178,6 +178,7 @@ func (s *search) step() {
 	s.guests.review()
 	s.guests.seek()
 	s.sweep.visit()
+	s.sweep.lastResort()
 	s.roll.schedule()
 	s.mirrors.poll(0)
 	for _, m := range s.mirrors.all {

@@ -41,6 +41,9 @@ func (s *sweep) soonest(visits ...visit) (next visit) {
 // visit sends the datagram and makes the dial that are due.
 func (s *sweep) visit() {
 	now := s.env.Now()
+	if s.slow() && s.slowAt <= s.quickAt {
+		s.slowAt = now
+	}
 	if !s.slow() {
 		s.quickAt = now
 	} else if s.quickAt != 0 && s.scouted == 0 && s.links.Budget().Thin() { // it has just slowed, and the next keep-alive is too late
@@ -55,6 +58,10 @@ func (s *sweep) visit() {
 	ask, dial := s.nextAsk(), s.nextDial()
 	if s.needsWholeLink(ask) {
 		s.links.YieldToSearch()
+		// Dials and tunnels to silent home relays would hold up the first pass for as long as mail would.
+		if ask.target != nil && ask.state == unvisited && s.trusted() && s.links.Connected() {
+			s.links.Spare(now + 2*timers.ThinTurn)
+		}
 	}
 	if ask.target != nil && s.roomAt(ask) <= now {
 		volley := s.volley(ask.target, !s.links.Budget().Thin())
@@ -430,7 +437,7 @@ func (s *sweep) headStart() time.Duration {
 func (s *sweep) askGap() time.Duration {
 	budget := s.links.Budget()
 	if s.spares() {
-		return max(timers.ProbeGap/4, linkTime(s.links, probeBytes))
+		return max(silentRushGap, linkTime(s.links, probeBytes))
 	}
 	if !budget.Thin() {
 		return max(timers.ProbeGap, linkTime(s.links, probeBytes))

@@ -60,6 +60,7 @@ type Set struct {
 
 	turnedAway turnedAway
 	knocker    knocker
+	witnesses  witnesses
 	newest     struct{ dialledAt, trip time.Duration } // of the dials that have connected
 
 	lateAt          time.Duration // when a relay last spoke after its heartbeat was due

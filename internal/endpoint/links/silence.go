@@ -39,6 +39,7 @@ func (l *Set) Heard(p *Path) {
 		l.preferences.tellBelow(1.0 / 2)
 	}
 	l.noteLinkWorks(p)
+	l.witnesses.hear(p, l.env.Now())
 	was := p.beatDue
 	p.overdue, p.heardAt = false, l.env.Now()
 	if was != 0 && p.heardAt > was+timers.QuietLink {
