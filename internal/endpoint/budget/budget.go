@@ -51,14 +51,13 @@ type Budget struct {
 	now    func() time.Duration
 	retime func()
 
-	estimate              pace.Estimate // of a small exchange with the owners, their disks included
-	roundTrip             time.Duration
-	grownFrom, grownUntil time.Duration
-	retimings             pace.Ration
-	up, down              pace.Rate
-	trainsDue             int              // how many more may measure a link that has changed; see ObserveTrain
-	trips                 [2]time.Duration // that the last two timed keep-alives took
-	commitTime            time.Duration    // of this device's disk
+	estimate   pace.Estimate // of a small exchange with the owners, their disks included
+	roundTrip  time.Duration
+	retimings  pace.Ration
+	up, down   pace.Rate
+	trainsDue  int              // how many more may measure a link that has changed; see ObserveTrain
+	trips      [2]time.Duration // that the last two timed keep-alives took
+	commitTime time.Duration    // of this device's disk
 
 	answeredAt   time.Duration // when an upload last was
 	answeredLate bool

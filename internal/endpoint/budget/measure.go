@@ -57,15 +57,7 @@ func (b *Budget) SetRoundTrip(trip time.Duration) {
 		b.crampedUntil = b.now() + timers.JamMemory
 	}
 	b.roundTrip = min(trip, timers.LongestTrip)
-	// While the paths answer one by one, a trip may grow in steps of which none shows another link.
-	if b.roundTrip > before && b.now() >= b.grownUntil {
-		b.grownFrom, b.grownUntil = before, b.now()+timers.Retiming/2
-	}
-	if b.now() < b.grownUntil {
-		before = min(before, b.grownFrom)
-	}
 	if before > 0 && isOtherLink(b.roundTrip, before) {
-		b.grownUntil = 0
 		b.up, b.down, b.trainsDue = pace.Rate{}, pace.Rate{}, 2
 		b.shortUntil, b.trips = 0, [2]time.Duration{}
 	}

@@ -11,7 +11,7 @@ import (
 // kernel go on repeating its first packet. It allows for the longest link, since the link may have changed while
 // nothing answered, and on a link with room for them for several lost packets.
 func (l *Set) dialLimit() time.Duration {
-	if l.budget.Measured() && !l.budget.Thin() && !(l.env.Now() > l.witnesses.lastAt+timers.LongBlock) {
+	if l.budget.Measured() && !l.budget.Thin() {
 		return max(timers.LossyDial, 2*l.budget.RetryTimeout())
 	}
 	return max(timers.LaterDial, 2*l.budget.RetryTimeout())

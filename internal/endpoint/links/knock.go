@@ -104,7 +104,7 @@ func (l *Set) knock() {
 	if !k.hasRoom || l.budget.Jammed() || l.homeIsDown() || slices.ContainsFunc(l.seats, l.inReach) {
 		return
 	}
-	if (now < k.sparedUntil || now > k.since+timers.LongBlock) && now < k.knockedAt+timers.SparedKnockGap {
+	if now < k.sparedUntil && now < k.knockedAt+timers.SparedKnockGap {
 		return
 	}
 	k.knockedAt = now

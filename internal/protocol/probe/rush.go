@@ -31,7 +31,7 @@ func (s *Search) rushes() bool {
 	owed := 0
 	for _, c := range s.claims {
 		if c.round == 0 {
-			owed += c.size - min(c.next*c.piece, c.size) + (len(c.pieces)-c.next)*(packetHeaders+saltSize+tagSize+pieceHeader)
+			owed += c.size - min(c.next*c.piece, c.size)
 		}
 	}
 	if s.rushedAt == 0 && s.suspicious() && s.Rate() < rushRate && pace.Transfer(owed, s.Rate()) > tooLong {
