@@ -75,3 +75,19 @@ Each is one run on a busy machine.
   or lost all relays but one. A burn reached the last in 41 s, and the checker passed. Home relays did not withhold it, but for the liars. The fleet's phone that took 70 s behind a photo was not reproduced. In the simulation 1 such run in 100 is late, by 3 s.
 - **Six devices of this release on twelve relays of 4.0.0,** and then with two of each three upgraded. None said that it was cut off, though one restarted every few seconds. With all relays but one stopped, and only UDP to that one, a renewal
   took up to 38 s from an upgraded relay and 40 s from an old one. The old one was sent no short question.
+
+## A last look before 5.0.0
+
+[The lying home relay](bugs/a-lying-home-relay-delays-the-dials-on-a-longer-trip.md) is fixed. The other misses were traced again, and stay. The rules that lost are in the commit "Try three more rules for links that have just slowed", and the next one removes them.
+
+| The miss | Late runs | Where the seconds go | Tried | Result |
+| --- | --- | --- | --- | --- |
+| It falls to 4 kbit/s after a roll, with a liar in each cell | 9 of 48; 62 s | The pass waits until 33 s, since an overload looks the same. Questions take 10 to 17 s, and the claims the rest, at a rate that is guessed between 260 and 690 bytes a second. | Counting headers when deciding to rush the claims | 10 of 48; 64 s |
+| It falls to 30 kbit/s after a roll, with no UDP | 1 of 48; 61 s | The round trip grew in two steps, of which neither showed another link, so the old rate stayed. | Comparing with the trip of 13 s before | 1 of 96; 63 s. In a growing overload it added 12% to the visits. |
+| A long post as it falls to 2 kbit/s | 5 of 64; 110 s | Two letters of 3.3 kB and twelve look-ups fill the uplink for 36 s. Three relays then repeat their offers behind them, and the first datagram leaves at 48 s. | Nothing new | |
+| It falls to 2 kbit/s in a long block | 16 of 16; over 180 s | The dials' repeats and the knocks take more than the link has. | Dials of 3 s after a minute of silence | 9 of 16; 150 s |
+| | | | That, and a knock only every 8 s | 7 of 16; 150 s. By design it also delays a link's return. |
+
+Only an earlier pass would mend the first row. Whatever could tell it from an overload is either the withholding relays' own word, or a visit that every overloaded device would make too.
+
+`TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute` had once missed at one seed in 60. It missed none of 48 seeds before these changes, and none of 120 others after them. The slowest took 58.3 s.

@@ -15,7 +15,6 @@ Independent tests left these. Those that were only read may be no bugs.
 | When a command makes way for `run`, any other waiting command can take the folder first. Behind 12 or more of them, on a disk that stalled for seconds, `run` started 57 s late. The commands sent and fetched mail meanwhile. | `FAULTS=all cases/load`, seed 1030132, once. A delay, and no wrong answer. |
 | A relay's link to a cellmate stayed silent for 70 s after that one's line was no longer throttled, while the link the other way worked. `status --check` warned, rightly, and no mail was late. | `FAULTS=all cases/load`, seed 1010102, once. A silent link is kept for three minutes if its peer shows that it runs. Whether TCP or the relay held it up is not known, so the rig now keeps each relay's sockets when this happens. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept. Five later runs did not show it. |
-| `TestASlowLinkThatLosesThreeDatagramsGetsTheRosterInAMinute` misses the minute at one seed in 60. | Seen before 4dd23fac, and not tried since. |
 | Firefox's own process crashed once as the web app was reloaded, on an overloaded machine. | Not traced |
 | In an overload beside a relay that lags, quiet senders' p99 was 4.1 s, against the 2 s of `TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload`. | One of eight draws: seed 1, with [a change to a device's first start](bugs/two-relays-each-sent-a-long-roster.md) that was then narrowed. To see it, have `expectsLongRoster` ignore the roster's length. A delay, and not traced. |
 | A restored sender showed `saved` for 225 s, though the recipient had long had the files. | `load-of-people`, seed 5100212, once. Her cell had moved, and about 50 other polls shared the sender's link. A delay, and not traced. |
