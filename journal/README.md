@@ -232,7 +232,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [fleet-3.0.0](fleet-3.0.0.md): Runs of 3.0.0's message layer with 40,000, 200,000 and a million devices. The million failed.
 - [where-the-time-goes](where-the-time-goes.md): 40,000 devices on many machines, phase by phase, beside the limit.
 - [blackout-on-the-model](blackout-on-the-model.md): A blackout and a burn, on a one-machine model of a million devices.
-- [a-million-on-many-machines](a-million-on-many-machines.md): The half-size model and the million, with two doors and a filter upstream.
+- [a-million-on-many-machines](a-million-on-many-machines.md): With two doors and a filter upstream, 500,000 devices pass, and a million do not.
 
 ### Runs under faults
 
@@ -242,6 +242,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [independent-check-3.0.0](independent-check-3.0.0.md): 77 runs of 3.0.0, judged by a checker that was written from the manual.
 - [earlier-scripts-5.0.0](earlier-scripts-5.0.0.md): 438 earlier scripts before 5.0.0, the two bugs that they found, and attacks on acceptances and covers.
 - [independent-check-5.0.0](independent-check-5.0.0.md): What 5.0.0 promises, and runs with web devices, several devices, long lists, duty desks and cells that are down.
+- [a-steady-load](a-steady-load.md): Two hours without faults. Busy relays level off, and devices were still filling their caches.
 - [check-of-the-record](check-of-the-record.md): Five loads with all faults, and the cause of each excused loss or repeat.
 - [check-of-the-record-with-repeats](check-of-the-record-with-repeats.md): More such loads, with repeats after restores.
 - [check-of-the-record-4.0.0](check-of-the-record-4.0.0.md): The last such loads before 4.0.0.
