@@ -59,7 +59,7 @@ Five loads ran side by side on one build, each time. No run was repeated, and no
 
 ## A fourth series
 
-Seeds were chosen before each set, and no run was repeated. The machine's load was 60 to 240. No run lost a text or a saved file that the manual does not allow for. Four found a bug of the product.
+Seeds were chosen before each set, and no run was repeated. The machine's load was 60 to 240, unless a row says otherwise. No run lost a text or a saved file that the manual does not allow for. Four found a bug of the product, and so did one of [the last set](#the-frozen-build).
 "Checker" means that the record passes the mended one.
 
 | Build | Passed | Failed | Cause |
@@ -85,7 +85,7 @@ Seeds were chosen before each set, and no run was repeated. The machine's load w
 | 2b665434 | 1030182, 1030183, upgrade 1030282 | 1030181 | Checker. A destroyed sender's unfinished long text, which makes a true gap, stood behind an automatic note. |
 | | | Upgrade 1030281 | The checker crashed, by a mistake in one of its new rules. The record passes. |
 
-Seeds 1030301 to 1030305 had `FAULTS=relays,devices,copy,restore,metered`, to try the day's wait. The files of 27 messages came whole once the clock was a day on. 1030302 and 1030304 passed.
+Seeds 1030301 to 1030305 had `FAULTS=relays,devices,copy,restore,metered`, to try the day's wait. The unfetched files of 27 messages came whole once the clock was a day on. 1030302 and 1030304 passed.
 1030301 listed an outbox just as a note was written. In the other two the rig did not look for an erased message's files, or a destroyed sender's. It now does, which no run has tried yet.
 
 Of the third series' failures, these have changed:
@@ -94,6 +94,19 @@ Of the third series' failures, these have changed:
 - **1020204.** The rig notes when it has sent the kill, since a busy disk can keep the process for seconds more. That record still proves nothing.
 - **1020202.** The checker allows `may_repeat` if a device has had only one home relay since its start, and the record shows why. There, the second was catching up for 15 s.
 - **1010102** is still not traced, and has not recurred.
+
+### The frozen build
+
+Five fresh seeds and two upgrades ran side by side on b38f03fd. The whole CI ran beside them, at a machine load of about 580, so each sent only 560 to 1,050 messages.
+**Two of the five passed, and one of the two upgrades. Five passes on one build are not shown.** None lost a saved text or a saved file. The checker was not changed afterwards, so these records still fail it.
+
+| Seed | As it ran | Cause |
+| --- | --- | --- |
+| 1030404, 1030405, upgrade 1030501 | passed | |
+| 1030401 | failed | Checker. A copy took a text, and was destroyed 0.9 s after its cell came back from a blackout. The other copy got that text too, marked `may_repeat`. The checker looks for the outage only in the 12 s before that second arrival. |
+| 1030402 | failed | Checker. A message was erased before it was saved, and `recover` brought it with three of its four files. The checker allows that loss only for a message that came once. |
+| 1030403 | failed | Checker. A cancel was answered `stopped` as its device shut down. No later listing has the timed message as waiting, and it expired before its recipient had a phone. So the cancel had been stored, which the checker does not infer. |
+| Upgrade 1030502 | failed | [A post that comes again without its text has another id](bugs/a-post-without-its-text-has-another-id.md). Open. The checker therefore missed that its file had come, with the right sum. |
 
 ### Beside 4.0.0
 
