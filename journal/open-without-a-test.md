@@ -5,6 +5,10 @@
 | `load-and-check-3`, seeds 58202, 4101 and 7101 | A saved file was not fetched, and a roll call's table was wrong. | [They did not recur](checks-of-teams-and-roll-calls.md), and their records are gone. |
 | An upgrade under load, seed 59302 | It timed out. | Not traced |
 
+## Traced, and not fixed
+
+[A long post that comes again only for its files has another id](bugs/a-post-without-its-text-has-another-id.md). It is marked `may_repeat`, and nothing is lost.
+
 ## Leads that nobody has followed
 
 Independent tests left these. Those that were only read may be no bugs.
