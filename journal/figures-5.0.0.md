@@ -58,6 +58,17 @@ The calm and paused runs are comparable. The first version's stairs, to 14,000 a
 
 This build's CPU is a fifth above 5a5de8f3's in the first table. The two did not take turns, so the machine and the code cannot be told apart.
 
+Lower stairs then placed the first version. It took turns with b38f03fd, with the seeds 5601 to 5603 and under 2 s stolen in each run. All six runs passed the checker.
+
+| p99, ms, at | 1,000 | 2,000 | 3,000 | 4,000 | 5,000 | 6,000 | 7,000 | µs a message |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| First version | 5 | 9 | 15 | 35 | 2,685 | 12,529 | 8,930 | 997 |
+| | 4 | 14 | 26 | 141 | 18,945 | 15,335 | 10,493 | 1,061 |
+| | 4 | 9 | 26 | 70 | 16,692 | 13,247 | 8,509 | 987 |
+| 5.0.0 | 8 | 8 | 7 | 8 | 21 | 13 | 26 | 334 |
+| | 7 | 9 | 7 | 9 | 11 | 8 | 10 | 327 |
+| | 8 | 8 | 6 | 11 | 17 | 9 | 12 | 299 |
+
 ### Where a cell's time goes
 
 These are the three relays of 1004475a at 2,000 messages a second with real devices, from `--cpu-profile`. Each share includes what the function calls.
