@@ -47,6 +47,8 @@ Next is `e2e` under the detector, at 700 s. The load stays behind `release`, sin
 A later whole run took 996 s. Its longest lanes were `test` with `phones` (990 s), `race` (964 s), and `release` with `load` (892 s), and `e2e` was nearly all of the first two.
 Six of its tests, five with browsers, lacked `t.Parallel`, so they ran in turn before any other began. Beside the others, `e2e` took 261 s where it had taken 546,
 in one run each on a machine whose load was 60 to 230. The lane `release` is unchanged, so the whole cannot fall below about 15 minutes.
+That order also starts the runbooks, which give a relay 5 s to answer, in CI's busiest minutes. Both whole runs with it shared their machine with loads, and met a disk stall of minutes, in which
+the first failed such tests. Whether the order helped to cause the stalls is not known, and no gain for the whole was shown.
 
 ## The earlier scripts
 
