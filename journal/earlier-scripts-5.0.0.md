@@ -13,6 +13,14 @@ Two of the ten failures were bugs of the product. [The run before this one](flak
 | `mail-repeated-post-says-delivered` | Its trigger is gone, since a member whose cell is down now gets the post. With her phone stopped too, it passes. |
 | `fleet-on-one-machine` | It did not run, since it needs arguments and the whole machine. |
 
+## On the frozen code
+
+All 28 `v4-` scripts passed on b38f03fd, as they had on 1ec093ef just before.
+
+The second seed of `load-teams-in-turn-with-absences` ran again on 1ec093ef. Those who had been away agreed on all 345 teams, so that fix holds. **The script still failed,** on two teams whose founder stayed `removed` after another manager had ended the team and set it again.
+We first suspected that fix, but 68 such histories passed in the simulation. The script's model then gave the cause. The run has 14 such steps, and at these two alone the founder had over 64 open teams of her own: 68 and 70.
+That is past [the limit of 64 for each founder](../docs/teams.md#teams). A founder is not held to it when she founds a team, but her device ignores one that she is added to again, and only logs that. We did not confirm it from that log, which was not kept, and it is not changed.
+
 ## Acceptances and covers
 
 Someone who wrote neither then read the code of team acceptances (field 46) and of `WantCover` (frame 62), and attacked them in the simulation.
@@ -26,3 +34,13 @@ Someone who wrote neither then read the code of team acceptances (field 46) and 
 | A restore, and then only wakes of 4 s. | The file waits for a longer one, and is not lost. |
 
 4.0.0 itself was not run here. [Two tests on the real programs](loads-under-all-faults.md#beside-400) do that.
+
+## Changed checks
+
+A second reader held these against the manual, and ran no record again.
+
+| Change | Verdict |
+| --- | --- |
+| The load's new causes in `cases/lib/check`, from 5a5de8f3 to 1ef45e0f, but for those of the load of people | Two were too wide. A refused appointment could excuse a removal that did not stand, and a file that had long been fetched could pass for one that came as its folder ended. Both were narrowed, and the rest stand. |
+| The storms hold a copy's saved files to the rule for a lost store's, and wait for key marks. | The first is stricter. The second allows one mark for each message, and no repeat. |
+| The storms count a letter as taken if a copy's ack of the next has a run's sum. | It stands, since a device gives that sum only after it has taken the letter that the next one names. |
