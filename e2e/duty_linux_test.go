@@ -135,7 +135,6 @@ func TestDutyOnlyADispatcherOrAManagerRaisesAnAlarm(t *testing.T) {
 }
 
 func TestDutyOnThePage(t *testing.T) {
-	t.Parallel()
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), dt.Context(t)
 	words := strings.Fields(dt.Must(net.Operate(ctx, "add-device --duty --web security")))

@@ -81,7 +81,6 @@ func TestDutyACallerWithoutAuthorityIsTold(t *testing.T) {
 }
 
 func TestDutyThePageRefusesSafeUntilADispatcherCloses(t *testing.T) {
-	t.Parallel()
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), dt.Context(t)
 	words := strings.Fields(dt.Must(net.Operate(ctx, "add-device --duty --web security")))
@@ -110,7 +109,6 @@ func TestDutyThePageRefusesSafeUntilADispatcherCloses(t *testing.T) {
 }
 
 func TestDutyASharedRollCallOnThePage(t *testing.T) {
-	t.Parallel()
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), dt.Context(t)
 	join := func() *webtest.Tab {

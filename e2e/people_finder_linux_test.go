@@ -68,7 +68,6 @@ func TestPeopleFindAColleagueAndASeizedPhoneListsFew(t *testing.T) {
 }
 
 func TestPeopleFindAColleagueOnThePage(t *testing.T) {
-	t.Parallel()
 	need(t, "chromium")
 	net, ctx, out := webtest.Start(t), dt.Context(t), t.TempDir()
 	hq, nurse := net.Colleague("directory"), net.Colleague("k54b9")

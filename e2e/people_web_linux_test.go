@@ -13,7 +13,6 @@ import (
 )
 
 func TestPeopleGetAThousandMessagesOnAWebDeviceAndALaptopThroughABurn(t *testing.T) {
-	t.Parallel()
 	need(t, "chromium")
 	net, ctx := webtest.Start(t), t.Context()
 	phone := webtest.Chromium(t).Tab().Join(net.Link("farah"))

@@ -3,7 +3,6 @@ package e2e
 import "testing"
 
 func TestAScriptMustDeclineARecoveryAddress(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t, programs(t), "amina")
 	successor := n.run("driftwood-root keygen --out s4.key" + unlocked)
 	if n.try("driftwood-root init --dir other --network other --successor "+successor+unlocked).status == 0 {
