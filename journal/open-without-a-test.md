@@ -5,10 +5,6 @@
 | `load-and-check-3`, seeds 58202, 4101 and 7101 | A saved file was not fetched, and a roll call's table was wrong. | [They did not recur](checks-of-teams-and-roll-calls.md), and their records are gone. |
 | An upgrade under load, seed 59302 | It timed out. | Not traced |
 
-## Traced, and not fixed
-
-[A long post that comes again only for its files has another id](bugs/a-post-without-its-text-has-another-id.md). It is marked `may_repeat`, and nothing is lost.
-
 ## Leads that nobody has followed
 
 Independent tests left these. Those that were only read may be no bugs.
@@ -19,6 +15,8 @@ Independent tests left these. Those that were only read may be no bugs.
 | When a command makes way for `run`, any other waiting command can take the folder first. Behind 12 or more of them, on a disk that stalled for seconds, `run` started 57 s late. The commands sent and fetched mail meanwhile. | `FAULTS=all cases/load`, seed 1030132, once. A delay, and no wrong answer. |
 | A relay's link to a cellmate stayed silent for 70 s after that one's line was no longer throttled, while the link the other way worked. `status --check` warned, rightly, and no mail was late. | `FAULTS=all cases/load`, seed 1010102, once. A silent link is kept for three minutes if its peer shows that it runs. Whether TCP or the relay held it up is not known, so the rig now keeps each relay's sockets when this happens. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept. Five later runs did not show it. |
+| A founder with over 64 open teams stays `removed` when she is added to one of them again, and only her log says why. | [An earlier script](earlier-scripts-5.0.0.md), at one seed. It is past a stated limit, and was traced from the script's model alone. |
+| Three large refills of the benchmark ended when a relay refused a light device's letter for a missing predecessor. | [The figures' runs](figures-5.0.0.md). Not traced |
 | Firefox's own process crashed once as the web app was reloaded, on an overloaded machine. | Not traced |
 | In an overload beside a relay that lags, quiet senders' p99 was 4.1 s, against the 2 s of `TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload`. | One of eight draws: seed 1, with [a change to a device's first start](bugs/two-relays-each-sent-a-long-roster.md) that was then narrowed. To see it, have `expectsLongRoster` ignore the roster's length. A delay, and not traced. |
 | A restored sender showed `saved` for 225 s, though the recipient had long had the files. | `load-of-people`, seed 5100212, once. Her cell had moved, and about 50 other polls shared the sender's link. A delay, and not traced. |
