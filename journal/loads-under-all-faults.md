@@ -97,8 +97,10 @@ Of the third series' failures, these have changed:
 
 ### The frozen build
 
-Five fresh seeds and two upgrades ran side by side on b38f03fd. The whole CI ran beside them, at a machine load of about 580, so each sent only 560 to 1,050 messages.
-**Two of the five passed, and one of the two upgrades. Five passes on one build are not shown.** None lost a saved text or a saved file. The checker was not changed afterwards, so these records still fail it.
+Two sets ran on the code of b38f03fd, each of five fresh seeds and two upgrades side by side, under one checker. **The first passed two seeds and one upgrade. The second passed all five, and both upgrades.**
+That is 7 of 10 and 3 of 4 on this build, so a fresh seed can still fail. None lost a saved text or a saved file.
+
+The whole CI stalled the machine's disk during the first, at a load of about 580, and each run sent only 560 to 1,050 messages. The stall made its races likelier, and excuses none of them: these records still fail the checker.
 
 | Seed | As it ran | Cause |
 | --- | --- | --- |
@@ -107,6 +109,8 @@ Five fresh seeds and two upgrades ran side by side on b38f03fd. The whole CI ran
 | 1030402 | failed | Checker. A message was erased before it was saved, and `recover` brought it with three of its four files. The checker allows that loss only for a message that came once. |
 | 1030403 | failed | Checker. A cancel was answered `stopped` as its device shut down. No later listing has the timed message as waiting, and it expired before its recipient had a phone. So the cancel had been stored, which the checker does not infer. |
 | Upgrade 1030502 | failed | [A post that comes again without its text has another id](bugs/a-post-without-its-text-has-another-id.md). Open. The checker therefore missed that its file had come, with the right sum. |
+
+The second set was run because of that stall, with the CI stopped. Seeds 1030411 to 1030415 and upgrades 1030511 and 1030512 sent 2,006 to 3,594 messages each.
 
 ### Beside 4.0.0
 
