@@ -2,7 +2,8 @@
 
 The real programs ran under load and faults, with what is new in 5.0.0 in use together. Whoever wrote the new rig and its checker had written none of the product, and worked from the brief and the manual.
 
-**First pass.** No run broke one of the four promises outside the [stated limits](../docs/threat-model.md#stated-limits). One wrong answer was found, and [is fixed](bugs/a-row-showed-her-first-devices-older-answer.md).
+No run lost, repeated or reordered saved mail outside the [stated limits](../docs/threat-model.md#stated-limits), and none broke a promise about rosters. The first pass found one wrong answer, which
+[is fixed](bugs/a-row-showed-her-first-devices-older-answer.md). The second had four runs on the release's code, b38f03fd: **two passed, and two failed**, one through the rig and one for a rule of the checker. [Six lesser findings](#findings) remain.
 
 ## The promises
 
@@ -68,8 +69,9 @@ The machine's load was 50 to 1,450, on 32 cores. No run was repeated.
 | 05ff971f | people 5100214 | changes of enroller, no outage | failed | **Finding 5.** Checker: it knew a caller only by her person's name, which a desk lacks while all cards are void. |
 | | people 5100215 | five people on 4.0.0, thin links, an old disk | failed | Rig: a copy ceased to be stale between its reading of the heading and of the rows. |
 | | people 5100216 | three disownings, no outage | failed | **Finding 6.** |
+| d8a66206 | people 5100217 | browsers, power | passed | |
 
-`check/brief.py` passes both records of `cases/load`. [The record of 5100205](records/people-5100205.jsonl.xz) is kept here. `CHECK=FILE cases/load-of-people` judges it again.
+`check/brief.py` passes all three records of `cases/load`. [The record of 5100205](records/people-5100205.jsonl.xz) is kept here. `CHECK=FILE cases/load-of-people` judges it again.
 
 | In the 13 whole runs of people with faults, up to 5100216 | Count |
 | --- | ---: |
@@ -85,6 +87,34 @@ The machine's load was 50 to 1,450, on 32 cores. No run was repeated.
 | Restores; revocations; tries to add a device | 140; 109; 83 |
 | The slowest roster, where there was a path | 49 s, at an idle device whose cell was down |
 
+## Second pass
+
+Four runs went side by side on b38f03fd, beside a whole CI run, at a machine load of up to 690. The seeds were new, and none was repeated. The rig and the checkers were not changed afterwards.
+
+| Load, seed | Beside the usual faults | Messages; arrivals | Verdict |
+| --- | --- | ---: | --- |
+| people 5100301 | browsers, power, outages | 4,614; 6,243 | passed |
+| people 5100302 | five people on 4.0.0, a lost cell, successions | 4,658; 6,150 | failed, through the rig |
+| people 5100303 | power, a disowning, twice the pace, no outage | 4,223; 5,503 | failed one rule, twice |
+| load 5100304 | all faults, browsers, wakes | 1,918; 1,808 | passed, by its own checker and by `check/brief.py` |
+
+**5100302.** The rig destroyed cell c50 while a succession was under way, and then asked for the burn from the new root's folder, which did not exist yet. So that cell stayed down to the end.
+All 311 cases of mail and rows belong to it, so this run shows nothing about a lost cell's replacement. The rig still has that race, when `lost-cell` and `succession` are given together.
+
+| Rule | Cases | Trace |
+| --- | ---: | --- |
+| Saved, and never arrived | 6 | The recipient's home is c50, and each sender runs 4.0.0, which cannot pass a cell that is down. |
+| One of her devices never got it | 90 | Each device's home is c50. Of the cases, 47 are at restored or newly added devices, which wait for their owners. In the other 43, one end runs 4.0.0. |
+| Still undelivered at rest | 206 | Each is for a name in c50. |
+| A row lacks her last answer | 9 | The caller's home is c50, and she runs 4.0.0. Each row shows `seen` with the doubt `cell_down`, and not her `safe`. |
+| The network did not settle; the rig has failed | 1; 2 | `publish` named c50 as down. The second failure of the rig was an enrolment that gave no pass meanwhile. |
+
+**5100303.** A laptop took `safe` twice although no dispatcher had closed its call. The first came between a disowning and the new `duty`, when she had no duty address. The manual says that `safe` then ends the call, and
+the second followed that. The checker lacks this cause. Her row stayed `help` in each table that was read. It belongs with finding 5.
+
+The three runs of people had 154 calls for help, 353 answers to roll calls, 278 searches, 1,094 arrivals while a cell was down, and 47 by datagram. They refused 70 false rosters and 389 sends under an expired one. The slowest roster took 44 s.
+Excused were 29 copies whose sender ended too soon, and 24 messages that were lost with c50 and their senders. In 5100304, two messages came `late` and were marked so, and a timed one expired before the rig read it.
+
 ## Findings
 
 1. **A roll call's row showed her first device's older answer,** with its place, after a later one from her laptop. [Fixed](bugs/a-row-showed-her-first-devices-older-answer.md).
@@ -99,7 +129,7 @@ The machine's load was 50 to 1,450, on 32 cores. No run was repeated.
 6. **After a disowning, a desk can list a call under her device's name,** as from `amina--2`, with its text and state right. That lasted to the end of the run, 70 s, at the second address, which had no other cause to look her up. This is open.
 7. **A row stays in doubt if she has deleted the roll call.** When the caller is restored or its cell goes down, her phone no longer repeats its `safe`. The row shows `seen`, which errs the right way.
 
-## What was excused
+## What the first pass excused
 
 | Case | Count | The manual's words |
 | --- | ---: | --- |
@@ -112,6 +142,7 @@ The first row deserves a reader's attention: a sender's first `saved` to a perso
 
 ## Not checked
 
+- A lost cell's replacement on the release's own code. Runs 5100203, 5100206 and 5100212 had one, on earlier commits.
 - Relays that lie, and floods. Only the simulation and the audit have those.
 - Links under 30 kbit/s, and long round trips: this kernel has no `netem`. The load of people has no damaged or full disks, deletions of mail, or timers.
 - A real phone, Safari, Firefox under load, certificates, Web Push, and a web device's backup. The rig calls the page's own interface to the device, and taps nothing after the passphrase.
