@@ -190,6 +190,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 
 - [simulation](simulation.md): The shipped protocol code runs in virtual time, under seeded faults.
 - [moving-storms](moving-storms.md): Storms also strike during slow moves, and count the copies of saved mail.
+- [storms-5.0.0](storms-5.0.0.md): Of 52,260 fresh seeds 32 failed. They showed seven bugs, of which six are fixed.
 - [the-storms-operator-and-liars](the-storms-operator-and-liars.md): The simulated operator knows who lies only in runs that are outside the promises.
 - [seeded-tests](seeded-tests.md): Scripted tests were run on 40 other seeds, to find those that passed by luck.
 - [flaky-tests](flaky-tests.md): Tests that failed now and then, with each cause and cure.
