@@ -71,7 +71,7 @@ The machine's load was 50 to 1,450, on 32 cores. No run was repeated.
 | | people 5100216 | three disownings, no outage | failed | **Finding 6.** |
 | d8a66206 | people 5100217 | browsers, power | passed | |
 
-`check/brief.py` passes all three records of `cases/load`. [The record of 5100205](records/people-5100205.jsonl.xz) is kept here. `CHECK=FILE cases/load-of-people` judges it again.
+`check/brief.py` passes all three records of `cases/load`. Every failing record of both passes is in `journal/records`, such as [that of 5100205](records/people-5100205.jsonl.xz). `CHECK=FILE cases/load-of-people` judges one again.
 
 | In the 13 whole runs of people with faults, up to 5100216 | Count |
 | --- | ---: |
@@ -115,6 +115,10 @@ the second followed that. The checker lacks this cause. Her row stayed `help` in
 The three runs of people had 154 calls for help, 353 answers to roll calls, 278 searches, 1,094 arrivals while a cell was down, and 47 by datagram. They refused 70 false rosters and 389 sends under an expired one. The slowest roster took 44 s.
 Excused were 29 copies whose sender ended too soon, and 24 messages that were lost with c50 and their senders. In 5100304, two messages came `late` and were marked so, and a timed one expired before the rig read it.
 
+**One more run, 5100305,** filled the gap that 5100302 had left. It had the same product code, five people on 4.0.0, and two cells lost in turn, but no succession. One of the product's authors ran it, with the rig and checkers unchanged.
+Its 4,689 messages and 6,487 arrivals passed both checkers. They excused 25 messages that were lost with a cell and their senders, 23 copies whose sender ended too soon, and six rows as in finding 7.
+A time limit ended the script after it had written its record, which was then judged with `CHECK`.
+
 ## Findings
 
 1. **A roll call's row showed her first device's older answer,** with its place, after a later one from her laptop. [Fixed](bugs/a-row-showed-her-first-devices-older-answer.md).
@@ -142,7 +146,6 @@ The first row deserves a reader's attention: a sender's first `saved` to a perso
 
 ## Not checked
 
-- A lost cell's replacement on the release's own code. Runs 5100203, 5100206 and 5100212 had one, on earlier commits.
 - Relays that lie, and floods. Only the simulation and the audit have those.
 - Links under 30 kbit/s, and long round trips: this kernel has no `netem`. The load of people has no damaged or full disks, deletions of mail, or timers.
 - A real phone, Safari, Firefox under load, certificates, Web Push, and a web device's backup. The rig calls the page's own interface to the device, and taps nothing after the passphrase.

@@ -5,6 +5,15 @@
 | `load-and-check-3`, seeds 58202, 4101 and 7101 | A saved file was not fetched, and a roll call's table was wrong. | [They did not recur](checks-of-teams-and-roll-calls.md), and their records are gone. |
 | An upgrade under load, seed 59302 | It timed out. | Not traced |
 
+## Seen once, and not fixed
+
+[The independent check](independent-check-5.0.0.md#findings) has the first three, and [the storms](storms-5.0.0.md#traced-and-left-as-they-are) the last. None lost mail.
+
+- The warning that her cell is down lapsed for 16 s, while two of the relays that pass its mail restarted.
+- After a disowning, a desk listed a call for help under her laptop's name, and not her own.
+- A row stays in doubt for good if she has deleted the roll call.
+- After three faults in one cell, mail that its sender still had did not move for two minutes (`Harsh` 43100134).
+
 ## Leads that nobody has followed
 
 Independent tests left these. Those that were only read may be no bugs.
