@@ -89,7 +89,7 @@ func (e *Endpoint) heedTimer(m *rows.Message) {
 		e.index.SetTimer(conversation, index.Timer{Setting: note.Setting, By: m.Person(), Since: wire.DateOf(e.timerTime()), Own: timer.Own})
 	case note.Version >= timer.Version || m.Fields.Automatic() || m.Fields.Has(label.RollCall):
 	default:
-		if timer.Since != 0 && m.WrittenAt > timer.Since { // it may have been on its way for days
+		if timer.Since != 0 && m.FirstWritten() > timer.Since { // it may have been on its way for days
 			m.TimerLife = timer.Life
 		}
 		if (told || timer.Life != 0) && !m.IsOwnCopy() {

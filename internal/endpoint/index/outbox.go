@@ -129,6 +129,18 @@ func (x *Index) FirstOfPost(id proof.MessageID) (first uint64) {
 	return first
 }
 
+// FirstGoingOfPost is the position of a post's first message after a position that is neither erased nor cancelled, or zero.
+func (x *Index) FirstGoingOfPost(id proof.MessageID, after uint64) (first uint64) {
+	x.eachOfPost(id, after, func(pos uint64) bool {
+		var m rows.Message
+		if record.Get(x.store, rows.PositionKey(rows.OutboxTable, pos), &m); !m.Erased && !m.Cancelled {
+			first = pos
+		}
+		return first == 0
+	})
+	return first
+}
+
 // NextOfPost is FirstOfPost for the post to a team whose first message was at a position.
 func (x *Index) NextOfPost(first uint64) (next uint64) {
 	rows.Page(x.store, rows.OutboxTable, first-1, math.MaxUint64, 1, func(pos uint64, m *rows.Message) {
@@ -233,9 +245,14 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 	tally.Cancelled, tally.Abandoned = tally.Cancelled-int(p.abandoned), int(p.abandoned)
 	if tally.Cancelled > 0 {
 		x.positions([]byte{rows.CancelledTable}, p.first-1, func(pos uint64) bool {
-			if sent, _ := x.hooks.Outgoing(pos); sent.Post == tally.ID && sent.State == report.Abandoned {
+			switch sent, _ := x.hooks.Outgoing(pos); {
+			case sent.Post != tally.ID:
+			case sent.State == report.Abandoned:
 				tally.Cancelled--
 				tally.Abandoned++
+			case sent.State == report.Delivered: // another of her devices has it
+				tally.Cancelled--
+				tally.Delivered++
 			}
 			return pos < p.last
 		})

@@ -100,6 +100,28 @@ func (x *Index) message(conversation string, order uint64, p place) (m report.Me
 
 func isTeam(conversation string) bool { return strings.Contains(conversation, "@") }
 
+// lookBack finds a message by its id among a conversation's last few before an Order. It returns zero if there is none.
+func (x *Index) lookBack(conversation string, before uint64, id []byte) (uint64, place) {
+	looked := 0
+	for order, p := range x.timeline(conversation, before) {
+		if bytes.Equal(id, p.longID[:]) || (bytes.Equal(id, p.id[:]) && !isTeam(conversation)) {
+			return order, p
+		}
+		if looked++; looked == quoteReach {
+			break
+		}
+	}
+	return 0, place{}
+}
+
+// ReceivedAs is the position in the inbox of a conversation's recent message with an id, or zero.
+func (x *Index) ReceivedAs(conversation string, id []byte) uint64 {
+	if _, at := x.lookBack(conversation, 0, id); at.table == rows.InboxTable {
+		return at.pos
+	}
+	return 0
+}
+
 // quote is looked up at each reading, so that nothing of a deleted message stays in its replies.
 func (x *Index) quote(reply *report.Message) (q report.Quote) {
 	id, err := rows.ParseShownID(reply.Incoming.ReplyTo + reply.Outgoing.ReplyTo)
@@ -107,16 +129,7 @@ func (x *Index) quote(reply *report.Message) (q report.Quote) {
 		return q
 	}
 	var at place
-	looked := 0
-	for order, p := range x.timeline(reply.Conversation, reply.Order) {
-		if bytes.Equal(id, p.longID[:]) || (bytes.Equal(id, p.id[:]) && !isTeam(reply.Conversation)) {
-			q.Order, at = order, p
-		}
-		looked++
-		if looked == quoteReach || q.Order != 0 {
-			break
-		}
-	}
+	q.Order, at = x.lookBack(reply.Conversation, reply.Order, id)
 	m, found := x.message(reply.Conversation, q.Order, at)
 	if q.Order == 0 || !found {
 		return report.Quote{}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
 // A message can be cancelled only if no letter of it has left, in any run. After a crash every sealed letter counts
@@ -57,6 +58,44 @@ func (o *Outbox) cancel(m *message) {
 	o.writeAfter(m)
 	o.withdraw(m)
 	o.end(m, row)
+}
+
+// mayHaveLeft reports whether a message or any of its copies can no longer be taken back.
+func (o *Outbox) mayHaveLeft(m *message) bool {
+	return m.left || slices.ContainsFunc(m.row.Copies, func(pos uint64) bool {
+		further, waits := o.waiting[pos]
+		row, _ := o.rowAt(pos)
+		return !row.Cancelled && (!waits || further.left) && (!row.IsOwnCopy() || o.ownCopiesBind(m))
+	})
+}
+
+// cancelCopies follows the cancelling of a lead. It recalls none that relays are known to have.
+func (o *Outbox) cancelCopies(lead *message) {
+	o.handOnOwnCopies(lead.pos)
+	for _, e := range o.family(lead.pos, &lead.row)[1:] {
+		m := o.waiting[e.pos]
+		if e.IsOwnCopy() && !e.Cancelled && (m == nil || m.left) {
+			o.retractOwnCopy(&lead.row, &e.Message)
+		}
+		if m != nil && m.stream.has(m) && (!m.left || m.mayBeCancelled) && !m.isAtRelays() {
+			o.cancel(m)
+			o.parts.LeaveMark(cancelMark(m.ref.ID))
+			o.transmitter.proceed(m.stream)
+		}
+	}
+}
+
+// giveUpCopies comes before a lead is given up. Those of a text that can no longer be cancelled go one by one, as far as they can.
+func (o *Outbox) giveUpCopies(pos uint64, lead *rows.Message) {
+	if m := o.waiting[pos]; m == nil || !o.mayHaveLeft(m) || !(m.holdsBack() || m.mayBeCancelled) {
+		return
+	}
+	for _, at := range lead.Copies {
+		o.GiveUp(at, func(report.Outgoing, error) {})
+	}
+	if m := o.waiting[pos]; m.stream.has(m) {
+		m.left = true // a copy has, so it is abandoned and not cancelled
+	}
 }
 
 // abandon gives up a message that damage has made impossible to send.

@@ -77,6 +77,21 @@ func (o *Outbox) holdForWelcome(m *message) {
 	}
 }
 
+// shareDoubts holds a new copy for as long as its lead, which may be nil, is held. No mark names the copy, so it follows the lead
+// in the search, and is cancelled with that.
+func (o *Outbox) shareDoubts(lead, m *message) {
+	if lead == nil || !lead.stream.has(lead) {
+		return
+	}
+	if lead.awaitsWelcome {
+		o.holdForWelcome(m)
+	}
+	if lead.mayBeCancelled {
+		m.mayBeCancelled, o.marks.left = true, append(o.marks.left, m)
+		m.save(o.env.Store)
+	}
+}
+
 // takeWelcome frees the mail that another copy of the store could have cancelled. A folder that was put back by hand, or has slept
 // beside its standby, finds that out from its greeting, which an owner answers just before its welcome. It takes two owners, since one may lie.
 // Another cell's relay cannot tell, nor can one that is catching up. But any welcome shows that the link is back, so the owners have one try's time to answer.
@@ -247,6 +262,8 @@ func (o *Outbox) settleMarks(count int) {
 	}
 }
 
+func (m *message) isAtRelays() bool { return m.stage > sealed || m.receipts != (receipts{}) }
+
 func (o *Outbox) settleMark(m *message, marked bool) {
 	if !m.mayBeCancelled || !m.stream.has(m) {
 		return
@@ -255,8 +272,9 @@ func (o *Outbox) settleMark(m *message, marked bool) {
 	if m.stream.reason == awaitsMarksReason {
 		o.explain(m.stream, "")
 	}
-	if atRelays := m.stage > sealed || m.receipts != (receipts{}); marked && !atRelays {
+	if marked && !m.isAtRelays() {
 		o.cancel(m)
+		o.cancelCopies(m)
 	} else {
 		m.save(o.env.Store)
 	}

@@ -57,12 +57,14 @@ func isSpent(row *rows.Message) bool { return isTransient(row) || row.Erased && 
 
 // isTransient reports whether a message is the program's own, and of no interest once it is delivered.
 func isTransient(row *rows.Message) bool {
-	return isTimerNotice(row) || isHintNote(row) || row.Fields.Has(label.Finder) || row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
+	return isTimerNotice(row) || isHintNote(row) || row.Fields.Has(label.Finder) || row.Fields.Has(label.Retracted) || row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
 }
 
 func (o *Outbox) remove(pos uint64, row *rows.Message) {
+	o.bequeath(pos, row)
+	isReached := row.Delivered || (row.Copies != nil && o.HasReached(pos, row))
 	o.env.Store.Delete(rows.PositionKey(rows.OutboxTable, pos))
-	if row.Delivered {
+	if isReached {
 		o.ledger().add(pos)
 	}
 	if s := o.streams[row.Peer]; s != nil && s.keeping != nil {
@@ -73,7 +75,7 @@ func (o *Outbox) remove(pos uint64, row *rows.Message) {
 		o.parts.Shelf.Release(blob)
 	}
 	o.parts.Index.Remove(rows.OutboxTable, pos, row)
-	o.forgetSum(pos, row)
+	o.forgetSum(pos, row, isReached)
 	o.stopLife(pos, row)
 }
 

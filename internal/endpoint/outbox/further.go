@@ -5,12 +5,14 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A send to a person with several devices is an ordinary message to each. The first is its lead, which alone is in the
@@ -88,22 +90,6 @@ func (o *Outbox) AddCopy(pos uint64, name string, unplaced bool) {
 	}
 }
 
-// AddOwnCopy is AddCopy for another of the sender's devices, which share an address. That gets one copy of a post, and none of
-// a message to a list that is in no conversation.
-func (o *Outbox) AddOwnCopy(pos uint64, name, address string, unplaced bool) {
-	lead, ok := o.Copyable(pos)
-	shared := rows.Shared{Address: address, To: lead.Conversation()}
-	switch isPost := lead.Fields.Has(label.Post); {
-	case !ok, isPost && o.parts.Index.FirstOfPost(lead.Post) != pos:
-		return
-	case shared.To == address:
-		shared.To = "" // she has written to herself
-	case !isPost && lead.Post != noPost && !o.parts.Index.Wrote(shared.To):
-		return
-	}
-	o.addCopy(pos, &lead, name, shared, unplaced)
-}
-
 func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared rows.Shared, unplaced bool) {
 	if o.HasCopy(pos, lead, name) {
 		return
@@ -117,7 +103,7 @@ func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared row
 	}
 	mac := hmac.New(sha256.New, o.env.Identity.Key.Seed())
 	mac.Write(append([]byte("driftwood/5 copy tag\x00"), lead.ShownID()...))
-	note := label.CopyNote{ID: lead.ShownID(), Tag: label.SendTag(mac.Sum(nil)), Unplaced: unplaced}
+	note := label.CopyNote{ID: lead.ShownID(), Tag: label.SendTag(mac.Sum(nil)), Unplaced: unplaced, Written: o.writtenBefore(pos, lead)}
 	if lead.Fields.Has(label.Post) { // its readers work out its id from the salt's start
 		start := cmp.Or(lead.Salt, [8]byte(lead.SaltToSend[:]))
 		copy(p.salt[:], start[:])
@@ -126,8 +112,22 @@ func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared row
 		p.fields = append(p.fields, label.Field{Kind: label.OwnCopy, Value: []byte(shared.To)})
 	}
 	p.fields = append(p.fields, note.Field())
-	lead.Copies = append(lead.Copies, o.enter(name, p).pos)
+	m := o.enter(name, p)
+	o.shareDoubts(o.waiting[pos], m)
+	lead.Copies = append(lead.Copies, m.pos)
 	o.putRow(pos, lead)
+}
+
+// writtenBefore is the time of writing for a copy of a lead, or zero if that is now. The copy's letter cannot bear
+// it, since that must come after whatever the device has been sent already.
+func (o *Outbox) writtenBefore(pos uint64, lead *rows.Message) wire.Date {
+	if pos > o.synced {
+		return 0
+	}
+	if m := o.waiting[pos]; m != nil && m.timedByRelays() {
+		return m.writtenAt
+	}
+	return max(wire.DateOf(time.UnixMilli(lead.SentMs).Add(o.parts.Links.ClockOffset())), 1)
 }
 
 // HasCopy reports whether a message has been queued for a device.
@@ -138,7 +138,7 @@ func (o *Outbox) HasCopy(pos uint64, lead *rows.Message, name string) bool {
 // putRow stores a change to the listed row of a message, which may still wait.
 func (o *Outbox) putRow(pos uint64, row *rows.Message) {
 	if m := o.waiting[pos]; m != nil {
-		m.row.Copies, m.row.ExpiresMs = row.Copies, row.ExpiresMs
+		m.row.Lead, m.row.Copies, m.row.Gone, m.row.ExpiresMs = row.Lead, row.Copies, row.Gone, row.ExpiresMs
 	}
 	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, pos), row)
 }
@@ -160,35 +160,6 @@ func (o *Outbox) family(pos uint64, lead *rows.Message) []entry {
 		}
 	}
 	return family
-}
-
-// describeRow describes a message of the outbox as users see it. A lead is delivered once any of its recipient's devices has it,
-// and saved once the copy for each that counts is.
-func (o *Outbox) describeRow(pos uint64, row *rows.Message) report.Outgoing {
-	sent := o.describeOne(pos, row)
-	if len(row.Copies) == 0 {
-		return sent
-	}
-	var counted []report.Outgoing
-	for _, e := range o.family(pos, row) {
-		one := o.describeOne(e.pos, &e.Message)
-		if e.Superseded {
-			one.State = report.Cancelled
-		}
-		sent.Copies = append(sent.Copies, report.Copy{Device: e.Peer, Own: e.IsOwnCopy(), State: one.State, Reason: one.Reason})
-		if !e.IsOwnCopy() && (one.State == report.Delivered || (one.State != report.Cancelled && o.parts.People.Counts(e.Peer))) {
-			counted = append(counted, one)
-		}
-	}
-	for _, state := range []report.State{report.Delivered, report.Queued, report.Abandoned, report.Saved} {
-		if at := slices.IndexFunc(counted, func(one report.Outgoing) bool { return one.State == state }); at >= 0 {
-			one := counted[at]
-			sent.State, sent.Reason, sent.OldReason, sent.NoDevice = one.State, one.Reason, one.OldReason, one.NoDevice && len(counted) == 1
-			sent.Where, sent.Attachments, sent.Unreadable = one.Where, one.Attachments, one.Unreadable
-			break
-		}
-	}
-	return sent
 }
 
 // describeSend is describeRow for a message that has just been stored.
@@ -225,43 +196,6 @@ func (o *Outbox) notify(kind report.EventKind, sent report.Outgoing, row *rows.M
 	o.env.Notify(report.Event{Kind: kind, Outgoing: sent})
 }
 
-// HasReached reports whether one of its recipient's devices has a message.
-func (o *Outbox) HasReached(pos uint64, lead *rows.Message) bool {
-	return slices.ContainsFunc(o.family(pos, lead), func(e entry) bool { return !e.IsOwnCopy() && o.isDelivered(e.pos, &e.Message) })
-}
-
-// mayHaveLeft reports whether a message or any of its copies can no longer be taken back.
-func (o *Outbox) mayHaveLeft(m *message) bool {
-	return m.left || slices.ContainsFunc(m.row.Copies, func(pos uint64) bool {
-		further, waits := o.waiting[pos]
-		row, _ := o.rowAt(pos)
-		return !row.Cancelled && (!waits || further.left)
-	})
-}
-
-// cancelCopies follows the cancelling of a lead.
-func (o *Outbox) cancelCopies(lead *message) {
-	for _, pos := range lead.row.Copies {
-		if m := o.waiting[pos]; m != nil && m.stream.has(m) {
-			o.cancel(m)
-			o.parts.LeaveMark(cancelMark(m.ref.ID))
-		}
-	}
-}
-
-// giveUpCopies comes before a lead is given up. Those of a text that can no longer be cancelled go one by one, as far as they can.
-func (o *Outbox) giveUpCopies(pos uint64, lead *rows.Message) {
-	if m := o.waiting[pos]; m == nil || !o.mayHaveLeft(m) || !m.holdsBack() {
-		return
-	}
-	for _, at := range lead.Copies {
-		o.GiveUp(at, func(report.Outgoing, error) {})
-	}
-	if m := o.waiting[pos]; m.stream.has(m) {
-		m.left = true // a copy has, so it is abandoned and not cancelled
-	}
-}
-
 // eraseCopies follows the erasing of a lead, and reports whether their texts are gone.
 func (o *Outbox) eraseCopies(positions []uint64) (blank bool) {
 	blank = true
@@ -274,27 +208,6 @@ func (o *Outbox) eraseCopies(positions []uint64) (blank bool) {
 		}
 	}
 	return blank
-}
-
-// followDelivery follows a message that one of its recipient's devices has. Its life starts, and it need no longer wait for a revoked one.
-func (o *Outbox) followDelivery(pos uint64, row *rows.Message) {
-	if !row.Delivered || row.Superseded || row.IsOwnCopy() || (row.Lead == 0 && row.Copies == nil) {
-		return
-	}
-	pos = cmp.Or(row.Lead, pos)
-	lead, found := o.rowAt(pos)
-	if found && o.isWhole(row) && o.startLife(pos, &lead) {
-		o.putRow(pos, &lead)
-		o.parts.Index.Changed(lead.Conversation())
-		if lead.Post != noPost {
-			o.startLivesOf(lead.Post)
-		}
-	}
-	for _, at := range append(lead.Copies, pos) {
-		if m := o.waiting[at]; m != nil && m.stream.has(m) && o.parts.People.Retired(m.row.Peer) {
-			o.env.Host.After(0, func() { o.supersede(m) }) // the stream that has ended this one may be in use
-		}
-	}
 }
 
 // Retire ends what need not wait for a revoked device any longer, and tells the user how the rest now stands.
@@ -314,10 +227,7 @@ func (o *Outbox) supersede(m *message) {
 	}
 	pos := cmp.Or(m.row.Lead, m.pos)
 	lead, found := o.rowAt(pos)
-	isReached := slices.ContainsFunc(o.family(pos, &lead), func(e entry) bool {
-		return e.Delivered && !e.Superseded && !e.IsOwnCopy() && e.Skipped == 0 && o.env.Store.Get(keptKey(e.Peer, e.pos)) == nil
-	})
-	row := m.row
+	isReached, row := o.reach(pos, &lead).Whole, m.row
 	switch {
 	case m.givenUp:
 		return

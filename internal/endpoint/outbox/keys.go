@@ -110,8 +110,8 @@ func plainSum(to string, body []byte, terms report.Terms) []byte {
 func sumKey(pos uint64) []byte { return rows.PositionKey(rows.SentSumTable, pos) }
 
 // forgetSum follows the deletion of a message.
-func (o *Outbox) forgetSum(pos uint64, row *rows.Message) {
-	switch keyed := o.env.Store.Get(sumKey(pos)) != nil; {
+func (o *Outbox) forgetSum(pos uint64, row *rows.Message, isReached bool) {
+	switch keyed := !isReached && o.env.Store.Get(sumKey(pos)) != nil; {
 	case keyed && row.Lost:
 		o.env.Store.Put(sumKey(pos), abandonedSum)
 	case keyed && row.Cancelled:

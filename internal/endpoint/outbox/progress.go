@@ -154,7 +154,11 @@ func (o *Outbox) retractUntold(s *stream) {
 func (o *Outbox) advance(m *message) {
 	if m.givenUp && m.stage == acknowledged {
 		row := m.row
-		row.Cancelled, row.Lost = true, true
+		if m.bypassed = row.Copies != nil && o.HasReached(m.pos, &row); m.bypassed {
+			row.Delivered, row.Superseded = true, true
+		} else {
+			row.Cancelled, row.Lost = true, true
+		}
 		o.end(m, row)
 		return
 	}

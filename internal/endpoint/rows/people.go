@@ -28,12 +28,31 @@ type Shared struct {
 	Lead       uint64   // in a copy, that one's position
 	Copies     []uint64 // in a lead, theirs
 	Superseded bool     // its own device was revoked, and another has it
+	Gone       Reach    // in a lead, what the copies that have left the outbox had brought about
 
 	Blocked bool // in the inbox: it came while its sender was, so only its conversation has it
 }
 
+// A Reach is how much of a message its recipient has, on all her devices together.
+type Reach struct {
+	Reached bool   // some device has it
+	Whole   bool   // one has all of it, by an ack that no thief can have given in a camp
+	Lacks   uint64 // a bit for each attachment that none of those devices has
+}
+
+// With adds what some more of her devices have.
+func (r Reach) With(more Reach) Reach {
+	switch {
+	case !more.Reached:
+		return r
+	case !r.Reached:
+		return more
+	}
+	return Reach{Reached: true, Whole: r.Whole || more.Whole, Lacks: r.Lacks & more.Lacks}
+}
+
 func (s *Shared) isZero() bool {
-	return s.Address == "" && s.To == "" && s.Lead == 0 && s.Copies == nil && !s.Superseded && !s.Blocked
+	return s.Address == "" && s.To == "" && s.Lead == 0 && s.Copies == nil && !s.Superseded && !s.Blocked && !s.Gone.Reached
 }
 
 func (s *Shared) code(c *wire.Coder) {
@@ -41,7 +60,9 @@ func (s *Shared) code(c *wire.Coder) {
 	c.String(&s.To, math.MaxInt16)
 	c.Uint(&s.Lead)
 	wire.List(c, &s.Copies, math.MaxInt16, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
-	c.Flags(&s.Superseded, &s.Blocked)
+	if c.Flags(&s.Superseded, &s.Blocked, &s.Gone.Reached, &s.Gone.Whole); s.Gone.Reached {
+		c.Uint(&s.Gone.Lacks)
+	}
 }
 
 // Person is the address at the message's other end.
@@ -49,6 +70,14 @@ func (m *Message) Person() string { return cmp.Or(m.Address, m.Peer) }
 
 // IsOwnCopy reports whether the message is between two of the user's devices, and tells what she has sent to someone else.
 func (m *Message) IsOwnCopy() bool { return m.To != "" }
+
+// FirstWritten is WrittenAt, or for a copy that was made late the time of the message that it is a copy of.
+func (m *Message) FirstWritten() wire.Date {
+	if note, _ := m.Fields.Copy(); note.Written != 0 {
+		return min(note.Written, m.WrittenAt)
+	}
+	return m.WrittenAt
+}
 
 // IsAside reports whether a received message is left out of the inbox's list.
 func (m *Message) IsAside() bool { return m.IsOwnCopy() || m.Blocked }

@@ -15,6 +15,8 @@ type CopyNote struct {
 	Tag SendTag // the same in all copies of the sender's store, so that a recipient knows one which is made twice
 	// Unplaced says that later mail may have gone to that device: from a lost store of its sender, or while this was being asked about.
 	Unplaced bool
+	// Written is when the message was written, by the relays' time, if the copy was made later. Otherwise it is zero.
+	Written wire.Date
 }
 
 // Code lists its fields.
@@ -22,7 +24,10 @@ func (n *CopyNote) Code(c *wire.Coder) {
 	c.Bytes(&n.ID)
 	c.Require(len(n.ID) == 0 || IsShownID(n.ID))
 	c.Fixed(n.Tag[:])
-	c.Flags(&n.Unplaced)
+	late := n.Written != 0
+	if c.Flags(&n.Unplaced, &late); late {
+		n.Written.Code(c)
+	}
 }
 
 // Field returns the field of kind Copy.

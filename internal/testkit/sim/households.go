@@ -31,12 +31,13 @@ func Households(t *testing.T, config Config) *Network {
 	h.foundTeam()
 	acts := []func(){
 		h.write, h.write, h.write, h.write, h.write, h.write, h.post, h.add, h.add, h.revoke, h.evict, h.crash, h.switchOff, h.backUp, h.restore,
-		h.lie, h.burn, h.callRoll, h.answer, h.answer,
+		h.lie, h.burn, h.callRoll, h.answer, h.answer, h.erase,
 	}
 	for range 30 + h.IntN(50) {
 		acts[h.IntN(len(acts))]()
 		h.Run([]time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second, 20 * time.Second}[h.IntN(4)])
 		h.checkNobodyIsFalselySafe()
+		h.checkDeliveredStays()
 	}
 	h.settle()
 	return h.Network
@@ -65,6 +66,7 @@ type text struct {
 	pos         uint64
 	writtenAt   time.Duration
 	deliveredAt time.Duration // when its sender was first shown that; zero if never
+	erased      bool          // by its sender, once it was delivered
 	forgotten   bool          // by a restore of its sender
 }
 
@@ -130,6 +132,22 @@ func (h *households) post() {
 	if from := h.pick((*Device).Up); from != nil {
 		x, terms, done := h.newText(from, h.teamID)
 		from.Do(func() { from.Endpoint.Teams().Post(h.teamID, x.body, terms, done) })
+	}
+}
+
+func (h *households) erase() {
+	for _, x := range h.texts {
+		if x.deliveredAt != 0 && x.from.Up() && !x.from.Restored && !x.erased && h.OneIn(3) {
+			h.Logf("%s erases %.8s", x.from, x.body)
+			x.erased = true
+			h.On(x.from, func() {
+				x.from.Endpoint.DeleteSent(x.pos, func(err error) {
+					if !errors.Is(err, report.ErrHidden) {
+						h.Must(err)
+					}
+				})
+			})
+		}
 	}
 }
 
@@ -264,4 +282,5 @@ func (h *households) settle() {
 		h.checkMail(d)
 	}
 	h.checkTable()
+	h.checkDeliveredStays()
 }

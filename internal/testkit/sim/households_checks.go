@@ -35,6 +35,18 @@ func (h *households) watchEvents(d *Device) {
 	}
 }
 
+// checkDeliveredStays leaves out a restored sender, whose backup may be from before the delivery.
+func (h *households) checkDeliveredStays() {
+	for _, x := range h.texts {
+		if x.deliveredAt == 0 || !x.from.Up() || x.from.Restored {
+			continue
+		}
+		if sent, listed := x.from.Endpoint.Outgoing(x.pos); listed && sent.State != report.Delivered {
+			h.Failf("%.8s was delivered, and is now %v", x.body, sent.State)
+		}
+	}
+}
+
 // hasLetter knows a long text by its time of writing.
 func (h *households) hasLetter(x *text, fits func(*Letter) bool) bool {
 	for _, l := range h.Letters {
@@ -87,7 +99,7 @@ func (h *households) owed() (debts []string) {
 	for _, d := range h.living() {
 		mail := h.mailAt(d)
 		for _, x := range h.texts {
-			isKept := x.id != "" && !x.forgotten && !x.from.Destroyed
+			isKept := x.id != "" && !x.forgotten && !x.erased && !x.from.Destroyed
 			if isKept && h.isFor(x, d) && !d.Restored && x.writtenAt > h.joined[d] && !slices.ContainsFunc(mail, func(m report.Message) bool { return bytes.Equal(m.Body, x.body) }) {
 				debts = append(debts, fmt.Sprintf("%s lacks %.8s from %s", d, x.body, x.from))
 			}
