@@ -3,6 +3,7 @@ package relay_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -380,4 +381,18 @@ func TestCellsThatAreAddedTwiceByOneClockReadingGetTheirCards(t *testing.T) {
 	n.Await("every relay to have its cards", 3*minute, func() bool {
 		return !slices.ContainsFunc(n.Seated(), func(r *sim.Relay) bool { return r.Status().Version != 3 || r.Status().LacksCards })
 	})
+}
+
+func TestAFurtherDevicesCardIsStoredByEveryRelay(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 8})
+	laptop := n.AddDevice(from.Address())
+	n.Run(minute)
+	n.Burn(from.Home()[0])
+	n.Publish()
+	n.Run(minute)
+	for _, r := range n.Seated() {
+		if !slices.ContainsFunc(slices.Collect(maps.Values(r.Disk.Table())), func(row []byte) bool { return slices.Equal(row, laptop.Card.Bytes()) }) {
+			t.Errorf("%s lacks it", r.Name)
+		}
+	}
 }

@@ -286,6 +286,11 @@ func (r cardObserver) FillingChanged() {
 	r.replicator.Vouch()
 }
 
+func (r cardObserver) SlotsChanged() {
+	r.ingress.WelcomeAgain()
+	r.replicator.Vouch()
+}
+
 func (r *Relay) housekeepLater() {
 	r.node.Host.After(r.node.Chance.Jitter(timers.Housekeeping), r.housekeep)
 }

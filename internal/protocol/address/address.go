@@ -9,12 +9,13 @@ import (
 	"strconv"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
 const (
 	// Slots is how many an address has.
-	Slots = 8
+	Slots = wire.MostSlots
 	// MostOfPerson is how many of those a desk fills at once for a person.
 	MostOfPerson = 4
 

@@ -35,17 +35,25 @@ func (p *Pair) CheckAnswerTag(a *wire.Answer, tag wire.Tag) bool { return same(p
 
 // Receipt is an owner's proof that a letter or a claim is on its disk. It starts with the stamps.
 func (p *Pair) Receipt(ref wire.Ref, version uint64, stamps Stamps) []byte {
-	proof := stamps.append(make([]byte, 0, stampsSize+len(wire.Tag{})))
-	tag := p.tag(receiptPrefix, refBytes(ref), number(version), proof)
+	return p.receipt(receiptPrefix, ref, version, stamps)
+}
+
+func (p *Pair) receipt(prefix string, ref wire.Ref, version uint64, stamps Stamps) []byte {
+	proof := stamps.append(make([]byte, 0, receiptSize+1))
+	tag := p.tag(prefix, refBytes(ref), number(version), proof)
 	return append(proof, tag[:]...)
 }
 
-// CheckReceipt is the sender's check of a Receipt.
+// CheckReceipt is the sender's check of a Receipt or a SoleReceipt.
 func (p *Pair) CheckReceipt(ref wire.Ref, version uint64, proof []byte) (stamps Stamps, ok bool) {
 	if len(proof) < stampsSize {
 		return Stamps{}, false
 	}
-	return readStamps(proof), same(p.tag(receiptPrefix, refBytes(ref), number(version), proof[:stampsSize]), proof[stampsSize:])
+	prefix := receiptPrefix
+	if IsSole(proof) {
+		prefix, proof = solePrefix, proof[:receiptSize]
+	}
+	return readStamps(proof), same(p.tag(prefix, refBytes(ref), number(version), proof[:stampsSize]), proof[stampsSize:])
 }
 
 // SyncingTag is an owner's proof that it has had a letter, though perhaps not on its disk.

@@ -68,6 +68,8 @@ var frameTypes = [...]func() Frame{
 	57: blank[SlowDown],
 	58: blank[Echo],
 	59: blank[Readers],
+	60: blank[SlotsRequest],
+	61: blank[Slots],
 	62: blank[WantCover],
 	63: blank[Wake],
 	64: blank[Syncing],

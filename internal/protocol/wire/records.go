@@ -66,9 +66,12 @@ func (f *PastRoster) Code(c *Coder) { c.Bytes(&f.Data) }
 type RecordsOffered struct {
 	Complete bool // the sender lacked none itself when it began; from a desk, that no other is left to offer
 	Lost     bool // it may lack some that it has confirmed, since it has lost a store
+
+	KeepsSlots bool // its release is later than 5.0.0, so the records included those of further devices
+	HasSlots   bool // and it lacked none of those when it began
 }
 
-func (f *RecordsOffered) Code(c *Coder) { c.Flags(&f.Complete, &f.Lost) }
+func (f *RecordsOffered) Code(c *Coder) { c.Flags(&f.Complete, &f.Lost, &f.KeepsSlots, &f.HasSlots) }
 
 // FirstCardsOffered tells a relay that another has offered it all the first cards that it has for the relay's cell.
 type FirstCardsOffered struct {

@@ -12,12 +12,14 @@ type Upload struct {
 	Before *Answer // to the letter's After, for an owner that may have neither
 	Card   []byte  // the sender's, which only an entry relay adds
 	Former *Answer // a former phone's ack of the message, which it gave nearby. The owner keeps it, and does not count it.
+	// AsksSole asks for a proof.SoleReceipt, if neither end has a further device. That spares the sender a SlotsRequest.
+	AsksSole bool
 }
 
 func (f *Upload) Code(c *Coder) {
 	f.Letter.Code(c)
 	hasBefore, hasCard, hasFormer := f.Before != nil, len(f.Card) > 0, f.Former != nil
-	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard, &hasFormer)
+	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard, &hasFormer, &f.AsksSole)
 	optional(c, &f.Before, hasBefore)
 	if hasCard {
 		c.Bytes(&f.Card)

@@ -56,10 +56,12 @@ type Welcome struct {
 	Ready   bool      // the relay has caught up, and serves mailboxes
 	Refused Reason    // why the card is not good, if it is not
 	Clock   time.Time // to the millisecond, since it dates letters
+	// ShowsSlots says that the relay takes a SlotsRequest. Release 5.0.0 does not, nor does a newer one until it has all further devices' cards.
+	ShowsSlots bool
 }
 
 func (f *Welcome) Code(c *Coder) {
-	c.Flags(&f.Ready)
+	c.Flags(&f.Ready, &f.ShowsSlots)
 	f.Refused.code(c)
 	millis := max(f.Clock.UnixMilli(), 0)
 	Int(c, &millis, MaxDate.Time().UnixMilli())

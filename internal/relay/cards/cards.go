@@ -28,6 +28,8 @@ type Observer interface {
 	EnrollersChanged()
 	// FillingChanged follows a change of what Complete reports.
 	FillingChanged()
+	// SlotsChanged follows a change of what ShowsSlots reports.
+	SlotsChanged()
 	// FirstCardsChanged says that there is more to offer to peers.
 	FirstCardsChanged()
 	// RecordsPublished follows the storing of records that are new to the network, unlike those of a refill.

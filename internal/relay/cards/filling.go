@@ -18,10 +18,11 @@ import (
 // A relay that restarts with its store has all that it ever confirmed, and waits for nobody.
 type filling struct {
 	complete bool
+	slots    bool      // see slots.go
 	loss     time.Time // the last that the store was found to have had, or zero
 }
 
-func (f *filling) Code(c *wire.Coder) { c.Flags(&f.complete); c.Time(&f.loss) }
+func (f *filling) Code(c *wire.Coder) { c.Flags(&f.complete, &f.slots); c.Time(&f.loss) }
 
 var fillingKey = []byte{node.FillingTable}
 
@@ -74,7 +75,9 @@ func (d *Directory) UnheardCells() (cells []int) {
 func (d *Directory) TakeOffered(from *mesh.Contact, f *wire.RecordsOffered) {
 	switch key := from.Link().Peer(); {
 	case from.MayHandIn():
-		d.witnesses.offers[key] = wire.RecordsOffered{Complete: d.witnesses.offers[key].Complete || f.Complete, Lost: f.Lost}
+		offer, earlier := *f, d.witnesses.offers[key]
+		offer.Complete, offer.HasSlots = offer.Complete || earlier.Complete, offer.HasSlots || earlier.HasSlots
+		d.witnesses.offers[key] = offer
 	case from.Role() == mesh.Operator && f.Complete:
 		d.witnesses.desk = d.witnesses.desk || !d.Complete()
 		d.suppliers.desk = d.suppliers.desk || !d.StockedOnDisk()
@@ -92,11 +95,16 @@ func (d *Directory) ReviewFilling(lostSince time.Time) {
 	defer d.reviewStock()
 	if !next.complete && d.node.Seated() {
 		next.complete = d.witnesses.suffice(d.node.Roster(), d.node.Cell(), !next.loss.IsZero())
+		next.slots = next.complete && d.witnesses.leftOutNoSlot()
+	}
+	if next.complete && !next.slots {
+		next.slots = d.witnesses.broughtEverySlot(d.node.Roster(), d.node.Key)
 	}
 	if next == d.filling {
 		return
 	}
 	changed, lost := next.complete != d.filling.complete, next.loss != d.filling.loss
+	showedSlots := d.ShowsSlots()
 	d.filling = next
 	if lost {
 		d.setStock(stock{})
@@ -106,5 +114,8 @@ func (d *Directory) ReviewFilling(lostSince time.Time) {
 	d.node.Store.Sync(func() { d.unsyncedFillings-- })
 	if changed {
 		d.observer.FillingChanged()
+	}
+	if showedSlots != d.ShowsSlots() {
+		d.observer.SlotsChanged()
 	}
 }

@@ -46,6 +46,7 @@ type unobserved struct{}
 func (unobserved) CardChanged(*card.Card) {}
 func (unobserved) EnrollersChanged()      {}
 func (unobserved) FillingChanged()        {}
+func (unobserved) SlotsChanged()          {}
 func (unobserved) FirstCardsChanged()     {}
 func (unobserved) RecordsPublished()      {}
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -19,6 +20,7 @@ type table struct {
 	ends   hashtree.Tree[packedRecord] // of the names that are not plain, which every relay has
 	firsts hashtree.Tree[packedRecord] // of the plain names, and all notices
 	names  int
+	slots  map[string]address.Set // by address, those whose names are among the ends
 	opened *recent.Map[string, *openedName]
 	cached *recent.Map[string, *openedName]
 	roster *roster.Roster // under which names are judged
@@ -47,7 +49,7 @@ const (
 func newTable() table {
 	return table{
 		opened: recent.New[string, *openedName](recentNames), cached: recent.New[string, *openedName](recentNames),
-		signed: make(map[[4]byte]int),
+		signed: make(map[[4]byte]int), slots: make(map[string]address.Set),
 	}
 }
 
@@ -241,6 +243,7 @@ func (t *table) put(c *card.Card) (p packedRecord, earlier []packedRecord, plain
 			}
 		}
 		t.ends.Add(p)
+		t.noteSlot(c)
 	}
 	if earlier == nil {
 		t.names++

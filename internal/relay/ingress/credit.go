@@ -17,6 +17,7 @@ type credit struct {
 	frames  int // other than those below
 	answers int // a recipient's, alone or in a Reply
 	refs    int // in a Want
+	slots   int // keys in a Slots
 	passing int // bytes of passages
 	syncing int // at most one for each of those frames
 	records int // may fall below zero, since a name's records come together
@@ -45,6 +46,8 @@ func (s *session) expect(p *mesh.Peer, request wire.Frame) {
 		c.frames, c.records = c.frames+1, max(c.records, 0)+1
 	case *wire.FreshnessRequest, *wire.ReadersRequest:
 		c.frames++
+	case *wire.SlotsRequest:
+		c.frames, c.slots = c.frames+1, c.slots+len(f.Addresses)*wire.MostSlots
 	}
 	switch request.(type) {
 	case *wire.Upload, *wire.Offer:
@@ -74,12 +77,15 @@ func (s *session) expected(p *mesh.Peer, answer wire.Frame) bool {
 		c.passing -= f.Size()
 	case *wire.Want:
 		c.frames, c.refs = c.frames-1, c.refs-len(f.Refs)
+	case *wire.Slots:
+		c.frames, c.slots = c.frames-1, c.slots-len(f.Keys)
 	default:
 		c.frames--
 	}
-	if min(c.frames, c.answers, c.refs, c.passing, c.syncing) < 0 {
+	if min(c.frames, c.answers, c.refs, c.slots, c.passing, c.syncing) < 0 {
 		return false
 	}
+	c.slots = min(c.slots, c.frames*wire.MostAddresses*wire.MostSlots)
 	// In time a device asks every cell for freshness proofs, so spent credits must not pile up.
 	if c == (credit{}) {
 		delete(s.credits, p)

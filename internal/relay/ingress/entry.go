@@ -43,6 +43,8 @@ func (s *session) Enter(request wire.Frame) {
 		}
 	case *wire.ReadersRequest:
 		s.fanOut(roster.Home(f.Name), f, true)
+	case *wire.SlotsRequest:
+		s.enterSlotsRequest(f)
 	case *wire.Dispute:
 		if f.From == name {
 			s.fanOut(roster.Home(f.To), f, true)
@@ -166,6 +168,8 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		pass = s.isFirst(&f.Answer) && !s.foldAck(&f.Answer)
 	case *wire.Readers:
 		pass = oneVouch([]wire.Vouch{f.Vouch}) && len(f.Bits) <= wire.MostShared/8
+	case *wire.Slots:
+		pass = oneVouch(f.Vouches) && (all || s.agreesOnSlots(from, f))
 	case *wire.Reply:
 		pass = in.isPlain(f)
 	case *wire.Passing:

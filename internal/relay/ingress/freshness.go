@@ -9,7 +9,7 @@ import (
 
 func (s *session) enterFreshnessRequest(f *wire.FreshnessRequest) {
 	s.beat()
-	cell := slices.IndexFunc(s.in.node.Roster().Cells, func(cell roster.Cell) bool { return cell.Name == f.Cell })
+	cell := s.in.cellNamed(f.Cell)
 	if cell < 0 {
 		return
 	}
@@ -20,6 +20,11 @@ func (s *session) enterFreshnessRequest(f *wire.FreshnessRequest) {
 		s.in.gathering.Put(freshnessKey(s.ticket, [2]byte(f.Nonce[:])), new(gather))
 	}
 	s.fanOut(cell, f, f.All)
+}
+
+// cellNamed returns -1 if the roster has no such cell.
+func (in *Ingress) cellNamed(name string) int {
+	return slices.IndexFunc(in.node.Roster().Cells, func(cell roster.Cell) bool { return cell.Name == name })
 }
 
 func freshnessKey(ticket uint64, request [2]byte) gatherKey {

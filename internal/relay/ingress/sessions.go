@@ -142,7 +142,14 @@ func (in *Ingress) newestCard(c *mesh.Contact, shown *card.Card) (*card.Card, wi
 }
 
 func (in *Ingress) welcome(c *mesh.Contact, refused wire.Reason) {
-	c.Send(&wire.Welcome{Ready: in.ready() && refused == wire.None, Refused: refused, Clock: in.node.Keeper.Time()})
+	c.Send(&wire.Welcome{Ready: in.ready() && refused == wire.None, Refused: refused, Clock: in.node.Keeper.Time(), ShowsSlots: in.cards.ShowsSlots()})
+}
+
+// WelcomeAgain tells every device of a change in what a Welcome says. A relay that is not ready tells them when it is.
+func (in *Ingress) WelcomeAgain() {
+	if in.ready() {
+		in.AnnounceReady()
+	}
 }
 
 // keysLikeAnID is how many keys of a ReadersRequest cost an owner as much as one id of an Ask.
@@ -158,6 +165,8 @@ func (s *session) Receive(frame wire.Frame) {
 		s.takeBundle(f)
 	case *wire.ReadersRequest:
 		s.sender.Ask(f, f.Name, len(f.Keys)/keysLikeAnID)
+	case *wire.SlotsRequest:
+		s.sender.Ask(f, "", len(f.Addresses)/addressesLikeAnID)
 	case *wire.Acknowledge:
 		s.takeAnswer(f)
 	case *wire.Offer:

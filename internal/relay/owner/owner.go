@@ -88,6 +88,8 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 		o.serveAsk(from, device, f)
 	case *wire.ReadersRequest:
 		o.serveReaders(from, device, f)
+	case *wire.SlotsRequest:
+		o.serveSlots(from, device, f)
 	case *wire.Dispute:
 		o.Settle(f)
 	case *wire.OfferClaim:

@@ -67,12 +67,12 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 		o.tellIfSyncing(from, device, ref)
 		return wire.None
 	case young:
-		o.vouch(from, device, place)
+		o.vouch(from, device, place, f.AsksSole)
 		return wire.None
 	case outcome.New && f.Copy:
 		o.mail.CameAsCopy(place)
 	}
-	o.giveReceipt(from, device, place)
+	o.giveReceipt(from, device, place, f.AsksSole)
 	return wire.None
 }
 
@@ -189,7 +189,7 @@ func (o *Owner) serveOffer(from node.Origin, device roster.Key, f *wire.Offer) {
 		o.Reply(from, want)
 	}
 	if f.Unsaved && !lastHeld.IsZero() {
-		o.giveReceipt(from, device, q.Place(lastHeld))
+		o.giveReceipt(from, device, q.Place(lastHeld), false)
 		o.hurryRepair(q)
 	} else if f.Unsaved && !lastAnswered.IsZero() {
 		o.tellIfSyncing(from, device, lastAnswered)
@@ -206,7 +206,7 @@ func (o *Owner) hurryRepair(q *mailbox.Queue) {
 
 // giveReceipt waits for the disk even for a letter that was here already, since a write can be
 // read before it is synced. A crash before the callback leaves a letter that nobody was promised.
-func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Place) {
+func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Place, asksSole bool) {
 	q := o.mail.Queue(place.To, place.From)
 	e, held := q.Find(place.Ref)
 	if !held {
@@ -218,25 +218,30 @@ func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Pla
 		return
 	}
 	if o.mail.KnowsEveryRecord() && q.Mailbox().Owned() {
-		o.vouch(to, device, place)
+		o.vouch(to, device, place, asksSole)
 	}
 }
 
 // vouch is for a letter that is here, with all those before it.
-func (o *Owner) vouch(to node.Origin, device roster.Key, place mailbox.Place) {
+func (o *Owner) vouch(to node.Origin, device roster.Key, place mailbox.Place, asksSole bool) {
 	pair := o.pairs.With(device)
 	if pair == nil {
 		return
 	}
 	// The proof is made now, while the pair's key is in the processor's cache.
 	version := o.node.Version()
-	vouch := wire.Vouch{Seat: o.node.Seat(), Version: version, Proof: pair.Receipt(place.Ref, version, o.mesh.Stamps())}
+	vouch := wire.Vouch{Seat: o.node.Seat(), Version: version}
+	if asksSole && o.cards.IsSole(place.To.Name) && o.cards.IsSole(place.From) {
+		vouch.Proof = pair.SoleReceipt(place.Ref, version, o.mesh.Stamps())
+	} else {
+		vouch.Proof = pair.Receipt(place.Ref, version, o.mesh.Stamps())
+	}
 	receipts := &wire.Receipts{Ref: place.Ref, Vouches: []wire.Vouch{vouch}}
 	o.mesh.ReceiptOnDisk(func() {
 		if version == o.node.Version() {
 			o.Reply(to, receipts)
 		} else {
-			o.giveReceipt(to, device, place)
+			o.giveReceipt(to, device, place, asksSole)
 		}
 	})
 	o.tellIfSyncing(to, device, place.Ref)

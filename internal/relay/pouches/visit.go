@@ -156,7 +156,7 @@ func (v *visit) takePage(f *wire.Senders) {
 // playFrame passes on only what is harmless when it comes again, days later.
 func (v *visit) playFrame(s mesh.Session, frame wire.Frame) {
 	switch f := frame.(type) {
-	case *wire.Acknowledge:
+	case *wire.Acknowledge, *wire.SlotsRequest:
 		s.Receive(f)
 	case *wire.Lookup:
 		v.sought[f.Name] = true
@@ -229,7 +229,7 @@ func (v *visit) hear(frame wire.Frame) {
 	case *wire.Unknown:
 		delete(v.sought, f.Name)
 		v.keep(f)
-	case *wire.Shown, *wire.Reply, *wire.ClaimNotice:
+	case *wire.Shown, *wire.Reply, *wire.ClaimNotice, *wire.Slots:
 		v.keep(f)
 	}
 	if v.state == listening {

@@ -13,7 +13,7 @@ func (c *courier) offerEnds() {
 	if c.peer.Version() == 0 || c.ends != nil {
 		return
 	}
-	c.ends = &round{version: c.node.Version(), vouches: c.owner.cards.Complete()}
+	c.ends = &round{version: c.node.Version(), vouches: c.owner.cards.Complete(), hasSlots: c.owner.cards.HasSlots()}
 	c.sendPastRosters()
 	c.compare(c.ends, wire.CardTable)
 }
@@ -40,9 +40,10 @@ func (c *courier) endOffer(rd *round) {
 	}
 	if !rd.behind {
 		c.cardsOffered, c.wasApart = rd.cardsCompared, false
-		c.peer.Contact().Send(&wire.RecordsOffered{Complete: rd.vouches, Lost: !rd.vouches && c.owner.cards.HasLostAStore()})
+		isLost := !rd.vouches && c.owner.cards.HasLostAStore()
+		c.peer.Contact().Send(&wire.RecordsOffered{Complete: rd.vouches, Lost: isLost, KeepsSlots: true, HasSlots: rd.hasSlots})
 	}
-	if !rd.vouches {
+	if !rd.vouches || rd.hasSlots != c.owner.cards.HasSlots() {
 		c.vouch()
 	}
 	c.offerFirstCards()

@@ -73,6 +73,7 @@ type round struct {
 	behind   bool    // the peer answered under an older roster
 	ahead    bool    // or under a newer one
 	vouches  bool    // this relay lacked no record when the round began to compare them
+	hasSlots bool    // nor any further device's card
 
 	onLostStore bool // the peer answered for waiting mail from a store that replaces a lost one
 }
@@ -114,7 +115,7 @@ func (c *courier) restart() {
 	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
 	c.answers.due = newLinkOrRoster
-	if c.suppliesCards() || c.handingOff() || c.wasApart {
+	if c.suppliesCards() || c.handingOff() || c.wasApart || !c.owner.cards.ShowsSlots() { // in an upgrade, each offers its slots to all
 		c.offerEnds()
 	}
 	c.startRound()

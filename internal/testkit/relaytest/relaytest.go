@@ -120,6 +120,7 @@ func (alone) EnrollersChanged()              {}
 func (alone) FirstCardsChanged()             {}
 func (alone) RecordsPublished()              {}
 func (alone) FillingChanged()                {}
+func (alone) SlotsChanged()                  {}
 func (alone) Opened(host.Link)               {}
 func (alone) Received(host.Link, wire.Frame) {}
 func (alone) Closed(host.Link, error)        {}
