@@ -232,6 +232,36 @@ func TestAPhoneThatWasRestoredInAnOutageLearnsLaterWhatItHasLost(t *testing.T) {
 	})
 }
 
+// Only the lost store knew of the outage.
+func TestAPhoneThatIsRestoredAfterAnOutageLearnsWhatItHasLost(t *testing.T) {
+	for _, isOff := range []bool{false, true} {
+		play(t, sim.Config{Cells: 3}, func(s *stage) {
+			s.ByCommand = true
+			backup := sim.BackUpAndRestart(s.to)
+			cut := s.takeDown()
+			s.awaitDelivery(5*second, s.from.Send(s.to, 100))
+			s.Run(second)
+			s.from.Kill()
+			s.to.Kill()
+			s.bringBack(cut)
+			s.Run(2 * minute)
+			s.to.Restore(backup)
+			s.Run(30 * minute)
+			limit := minute
+			if isOff {
+				s.to.Kill()
+				limit = 40 * minute
+			}
+			s.from.Start()
+			if isOff {
+				s.Run(minute)
+				s.to.Start()
+			}
+			s.Await("the gap", limit, func() bool { return len(s.to.Gaps()) == 1 })
+		})
+	}
+}
+
 func TestHonestRelaysPassNothingToOrFromAnEndedKey(t *testing.T) {
 	for _, end := range []string{"sender", "recipient"} {
 		t.Run(end, func(t *testing.T) {

@@ -149,3 +149,64 @@ func TestAFileIsSavedWithoutItsLetterIfItsSenderHasNone(t *testing.T) {
 	n.Await("it to be saved", minute, func() bool { return m.Outgoing().State == report.Saved })
 	t.Logf("that took %v", n.Elapsed())
 }
+
+func TestARecoveryTakesAMessageThatItsBackupKnowsOnlyAsLost(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendFile(to, sim.PhotoSize) })
+	n.ByCommand = true
+	to.Restore(backup)
+	n.Await("the gap", sim.Soon, func() bool { return len(to.Gaps()) > 0 })
+	backup = sim.BackUpAndRestart(to)
+	to.Kill()
+	next := recoverAll(t, n, from, to, backup)
+	n.Await("the saved file", 2*minute, func() bool { return next.HasFiles(m) })
+}
+
+func TestARestoredPhoneRecoversAgainTheFileThatItsLostStoreHadPutOff(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup := sim.BackUpAndRestart(to)
+	to.Destroy()
+	m := from.SendFile(to, sim.PhotoSize)
+	n.AwaitSaved(minute, m)
+	from.Destroy()
+	next := to.Replace()
+	n.PublishCards(next.Card)
+	n.Run(minute)
+	own := sim.BackUpAndRestart(next)
+	next.SetFetchLimit(1)
+	for round := range 2 {
+		if found, err := next.Recover(to, backup); err != nil || found != (report.Recovered{Taken: 1}) {
+			t.Fatalf("recovery %d reports %+v, %v", round+1, found, err)
+		}
+		if n.Run(sim.Soon); round == 0 {
+			next.Restore(own)
+			n.Run(minute)
+		}
+	}
+	n.Await("the saved file", minute, func() bool { return next.HasFiles(m) })
+	if found, err := next.Recover(to, backup); err != nil || found != (report.Recovered{}) {
+		t.Errorf("one more recovery reports %+v, %v", found, err)
+	}
+}
+
+// The first send's file never left, so the backup awaits only a repeat's, which has no entry of its own.
+func TestARecoveryBringsTheFileOfASendThatWasRepeated(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand, from.Unwatched, to.Unwatched = true, true, true
+	hers, withheld := sim.BackUpAndRestart(from), true
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if offer, is := f.(*wire.OfferClaim); is && withheld {
+			offer.Claim.Sig[0]++
+		}
+		return 0
+	})
+	to.SetFetchLimit(1)
+	sendFileWith(n, from, to, report.Terms{Key: "map"})
+	n.Run(minute)
+	from.Restore(hers)
+	withheld = false
+	sendFileWith(n, from, to, report.Terms{Key: "map"})
+	n.Run(minute)
+	next := recoverAll(t, n, from, to, to.Snapshot())
+	n.Await("the saved file", 2*minute, func() bool { return next.Endpoint.Inbox(0, 1)[0].Attachments[0].State == report.Complete })
+}

@@ -1,9 +1,12 @@
 package endpoint_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -80,23 +83,158 @@ func TestAThiefOfItsSenderCannotReplaceASavedFilesLetter(t *testing.T) {
 	}
 }
 
-// Letters that the phone cannot use stand for one whose key its backup lacks.
-func TestBothEndsAreToldOfAFileWhoseLetterIsOfNoUseToARestoredPhone(t *testing.T) {
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendFile(to, sim.PhotoSize) })
-	to.Unwatched = true
-	for _, r := range to.Home() {
-		alterNotices(n, r, func(f *wire.ClaimNotice) {
-			if f.Cover != nil {
-				f.Cover.Letter.Sig[0]++
-			}
-		})
-	}
+// An owner that has the ack only from a cellmate is not told which date it was for.
+func TestAnAckWithoutADateLeavesTheLetterThatTheClaimNames(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	backup := sim.BackUpAndRestart(to)
+	to.Kill()
+	m := from.SendFile(to, sim.PhotoSize)
+	n.AwaitSaved(minute, m)
+	n.Run(minute)
+	th := sim.Steal(n, from)
+	rival := th.Rival(m.Letters[0]).Letter
+	rival.Date++
+	th.Say(th.Sign(rival))
+	n.Run(sim.Soon)
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if ack, is := f.(*wire.Acknowledge); is {
+			ack.Date = 0
+		}
+		return 0
+	})
+	to.Start()
+	to.SetFetchLimit(5000)
+	n.AwaitReceived(2*minute, m)
+	n.Run(sim.Soon)
 	to.Restore(backup)
-	n.Await("the sender to be told", minute, func() bool { return m.Delivered })
-	if shown := m.Outgoing().Attachments[0]; shown.State != report.Lost || len(to.Gaps()) == 0 {
-		t.Errorf("the sender shows %+v, and the recipient's gaps are %v", shown, to.Gaps())
+	n.Await("the saved file", 3*minute, func() bool { return to.HasFiles(m) })
+}
+
+func TestASenderSealsAMessageAgainForARestoredPhoneThatLacksItsKey(t *testing.T) {
+	for _, senderIsAway := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		n.Acquaint([]*sim.Device{from}, []*sim.Device{to})
+		m, _ := takeTextOnly(n, to, func() *sim.Message { return from.SendFile(to, sim.PhotoSize) })
+		if !m.Protected() {
+			t.Fatal("the letter has no key of its own")
+		}
+		if senderIsAway {
+			from.Kill()
+		}
+		to.LoseKeys()
+		if senderIsAway {
+			n.Run(time.Hour)
+			from.Start()
+		}
+		n.Await("the saved file", minute, func() bool { return to.HasFiles(m) })
+		sim.AwaitDelivered(n, m)
 	}
+}
+
+func TestBothEndsAreToldOfAFileWhoseErasedMessageARestoredPhoneCannotOpen(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.Acquaint([]*sim.Device{from}, []*sim.Device{to})
+	from.Unwatched, to.Unwatched, n.Garbling = true, true, true
+	to.SetFetchLimit(1)
+	pos := sendFileWith(n, from, to, report.Terms{})
+	n.Run(minute)
+	n.On(from, func() { from.Endpoint.DeleteSent(pos, n.Must) })
+	to.LoseKeys()
+	n.Await("the sender to be told", minute, func() bool { return outgoing(from, pos).State == report.Abandoned })
+	n.Await("the owners to let the claim go", 10*minute, func() bool {
+		return !slices.ContainsFunc(to.Home(), func(r *sim.Relay) bool { return r.HoldsClaims() })
+	})
+	if len(to.Gaps()) == 0 {
+		t.Error("the recipient reports no gap")
+	}
+}
+
+// The text's ack comes before the owners have a claim, so only the sender can give them the letter.
+func TestAFileIsSavedOnlyWithItsKeyThoughItsSendersDiskHasLostTheLetter(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		backup, withheld := sim.BackUpAndRestart(to), true
+		to.SetFetchLimit(1)
+		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+			if offer, is := f.(*wire.OfferClaim); is && withheld {
+				offer.Claim.Sig[0]++
+			}
+			return 0
+		})
+		m := from.SendFile(to, sim.PhotoSize)
+		n.AwaitReceived(minute, m)
+		n.Run(sim.Soon)
+		if from.Unwatched = isErased; isErased {
+			n.On(from, func() { from.Endpoint.DeleteSent(1, n.Must) })
+		}
+		from.Kill()
+		delete(from.Disk.Table(), string(rows.PositionKey(rows.SealedTable, 1)))
+		withheld = false
+		from.Start()
+		if isErased {
+			n.Never("it is called saved", 10*minute, func() bool { return outgoing(from, 1).State == report.Saved })
+			to.SetFetchLimit(0)
+			n.Await("the file", minute, func() bool { return to.HasFiles(m) })
+			continue
+		}
+		n.AwaitSaved(minute, m)
+		from.Destroy()
+		to.Restore(backup)
+		n.Await("the saved file", 2*minute, func() bool { return to.HasFiles(m) })
+	}
+}
+
+func TestASavedFileThatGoesUpAgainToNewOwnersTakesItsKeyAlong(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendFile(to, sim.PhotoSize) })
+	n.Lossy = true
+	old := to.Home()
+	sim.DestroyAll(old)
+	n.ReplaceCell(old[0].Cell)
+	n.Publish()
+	n.PublishCards(to.Card)
+	to.Import(n.Bundle)
+	n.Await("the new owners to have the file", 10*minute, func() bool {
+		return !slices.ContainsFunc(to.Home(), func(r *sim.Relay) bool { return r.BlobBytes() < sim.PhotoSize })
+	})
+	n.Run(minute)
+	from.Destroy()
+	to.Restore(backup)
+	to.Import(n.Bundle)
+	n.Await("the saved file", 5*minute, func() bool { return to.HasFiles(m) })
+}
+
+// One owner misses the claim, and has the text's ack while its cellmates still have the letter.
+func TestACellmateThatIsHandedAClaimGetsItsKeyThoughItHasDeletedTheLetter(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		s.to.Kill()
+		late := s.to.Home()[2]
+		late.Kill()
+		m := s.from.SendFile(s.to, sim.PhotoSize)
+		s.AwaitSaved(2*minute, m)
+		s.from.Destroy()
+		var manifests []func()
+		holding := true
+		for _, r := range s.to.Home()[:2] {
+			s.taps[r].Speak = func(l host.Link, f wire.Frame) {
+				if _, hands := f.(*wire.ClaimManifest); hands && l.Peer() == late.Key && holding {
+					manifests = append(manifests, func() { l.Send(f) })
+				} else if !hands || l.Peer() != late.Key {
+					l.Send(f)
+				}
+			}
+		}
+		late.Start()
+		s.Await("its letter", minute, func() bool { return late.Holds(m) && len(manifests) > 1 })
+		holding = false
+		s.to.Start()
+		s.to.SetFetchLimit(1)
+		s.Await("the ack to delete that", 5*second, func() bool { return !late.Holds(m) })
+		for _, send := range manifests {
+			send()
+		}
+		s.Await("the claim and its letter", sim.Soon, func() bool { return late.BlobBytes() >= sim.PhotoSize && late.Holds(m) })
+	})
 }
 
 // A former owner that lies, or runs release 4.0.0, hands a claim on without its letter. It may be the first to reach all three new owners.

@@ -1,10 +1,13 @@
 package endpoint_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -104,18 +107,90 @@ func TestOneOwnerCannotReplayAMessageWhoseFilesCame(t *testing.T) {
 	}
 }
 
-// Owners that name no letter stand for those of release 4.0.0.
-func TestARestoredPhoneGivesUpAFileWhoseLetterIsGone(t *testing.T) {
+// Owners that name no letter stand for those that have yet to be given it, or had no room for the claim.
+func TestARestoredPhoneKeepsAFileOpenUntilItsOwnersHaveTheLetter(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	m, backup := takeTextOnly(n, to, func() *sim.Message { return from.SendFile(to, sim.PhotoSize) })
-	to.Unwatched = true
+	lacking := true
 	for _, r := range to.Home() {
-		alterNotices(n, r, func(f *wire.ClaimNotice) { f.HasCover = false })
+		alterNotices(n, r, func(f *wire.ClaimNotice) { f.HasCover = f.HasCover && !lacking })
 	}
 	to.Restore(backup)
-	n.Await("the sender to be told", minute, func() bool { return m.Delivered })
-	if shown := m.Outgoing().Attachments[0]; shown.State != report.Lost || len(to.Gaps()) == 0 {
-		t.Errorf("the sender shows %+v, and the recipient's gaps are %v", shown, to.Gaps())
+	n.Never("the file is given up", 5*minute, func() bool { return m.Delivered })
+	lacking = false
+	n.Await("the saved file", 15*minute, func() bool { return to.HasFiles(m) })
+}
+
+// Only the mark of the send's key reaches the owners, and not the ack.
+func TestAKeyMarkDoesNotHideAMessageWithAFile(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand, from.Unwatched, to.Unwatched = true, true, true
+	hers, his := sim.BackUpAndRestart(from), sim.BackUpAndRestart(to)
+	to.SetFetchLimit(1)
+	terms := report.Terms{Key: "map"}
+	sendFileWith(n, from, to, terms)
+	n.Run(minute)
+	from.Restore(hers)
+	to.Kill()
+	second := sendFileWith(n, from, to, terms)
+	n.Run(minute)
+	to.Restore(his)
+	n.Await("the repeat to be delivered", 2*minute, func() bool { return outgoing(from, second).State == report.Delivered })
+	if file := outgoing(from, second).Attachments[0]; file.State != report.Complete || !to.Endpoint.Inbox(0, 1)[0].MayRepeat {
+		t.Errorf("the sender shows %+v, and the recipient %+v", file, to.Endpoint.Inbox(0, 9))
+	}
+}
+
+// sendFileWith is for a sender that the simulation does not watch.
+func sendFileWith(n *sim.Network, from, to *sim.Device, terms report.Terms) (pos uint64) {
+	n.On(from, func() {
+		sealed, _ := from.Endpoint.Attachments().Shelf().Seal(bytes.Repeat([]byte{7}, sim.PhotoSize))
+		terms.Attachments = []report.File{{Attachment: label.Attachment{Name: "map", Secret: sealed.Secret}, Sum: sealed.Sum}}
+		from.Endpoint.SendWith(to.Identity.Name, []byte("The map"), terms, func(sent report.Outgoing, err error) { n.Must(err); pos = sent.Pos })
+	})
+	n.Await("the send", minute, func() bool { return pos != 0 })
+	return pos
+}
+
+func outgoing(d *sim.Device, pos uint64) report.Outgoing {
+	sent, _ := d.Endpoint.Outgoing(pos)
+	return sent
+}
+
+func TestAMessageThatComesAgainGetsTheTimerThatItsSenderHadNotHeardOf(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	from.Unwatched, to.Unwatched = true, true
+	sim.Radio(from, 64, second) // so that she writes before the notice comes
+	from.Kill()
+	n.On(to, func() { n.Must(to.Endpoint.SetTimer(from.Identity.Name, time.Hour)) })
+	backup := sim.BackUpAndRestart(to)
+	to.SetFetchLimit(1)
+	n.Run(minute)
+	from.Start()
+	sendFileWith(n, from, to, report.Terms{})
+	n.Run(2 * minute)
+	for _, store := range []string{"first", "restored"} {
+		if in := to.Endpoint.Inbox(0, 9); len(in) != 1 || in[0].Expires.IsZero() {
+			t.Fatalf("the %s store shows %+v", store, in)
+		}
+		to.Restore(backup)
+		n.Run(2 * minute)
+	}
+}
+
+func TestAMessageThatComesAgainShowsThatItsKeyIsNew(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	m, backup := takeTextOnly(n, to, func() *sim.Message {
+		from.Destroy()
+		next := from.Replace()
+		n.PublishCards(next.Card)
+		return next.SendFile(to, sim.PhotoSize)
+	})
+	to.Restore(backup)
+	n.Await("the saved file", 2*minute, func() bool { return to.HasFiles(m) })
+	if in := to.Endpoint.Inbox(0, 9); !in[1].KeyChanged {
+		t.Errorf("it shows %+v", in)
 	}
 }
 

@@ -170,3 +170,21 @@ func TestMailThatBranchesOffBeforeAnUnsavedBodyKeepsItsOrder(t *testing.T) {
 	n.AwaitReceived(timers.LongestHold, want...)
 	sim.WantInbox(t, to, want...)
 }
+
+// One owner is dead, so the one that has lost its disk never hears from a second that it has been given everything.
+func TestARestoredPhoneWaitsOnceForOwnersThatCannotVouchForItsMailbox(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 3})
+	n.ByCommand, n.Lossy = true, true
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Run(minute) // Other cells have its stamp.
+	backup := sim.BackUpAndRestart(to)
+	to.Kill()
+	to.Home()[0].Kill()
+	mail := sim.SendSome(from, to, 1000, 20)
+	n.AwaitSaved(2*minute, mail...)
+	to.Home()[1].LoseDisk()
+	to.Home()[1].Start()
+	n.Run(2 * minute)
+	to.Restore(backup)
+	n.AwaitReceived(90*second, mail...)
+}

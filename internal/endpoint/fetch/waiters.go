@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"iter"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -138,16 +139,15 @@ func Waiting(store host.Store) map[uint64][]wire.Blob {
 	return waiting
 }
 
-// Owed lists the ids of the claims that a closed store has yet to answer, by message and blob.
-func Owed(store host.Store) map[wire.ID]map[wire.Blob]wire.ID {
-	owed := make(map[wire.ID]map[wire.Blob]wire.ID)
-	for _, w := range record.Values[want](store, []byte{rows.FetchTable}, nil) {
-		for _, claim := range w.claims {
-			if owed[claim.Message] == nil {
-				owed[claim.Message] = make(map[wire.Blob]wire.ID)
+// Owed yields the claims that a closed store has yet to answer, each with its blob.
+func Owed(store host.Store) iter.Seq2[Claim, wire.Blob] {
+	return func(yield func(Claim, wire.Blob) bool) {
+		for _, w := range record.Values[want](store, []byte{rows.FetchTable}, nil) {
+			for _, claim := range w.claims {
+				if !yield(claim, w.blob) {
+					return
+				}
 			}
-			owed[claim.Message][w.blob] = claim.ID
 		}
 	}
-	return owed
 }

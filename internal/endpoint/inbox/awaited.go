@@ -28,7 +28,13 @@ type Awaited struct {
 
 // ReadAwaited reads such messages from a store.
 func ReadAwaited(store host.Store) (all []*Awaited) {
-	waiting, owed := fetch.Waiting(store), fetch.Owed(store)
+	waiting, owed := fetch.Waiting(store), make(map[wire.ID]map[wire.Blob]wire.ID)
+	for claim, b := range fetch.Owed(store) {
+		if owed[claim.Message] == nil {
+			owed[claim.Message] = make(map[wire.Blob]wire.ID)
+		}
+		owed[claim.Message][b] = claim.ID
+	}
 	for _, pos := range slices.Sorted(maps.Keys(waiting)) {
 		a := new(Awaited)
 		if !record.Get(store, rows.PositionKey(rows.InboxTable, pos), &a.message) {
@@ -85,7 +91,7 @@ func (a *Awaited) Fetched(came func(claim wire.ID) bool) {
 
 // TakeAwaited is Leftover.Take for such a message. Its file stands for a body.
 func (in *Inbox) TakeAwaited(a *Awaited) Taking {
-	for len(a.files) > 0 && !in.Knows(a.message.Peer, a.ID()) && !in.hasShownOld(&a.message) {
+	for len(a.files) > 0 && !in.Took(a.message.Peer, a.ID()) && !in.hasShownOld(&a.message) {
 		file, downloads := a.files[0], in.files.Downloads()
 		if !a.asked {
 			in.files.Body(roster.KeyOf(in.env.Identity.Key), a.ID(), file)

@@ -209,8 +209,9 @@ func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
 		f.Remind(claim, n.Blob)
 	case named:
 		f.answer(claim, f.Outcome(n.Blob), way)
-	case f.mayReopen(way, n):
-	case in.history.isOnlyStore(): // its message fell in a gap, and no store that has it will ask for the file
+	case in.ledger.lacks(n.From, n.Message):
+		f.seekCover(way, n, claim)
+	case in.history.isOnlyStore(): // this store has had the message, and does not await the file
 		f.answer(claim, wire.FileMissed, way)
 	}
 }

@@ -120,9 +120,13 @@ func (in *Inbox) mayBeGivenUp(h *held) bool {
 	return in.hasOpenNotice(h) || (h.message.Fields.Has(label.LargeBody) && in.ledger.refused(h.letter.From, h.ref))
 }
 
+func (in *Inbox) hasNotice(from string, sender roster.Key, message wire.ID) bool {
+	return in.env.Store.Get(noticeKeyOf(from, sender, message)) != nil
+}
+
 // wouldBeMissed is false for a text that its sender has given up, which leaves no gap.
 func (in *Inbox) wouldBeMissed(h *held) bool {
-	return !h.message.Fields.Has(label.LargeBody) || in.env.Store.Get(noticeKey(h, h.ref.ID)) == nil
+	return !h.message.Fields.Has(label.LargeBody) || !in.hasNotice(h.letter.From, h.from.Key, h.ref.ID)
 }
 
 // refuseIfGivenUp reports whether it has answered a letter.

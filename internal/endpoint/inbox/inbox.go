@@ -42,11 +42,11 @@ type Parts struct {
 
 // Hooks connect an Inbox to the rest of the endpoint.
 type Hooks struct {
-	WentBack     func()                            // another store has run under the device's key, or under its name
-	Changed      func()                            // the device's status may have changed
-	Report       func(to string, r label.Report)   // tell a sender what became of its message
-	MeetsSenders func() bool                       // the device has a camp's code, or its cell has been down
-	Reported     func(from string, r label.Report) // a recipient has told this device
+	WentBack func()                            // another store has run under the device's key, or under its name
+	Changed  func()                            // the device's status may have changed
+	Report   func(to string, r label.Report)   // tell a sender what became of its message
+	InCamp   func() bool                       // the device has a camp's code
+	Reported func(from string, r label.Report) // a recipient has told this device
 
 	Post     func(from string, ref team.Ref) (unlisted, private bool)
 	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte, question uint64)
@@ -83,6 +83,7 @@ type Inbox struct {
 	waiting
 	lost, stranded *survey
 	handed         *handedQuestion
+	takeover       *stopwatch // see hasTakeoverRunOut
 
 	trail  trail
 	runs   runs
@@ -100,6 +101,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 		owners:   newOwners(env, parts.Links),
 		arrivals: newArrivals(env),
 		waiting:  newWaiting(),
+		takeover: loadStopwatch(env, []byte{rows.OwnerTable, 'h'}),
 		trail:    loadTrail(env.Store),
 		synced:   parts.Counts.Inbox(),
 	}
@@ -114,7 +116,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 func (in *Inbox) Start() {
 	in.serials.start(in.now(), in.env.Chance, in.counts.Inbox())
 	in.history.start()
-	in.lost.repeatAfter(0)
+	in.lost.repeatLater(true)
 	in.files.resumeJudging()
 	in.followOldNotices(nil)
 	in.expiry.AwaitRelays(in.links.ClockOffset, in.revealed)

@@ -66,10 +66,14 @@ func (in *Inbox) gistSum(h *held) wire.ID {
 	return wire.ID(in.ledger.sum(h.message.Peer, label.Gist(h.message.Fields, h.message.Body)))
 }
 
-// lostStoreShowed is for a whole message whose gist this store lacks. If no other has shown it, it leaves the message's mark.
+// lostStoreShowed is for a whole message whose gist this store lacks, and reports whether to hide it. If no other store has shown it, it leaves the message's mark.
 func (in *Inbox) lostStoreShowed(h *held) bool {
 	from, sum := h.message.Peer, in.gistSum(h)
 	if slices.Contains(h.keyMark.lostSums, sum) {
+		if len(h.message.Fields.Attachments()) > 0 { // a mark says that the text was shown, and not that its files came
+			h.message.MayRepeat = true
+			return false
+		}
 		in.reportLost(from, false)
 		return true
 	}

@@ -69,13 +69,13 @@ func (l ledger) note(from string, id wire.ID) { l.store.Put(l.knownKey(from, id)
 // lostMark stands in place of present for a message that only a lost store had.
 const lostMark = 2
 
-func (l ledger) noteLost(from string, id wire.ID) {
-	l.store.Put(l.knownKey(from, id), []byte{lostMark})
-}
+var lackedMark = []byte{lostMark}
+
+func (l ledger) noteLost(from string, id wire.ID) { l.store.Put(l.knownKey(from, id), lackedMark) }
 
 // lacks reports whether a message is one of those, and has not been taken again for its files.
 func (l ledger) lacks(from string, id wire.ID) bool {
-	return bytes.Equal(l.store.Get(l.knownKey(from, id)), []byte{lostMark})
+	return bytes.Equal(l.store.Get(l.knownKey(from, id)), lackedMark)
 }
 
 // reopenedMark starts with the same mark, since such a message has not come in its place.

@@ -28,8 +28,10 @@ const (
 	Unshown // it was taken, and is from one program to another
 )
 
-// Knows reports whether the device has taken a message.
-func (in *Inbox) Knows(from string, id wire.ID) bool { return in.ledger.knows(from, id) }
+// Took reports whether this very store has taken a message. That a lost one has acknowledged it does not count.
+func (in *Inbox) Took(from string, id wire.ID) bool {
+	return in.ledger.knows(from, id) && !in.ledger.lacks(from, id)
+}
 
 // OpenLeftover returns nil for a letter that its sender's card does not prove, or that the keys do not open.
 func (in *Inbox) OpenLeftover(way Way, f *wire.Deliver, keys *grants.FormerKeys) *Leftover {
@@ -55,7 +57,7 @@ func (in *Inbox) OpenLeftover(way Way, f *wire.Deliver, keys *grants.FormerKeys)
 func (o *Leftover) Take() Taking {
 	in, h, name := o.in, o.h, o.h.letter.From
 	switch {
-	case in.Knows(name, h.ref.ID):
+	case in.Took(name, h.ref.ID):
 		in.files.dropBody(h)
 		return HadAlready
 	case !in.hasRoom(h):
@@ -71,8 +73,13 @@ func (o *Leftover) Take() Taking {
 		h.state = awaitsBody
 		return AwaitsBody
 	}
-	resent := in.hasShownOld(&h.message) || in.absorbResend(h)
-	if in.take(&queue{name: name}, h, !resent); resent {
+	resent := in.isResend(h)
+	if in.ledger.lacks(name, h.ref.ID) {
+		in.takeAgain(h, !resent)
+	} else {
+		in.take(&queue{name: name}, h, !resent)
+	}
+	if resent {
 		return HadAlready
 	}
 	for _, b := range h.message.Fields.Blobs() {

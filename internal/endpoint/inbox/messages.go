@@ -5,12 +5,31 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
+
+// show is the only way from a letter to the user and the hooks, however it has come. Only its place among its sender's mail depends on that.
+func (in *Inbox) show(h *held, place func(*held, *correspondent)) {
+	m, name := &h.message, h.letter.From
+	from := in.ledger.correspondent(name)
+	was := from
+	place(h, &from)
+	in.noteWay(h)
+	in.attribute(m, address.Of(h.from))
+	if readable(m) {
+		in.hooks.Taking(m, h.from.KeyID())
+	}
+	from.noteProtection(h, was)
+	in.ledger.putCorrespondent(name, from)
+	m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(name, h.from.Key) // an automatic one is never shown
+	in.admit(m, h.from)
+	in.markErased(h)
+}
 
 // admit acts on a whole message that is new. The card of its sender may be nil.
 func (in *Inbox) admit(m *rows.Message, sender *card.Card) {

@@ -42,5 +42,5 @@ func (in *Inbox) noteOld(m *rows.Message) {
 // hasShownOld is for a message whose body has come.
 func (in *Inbox) hasShownOld(m *rows.Message) bool {
 	id, applies := in.oldSum(m)
-	return applies && in.Knows(m.Peer, id)
+	return applies && in.Took(m.Peer, id)
 }

@@ -85,7 +85,10 @@ func (in *Inbox) NoteLostGists(keys [][]byte) {
 	}
 }
 
-// absorbResend reports whether a whole message only repeats one that has been shown.
+// isResend is absorbResend for a letter that comes outside its sender's order, and so is not put to Legacy.
+func (in *Inbox) isResend(h *held) bool { return in.hasShownOld(&h.message) || in.absorbResend(h) }
+
+// absorbResend reports whether a message only repeats one that has been shown. One without its text cannot be compared.
 func (in *Inbox) absorbResend(h *held) bool {
 	var trace rows.Trace
 	var note firstSend
@@ -93,7 +96,7 @@ func (in *Inbox) absorbResend(h *held) bool {
 	if written, timing := letter.Writing(h.letter); timing == letter.Timed && h.letter.Form != wire.Converted && !in.isDatedAhead(h.letter) {
 		m.WrittenAt = written
 	}
-	if key == nil {
+	if key == nil || m.Fate == label.Incomplete {
 		return false
 	}
 	if found := record.Get(in.env.Store, key, &trace); !found || len(trace.Positions) == 0 {

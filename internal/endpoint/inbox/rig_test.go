@@ -105,7 +105,7 @@ func (r *rig) assemble() {
 		Index:  index.New(r.Env, counts, index.Hooks{Incoming: func(pos uint64) (report.Incoming, bool) { return in.Find(pos) }}),
 	}, Hooks{
 		WentBack: func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}, Gap: func(string) {},
-		Reported: func(string, label.Report) {}, MeetsSenders: func() bool { return false },
+		Reported: func(string, label.Report) {}, InCamp: func() bool { return false },
 		Taking: func(*rows.Message, wire.KeyID) {}, RollCall: func(*rows.Message) (none report.RollCallMark) { return none },
 	})
 	r.in = in

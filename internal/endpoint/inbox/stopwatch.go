@@ -19,7 +19,7 @@ type stopwatch struct {
 	stored   time.Duration
 	tickedAt time.Duration // or zero
 	loaded   time.Duration // what earlier wakes had spent
-	waiter   wire.Date     // of the latest letter that has waited, if the wait is a letter's
+	waiter   wire.Date     // of the latest letter that has waited, or of the roster under which the mailbox has
 }
 
 type storedWait struct {

@@ -46,8 +46,8 @@ type survey struct {
 
 	promptedAt time.Duration // when an owner's word last called for a look; see takePrompt
 
-	nextRepeat host.Alarm // see repeatAfter
-	repeats    int        // in this run
+	endedAt    wire.Date  // of the last round
+	nextRepeat host.Alarm // see repeatLater
 }
 
 // A page says how far one owner's list has been gone through.
@@ -88,6 +88,9 @@ func (s *survey) Code(c *wire.Coder) {
 	if c.More() {
 		wire.List(c, &s.unused, mostUnused, (*wire.Leap).Code)
 	}
+	if c.More() {
+		s.endedAt.Code(c)
+	}
 }
 
 func loadLostSurvey(in *Inbox) *survey {
@@ -106,7 +109,7 @@ func (s *survey) save() {
 // begin starts afresh, and takes in what an earlier survey had left to do.
 func (s *survey) begin(at fork) {
 	lost := at.lost
-	s.others, s.hidden, s.descent, s.repeats = cmp.Or(s.others, at.others), 0, 0, 0
+	s.others, s.hidden, s.descent = cmp.Or(s.others, at.others), 0, 0
 	if s.lost != (wire.Leap{}) {
 		lost = wire.Leap{First: min(lost.First, s.lost.First), Last: max(lost.Last, s.lost.Last)}
 	}
@@ -213,22 +216,32 @@ func (s *survey) endRound() {
 	default:
 		s.lost, s.others, s.then = s.then, 0, wire.Leap{}
 	}
-	s.hidden, s.pages, s.unheard = 0, nil, 0
+	s.hidden, s.pages, s.unheard, s.endedAt = 0, nil, 0, s.in.now()
 	s.save()
 	s.resume()
-	s.repeatAfter(pace.Backoff(timers.FirstResurvey, s.repeats, timers.Resurvey))
+	s.repeatLater(false)
 }
 
-// repeatAfter has a device that went back ask again, if it takes mail straight from senders. The lost store's acks of nearby mail reach the owners only
-// when their senders next do.
-func (s *survey) repeatAfter(wait time.Duration) {
+// repeatLater has a device that went back ask again. The lost store may have taken mail straight from senders, in a camp or past a cell that
+// was down, and those acks reach the owners only when their senders next do. Only that store knew whether it did, so every restore
+// is followed by such rounds. Each waits for as long again as the restore is old.
+func (s *survey) repeatLater(atStart bool) {
 	in := s.in
 	if in.history.rollbacks == 0 || !in.history.wary() {
 		return
 	}
+	longest := timers.SlowestResurvey
+	if in.hooks.InCamp() {
+		longest = timers.CampResurvey
+	}
+	age, rested := s.endedAt.Time().Sub(in.history.brokeAt.Time()), in.now().Time().Sub(s.endedAt.Time()).Abs()
+	wait := max(min(max(age, timers.FirstResurvey), longest)-rested, 0)
+	if atStart && in.hooks.InCamp() { // where such mail is the rule
+		wait = 0
+	}
 	in.env.After(&s.nextRepeat, wait, func() {
-		if !s.needed() && in.hooks.MeetsSenders() {
-			s.lost, s.descent, s.repeats = wire.Leap{First: 1, Last: in.serials.noted}, s.descent+1, s.repeats+1
+		if !s.needed() && in.history.wary() {
+			s.lost, s.descent = wire.Leap{First: 1, Last: in.serials.noted}, s.descent+1
 			s.resume()
 		}
 	})

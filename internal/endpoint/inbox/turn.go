@@ -6,7 +6,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -206,7 +205,6 @@ func (in *Inbox) refuse(q *queue, h *held) {
 
 // take stores a letter's id and its message in one transaction, and acknowledges it once that is on disk.
 func (in *Inbox) take(q *queue, h *held, show bool) {
-	m := &h.message
 	in.suspectGap(q, h)
 	if h.isAfterBreak() && in.stranded.needed() { // the sender's lost store may have left mail for this phone's predecessor
 		in.stranded.lookSoon()
@@ -214,23 +212,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	q.remembered = true
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
-		from := in.ledger.correspondent(q.name)
-		was := from
-		in.mark(h, &from)
-		from.takenAfter = in.history.rollbacks
-		if in.history.Copied() {
-			from.gapAfter = 0 // the copy may take the next one
-		}
-		in.noteWay(h)
-		in.attribute(m, address.Of(h.from))
-		if readable(m) {
-			in.hooks.Taking(m, h.from.KeyID())
-		}
-		from.noteProtection(h, was)
-		in.ledger.putCorrespondent(q.name, from)
-		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
-		in.admit(m, h.from)
-		in.markErased(h)
+		in.show(h, in.markInTurn)
 	} else {
 		in.noteUnshown(h)
 	}
@@ -239,6 +221,14 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.answers.ack(q.name, h.ref, h.carriers()...)
 	in.files.took(h, show)
 	in.followNotice(h)
+}
+
+func (in *Inbox) markInTurn(h *held, from *correspondent) {
+	in.mark(h, from)
+	from.takenAfter = in.history.rollbacks
+	if in.history.Copied() {
+		from.gapAfter = 0 // the copy may take the next one
+	}
 }
 
 // formerPhoneTook returns an earlier phone's acks of a message and then of each of its files, or nil if none has given them all.

@@ -87,7 +87,9 @@ func reread(m rows.Message) (read rows.Message, ok bool) {
 		}
 		m.SentMs, m.Body, m.Fields, m.Unparsed = l.Sent, l.Data, l.Fields, false
 	}
-	m.Fate = label.Readable
+	if m.Fate = label.Readable; m.Fields.Has(label.LargeBody) && len(m.Body) == 0 { // it came again only for its files
+		m.Fate = label.Incomplete
+	}
 	return m, readable(&m)
 }
 

@@ -16,6 +16,9 @@ import (
 func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 	m, c := o.awaiting(a)
 	if m == nil {
+		m = o.withCover(a)
+	}
+	if m == nil {
 		o.parts.Links.Repeated(p)
 		return
 	}
@@ -35,6 +38,8 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 		o.transmitter.chaseAcks(m.stream, m.pos+1)
 	case c != nil:
 		o.claimer.takeAck(c, a)
+	case a.Kind == wire.Refused && m.stage == acknowledged:
+		o.replaceCover(p, m)
 	case a.Kind == wire.Refused:
 		o.takeRefusal(m)
 	default:

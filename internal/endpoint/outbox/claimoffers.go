@@ -128,7 +128,7 @@ func (x *claimer) offer(c *claim, p *links.Path) (cost int) {
 	if c.tries > 0 || c.need != staging {
 		c.nonce = 1 + x.env.Chance.Uint64N(1<<28-1)
 	}
-	frame := x.frameFor(c, c.terms == nil)
+	frame := x.frameFor(c, c.terms == nil && c.state == report.Queued)
 	if c.tries > 0 {
 		return x.outbox.transmitter.repeat(p, frame)
 	}
@@ -136,18 +136,13 @@ func (x *claimer) offer(c *claim, p *links.Path) (cost int) {
 	return links.Cost(frame)
 }
 
-// frameFor can add the letter of a file that is not saved yet. The text's ack has the owners delete that, unless they have the claim by then.
+// frameFor can add the letter, if its ack may have had the owners delete it; see covers.go.
 func (x *claimer) frameFor(c *claim, withCover bool) *wire.OfferClaim {
 	m := c.message
-	f := &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce, Ack: m.ack, Body: c == m.body()}
-	f.HasCover = !f.Body && c.state == report.Queued
-	if f.HasCover && m.ack != nil {
-		cover := new(wire.Letter)
-		if _, f.HasCover = x.outbox.storedLetter(m, cover); f.HasCover && withCover {
-			f.Cover = cover
-		}
+	f := &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce, Ack: m.ack, Body: c == m.body(), HasCover: true}
+	if c.showedAll = withCover && m.ack != nil; c.showedAll {
+		f.Cover = x.outbox.coverOf(m)
 	}
-	c.showedAll = m.ack != nil && (f.Cover != nil || !f.HasCover)
 	return f
 }
 

@@ -29,14 +29,14 @@ type Backup struct {
 	// Took, if it is set, is told of each message that the recovery puts into the inbox, before that is on disk.
 	Took func(wire.ID)
 
-	awaited  []*inbox.Awaited
-	finished func(from string, id wire.ID) bool
+	awaited []*inbox.Awaited
+	record  *inbox.Record
 }
 
 // ReadBackup reads that. It serves for one recovery.
 func ReadBackup(store host.Store, id *card.Identity) *Backup {
 	awaited := inbox.ReadAwaited(store)
-	return &Backup{Keys: grants.ReadFormerKeys(store, id), awaited: awaited, finished: inbox.ReadFinished(store, id, awaited)}
+	return &Backup{Keys: grants.ReadFormerKeys(store, id), awaited: awaited, record: inbox.ReadRecord(store, id, awaited)}
 }
 
 // A Run is one recovery.
@@ -48,7 +48,7 @@ type Run struct {
 	done  func(report.Recovered, error)
 	took  func(wire.ID) // or nil
 
-	finished func(from string, id wire.ID) bool // by the former phone, before its backup
+	former *inbox.Record
 
 	awaited     []*inquiry
 	inBackup    map[wire.ID]bool // the ids of those, decided or not
@@ -87,7 +87,7 @@ const mostMissed, mostBodiless = 1 << 16, 1 << 10
 
 // Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
 func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, backup *Backup, done func(report.Recovered, error)) *Run {
-	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, finished: backup.finished, done: done, took: backup.Took, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
+	r := &Run{env: env, links: paths, inbox: in, keys: backup.Keys, former: backup.record, done: done, took: backup.Took, missed: make(map[message]miss), bodiless: make(map[message]*inbox.Leftover), movedAt: env.Now()}
 	r.inBackup = make(map[wire.ID]bool)
 	for _, a := range backup.awaited {
 		r.awaited, r.inBackup[a.ID()] = append(r.awaited, &inquiry{Awaited: a}), true
@@ -145,7 +145,7 @@ func (r *Run) TakePage(p *links.Path, f *wire.Leftovers) {
 
 func (r *Run) noteFinished(letters []*given) {
 	for _, g := range letters {
-		if r.finished(g.at.From, g.at.Ref.ID) {
+		if r.former.Finished(g.at.From, g.at.Ref.ID) {
 			r.inbox.NoteFinished(g.at.From, g.at.Ref.ID)
 		}
 	}
@@ -234,7 +234,8 @@ func (r *Run) decideNext() bool {
 	case having < 2:
 		r.miss(unconfirmed)
 	default:
-		first.Acked = r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at && l.letters[0].Acked }) > 0
+		first.Acked = r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at && l.letters[0].Acked }) > 0 ||
+			r.former.Acknowledged(r.subject.from, r.subject.id)
 		first.GivenUp = r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at && l.letters[0].GivenUp }) >= 2
 		if r.taking = r.inbox.OpenLeftover(first.by, first.Deliver, r.keys); r.taking == nil {
 			r.miss(unopened)
@@ -255,8 +256,10 @@ func (r *Run) listAgainLater() {
 	}
 }
 
-// had reports whether this phone or the former one has taken a message.
-func (r *Run) had(m message) bool { return r.inbox.Knows(m.from, m.id) || r.finished(m.from, m.id) }
+// had reports whether this store or that of the backup has taken a message.
+func (r *Run) had(m message) bool {
+	return r.inbox.Took(m.from, m.id) || r.former.Finished(m.from, m.id)
+}
 
 func (r *Run) noteTaken(id wire.ID) {
 	r.taken++

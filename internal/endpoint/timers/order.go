@@ -34,8 +34,8 @@ const (
 	WaryMargin = 10 * time.Second
 	// Vigil is how long such a device at first waits for every owner, even one that is away.
 	Vigil = 10 * time.Second
-	// A camp's member that went back asks again for its lost store's acks after FirstResurvey, and in the end at each Resurvey.
-	FirstResurvey, Resurvey = 30 * time.Second, 10 * time.Minute
+	// A device that went back asks again for its lost store's acks after FirstResurvey, and in the end at each SlowestResurvey or, in a camp, CampResurvey.
+	FirstResurvey, SlowestResurvey, CampResurvey = 30 * time.Second, 24 * time.Hour, 10 * time.Minute
 	// StrandedLook is how often a replacement asks about mail that its predecessor never took.
 	StrandedLook = time.Hour
 	// HistoryNotice is how long a device warns that it was restored or copied.

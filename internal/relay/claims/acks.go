@@ -124,7 +124,11 @@ func (t *Table) AnswerChanged(k mailbox.Kept) {
 		t.followRefused(a.Ref.ID)
 	}
 	s := subject{mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, a.Ref.ID}
-	if a.Kind != wire.Refused && t.bySubject.Of(s) != nil {
+	switch claims := t.bySubject.Of(s); {
+	case claims == nil:
+	case a.Kind == wire.Refused:
+		t.showRefusal(claims[len(claims)-1])
+	default:
 		t.sweep(job{"follow an ack", s}, t.bySubject.At(s), fewClaims, t.followAcks)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // A file's key is in its message's letter, which the text's ack deletes. If that phone is then lost, only the letter and its
 // backup can open the file. So the letter stays, as the cover of the message's claims, until the last of those ends.
-// It is given only to a recovery, and to a restored phone that asks for it.
+// It is given only to a recovery, and to a restored phone that asks for it. If that phone refuses it, its sender is asked for another.
 
 // coverTable has those letters, in the order in which a recovery lists them.
 const coverTable = node.ClaimTable + 1
@@ -75,6 +75,30 @@ func (t *Table) lacksCover(message subject) bool {
 	return !kept || t.Mail.Refusal(t.coverPlace(message)) != nil
 }
 
+// hasCover is false while the recipient stands by a refusal of the one that is kept.
+func (t *Table) hasCover(message subject) bool {
+	_, kept := t.covers[message]
+	return kept && t.coverRefusal(message) == nil
+}
+
+// coverRefusal returns that refusal, or nil.
+func (t *Table) coverRefusal(message subject) *wire.Answer {
+	if _, kept := t.covers[message]; !kept {
+		return nil
+	}
+	return t.Mail.StandingRefusal(t.coverPlace(message))
+}
+
+// showRefusal lets a claim's sender seal the message again.
+func (t *Table) showRefusal(c *claim) {
+	if c.origin == nil || c.message != acknowledged {
+		return
+	}
+	if refusal := t.coverRefusal(c.subject(c.Message)); refusal != nil {
+		t.Reply(*c.origin, &wire.Delivered{Answer: *refusal})
+	}
+}
+
 func (t *Table) coverPlace(message subject) mailbox.Place {
 	return mailbox.Place{To: message.to, From: message.from, Ref: t.covers[message]}
 }
@@ -106,13 +130,20 @@ func (t *Table) followRival(message subject, q *mailbox.Queue, added wire.Ref) {
 	}
 }
 
-// Acknowledged implements mailbox.Pins. A cover that still waits, with another date, is that of a message which was sealed again.
-func (t *Table) Acknowledged(q *mailbox.Queue, ref wire.Ref) {
+// Acknowledged implements mailbox.Pins. A cover that still waits, with another date than the ack names, is that of a message which was
+// sealed again. An ack with no date says nothing of which letter opened, so the claims' date decides.
+func (t *Table) Acknowledged(q *mailbox.Queue, ref wire.Ref, dated bool) {
 	message := subject{q.Mailbox().Address(), q.From(), ref.ID}
 	kept, has := t.covers[message]
-	if t.lacksCover(message) || (has && kept.Date != ref.Date && t.Mail.Holds(t.coverPlace(message))) {
-		t.keepCover(message, ref, q.Read(ref))
+	if !t.lacksCover(message) && !(dated && has && kept.Date != ref.Date && t.Mail.Holds(t.coverPlace(message))) {
+		return
 	}
+	if date := t.bySubject.Of(message)[0].Date; !dated && date != ref.Date {
+		if claimed, found := q.SealingBesides(ref, date); found {
+			ref = claimed
+		}
+	}
+	t.keepCover(message, ref, q.Read(ref))
 }
 
 // takeCover takes a letter that has come with a claim. It may be nil, or false.
@@ -121,12 +152,19 @@ func (t *Table) takeCover(c *claim, l *wire.Letter) {
 		return
 	}
 	message, ref := c.subject(c.Message), letter.RefOf(l)
-	if c.hasLetter() && !t.Mail.Holds(mailbox.PlaceOf(&c.Route, ref)) {
+	if !t.lacksCover(message) || t.covers[message] == ref || (c.hasLetter() && !t.isContested(c, ref)) || !letter.Signed(c.sender, l) {
 		return
 	}
-	if t.lacksCover(message) && letter.Signed(c.sender, l) {
-		t.keepCover(message, ref, l)
+	t.keepCover(message, ref, l)
+	if c.message == acknowledged { // a restored phone may have been told that there is none
+		t.noticeLater(c)
 	}
+}
+
+// isContested reports whether a letter is here, and its message has another or a refused one. One that waits alone is kept when its ack comes.
+func (t *Table) isContested(c *claim, ref wire.Ref) bool {
+	waiting := t.Mail.Mailbox(c.to()).Pair(c.Route.From)[0]
+	return t.Mail.Holds(mailbox.PlaceOf(&c.Route, ref)) && (c.message == unopened || waiting.HoldsOtherSealing(ref))
 }
 
 // coverOf returns nil if the relay has none.
@@ -139,11 +177,12 @@ func (t *Table) coverOf(message subject) *wire.Letter {
 	return l
 }
 
-// coverToHand is the letter itself, if that still waits in a mailbox that is moving. The new owner may have had its ack already, and
-// so deleted it, and nothing would bring the cover once the claim is confirmed.
-func (t *Table) coverToHand(c *claim) *wire.Letter {
+// coverToHand is the letter itself, if that still waits. The peer may have had its ack already, and so deleted it before it had the claim.
+// A cellmate that has admitted the claim keeps that letter by itself.
+func (t *Table) coverToHand(d *debt) *wire.Letter {
+	c := d.claim
 	l := t.coverOf(c.subject(c.Message))
-	if l == nil && c.takesCover() && c.message == waiting && !t.Node.Owns(c.Route.To) {
+	if l == nil && c.takesCover() && c.message == waiting && (!d.admitted || !t.Node.Owns(c.Route.To)) {
 		l = t.Mail.Mailbox(c.to()).Pair(c.Route.From)[0].ReadSealing(c.place().Ref)
 	}
 	return l
@@ -163,11 +202,10 @@ func (c *claim) noteCover(from node.Origin, hasCover bool) {
 
 // awaitsCover reports whether a claim gets no receipt yet, since its text was acknowledged before it came and its sender can show the letter.
 func (t *Table) awaitsCover(c *claim) bool {
-	_, kept := t.covers[c.subject(c.Message)]
-	return !c.uncovered && c.takesCover() && c.message == acknowledged && !kept
+	return !c.uncovered && c.takesCover() && c.message == acknowledged && !t.hasCover(c.subject(c.Message))
 }
 
-// mayYetGetCover reports whether a notice would deny a letter that a former owner may still bring. Two such have a restored phone give the file up.
+// mayYetGetCover reports whether a notice would deny a letter that a former owner may still bring. Two such have a restored phone of release 5.0.0 give the file up.
 func (t *Table) mayYetGetCover(c *claim) bool {
 	_, kept := t.covers[c.subject(c.Message)]
 	return !kept && c.takesCover() && t.AwaitsFiles()
@@ -191,6 +229,11 @@ func (t *Table) StrandedCover(lost mailbox.Address, at wire.Bookmark) *wire.Lett
 		return nil
 	}
 	return t.coverOf(message)
+}
+
+// AwaitsFile implements mailbox.Pins.
+func (t *Table) AwaitsFile(lost mailbox.Address, at wire.Bookmark) bool {
+	return slices.ContainsFunc(t.bySubject.Of(subject{lost, at.From, at.Ref.ID}), func(c *claim) bool { return c.takesCover() && t.isLeft(c) })
 }
 
 // SendCover implements mailbox.Pins.

@@ -63,6 +63,7 @@ type debt struct {
 	pass        int           // the last that came to it
 	since       time.Duration
 	lacksLetter bool
+	admitted    bool // as far as the peer has said
 }
 
 // Restart implements replicate.Custodian.
@@ -114,7 +115,10 @@ func (t *Table) listDebt(c *claim) {
 		if x == nil || x.listing != beingListed {
 			continue
 		}
-		x.owe(c)
+		isNew := x.debts[c] == nil
+		if x.owe(c); isNew {
+			x.debts[c].admitted = x.listed // it has confirmed all that is no debt
+		}
 		if !x.listed {
 			x.debts[c].since = -timers.Round
 		}
@@ -235,7 +239,7 @@ func (x *courier) sendManifest() {
 			continue
 		}
 		c := d.claim
-		item := wire.HandedClaim{Claim: c.Claim, Body: c.body, Cover: t.coverToHand(c)}
+		item := wire.HandedClaim{Claim: c.Claim, Body: c.body, Cover: t.coverToHand(d)}
 		if item.Cover != nil {
 			covers += mailbox.SizeOf(item.Cover)
 		}
@@ -285,7 +289,7 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 // takeHolding takes the peer's word that a claim is acknowledged, since a liar could as well say that it holds it.
 func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHoldings) {
 	t := x.table
-	x.debts[c].lacksLetter = state == wire.LacksLetter
+	x.debts[c].lacksLetter, x.debts[c].admitted = state == wire.LacksLetter, state == wire.LacksBlob || state == wire.ClaimHeld
 	switch {
 	case c.box.Lost() && f.Version == t.Node.Version() && state == wire.LacksLetter && c.hasLetter() && x.afterLetters:
 		x.settle(c) // the peer has purged that phone's mail

@@ -37,7 +37,7 @@ func (t *Table) noticeOf(c *claim) *wire.ClaimNotice {
 	if k := t.messageAck(c); k != nil {
 		notice.Ack = &k.Answer
 	}
-	_, notice.HasCover = t.covers[c.subject(c.Message)]
+	notice.HasCover = t.hasCover(c.subject(c.Message))
 	return notice
 }
 
@@ -74,6 +74,11 @@ func (t *Table) RecipientAsked(name string, device *mesh.Contact) {
 	t.sweep(job{"give notice", name}, t.byName.At(name), fewClaims, t.noticeLater)
 }
 
+// needsNotice is false while no enroller vouches for the sender, since a restored phone could not check the cover.
+func (t *Table) needsNotice(c *claim) bool {
+	return (c.message == acknowledged || c.message == notNeeded) && t.isProven(c.Route) && !t.isAskedFor(c) && !t.mayYetGetCover(c)
+}
+
 func (t *Table) noticeLater(c *claim) { t.awaitAck(c, 0) }
 
 func (t *Table) awaitAck(c *claim, notices int) {
@@ -85,7 +90,7 @@ func (t *Table) awaitAck(c *claim, notices int) {
 		if device == nil && (t.recipients[c.Route.To] == nil || c.box.Lost()) {
 			return
 		}
-		if device != nil && (c.message == acknowledged || c.message == notNeeded) && !t.isAskedFor(c) && !t.mayYetGetCover(c) {
+		if device != nil && t.needsNotice(c) {
 			device.Send(t.noticeOf(c))
 			t.awaitAck(c, notices+1)
 		} else {

@@ -79,6 +79,7 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 		if status.State = wire.LacksLetter; f.Ack == nil {
 			t.Reply(from, &wire.Delivered{Answer: t.messageAck(c).Answer})
 		}
+		t.showRefusal(c)
 	case c.state() == wire.ClaimHeld && from.IsCarried(): // the receipt would go to a link that has not asked
 		return c
 	case c.state() == wire.ClaimHeld:

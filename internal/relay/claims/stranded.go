@@ -27,11 +27,13 @@ func (t *Table) StrandedFiles(lost mailbox.Address) (senders []wire.Sender) {
 	return senders
 }
 
-// isStranded reports whether a lost phone took a claim's message, and the file has neither been answered by any
-// of the name's phones nor been sent to another.
-func (t *Table) isStranded(c *claim) bool {
+// isStranded reports whether a lost phone took a claim's message, and has left the file.
+func (t *Table) isStranded(c *claim) bool { return c.message == acknowledged && t.isLeft(c) }
+
+// isLeft reports whether a lost phone's file has neither been answered by any of the name's phones nor been sent to another.
+func (t *Table) isLeft(c *claim) bool {
 	view := t.Cards.View(c.Route.To)
-	return c.promised() && c.message == acknowledged && !slices.ContainsFunc(view.Keys(), func(key wire.KeyID) bool {
+	return c.promised() && !slices.ContainsFunc(view.Keys(), func(key wire.KeyID) bool {
 		phone := mailbox.Address{Name: c.Route.To, Key: key}
 		if view.Holds(key) && t.PinsAck(phone, c.Route.From, c.ref.ID) {
 			return true

@@ -2,7 +2,9 @@ package ingress
 
 import (
 	"slices"
+	"time"
 
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 )
@@ -15,6 +17,7 @@ type greeting struct {
 	*wire.Greeting
 	answered bool
 	empty    []wire.Leap // those in which this relay has found no answer so far
+	lateAcks pace.Ration
 }
 
 // greet takes the greeting of a Hello, which may have none.
@@ -72,15 +75,25 @@ type lateAnswers struct {
 	in *Ingress
 }
 
-// AnswerChanged shows a device the first answer that comes from inside a leap in which this relay had found none.
+// AnswerChanged shows a device the first answer that comes from inside a leap in which this relay had found none. One that
+// knows that it went back is also shown a lost store's acks as their senders hand them in. Its next survey finds any that are too many.
 func (o lateAnswers) AnswerChanged(k mailbox.Kept) {
 	for _, s := range o.in.sessions[k.Answer.To] {
 		g := &s.greeting
 		at := slices.IndexFunc(g.empty, func(leap wire.Leap) bool { return leap.Has(k.Answer.Serial) })
-		if at >= 0 && s.key == k.Answer.ToKey {
+		switch {
+		case s.key != k.Answer.ToKey:
+			continue
+		case at >= 0:
 			g.empty = slices.Concat(g.empty[:at], g.empty[at+1:])
 			o.in.mail.NoteForked(s.address())
-			s.contact.Send(&wire.Shown{Answers: []wire.Answer{k.Answer}})
+		case !g.isLateAck(&k.Answer) || !o.in.owner.HasAllAnswers() || !g.lateAcks.Take(o.in.node.Host.Now(), time.Second, wire.MaxSenders):
+			continue
 		}
+		s.contact.Send(&wire.Shown{Answers: []wire.Answer{k.Answer}})
 	}
+}
+
+func (g *greeting) isLateAck(a *wire.Answer) bool {
+	return g.answered && a.Kind == wire.Acked && !a.Ref.ID.IsMark() && a.Serial <= g.Recall
 }

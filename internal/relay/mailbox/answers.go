@@ -112,7 +112,7 @@ func (s *Store) apply(a *wire.Answer, date wire.Date) {
 	for _, q := range s.Mailbox(Address{a.To, a.ToKey}).Pair(a.From) {
 		ended := q.endedBy(a, date)
 		if len(ended) > 0 { // a message is sealed again only if its earlier letter may not open
-			s.pins.Acknowledged(q, ended[len(ended)-1].Ref)
+			s.pins.Acknowledged(q, ended[len(ended)-1].Ref, date != 0)
 		}
 		for _, e := range ended {
 			s.node.Counters.Acked++

@@ -24,7 +24,7 @@ func (s *Store) Leftovers(name string, page *wire.Leftovers) {
 		}
 		page.Through = wire.Bookmark{From: q.from, Ref: e.Ref}
 		acked, counts := s.acksOf(name, q.from, e.Ref.ID)
-		if e.Ref.IsKeyLetter() || counts {
+		if e.Ref.IsKeyLetter() || (counts && !s.pins.AwaitsFile(m.address, page.Through)) {
 			continue
 		}
 		l := q.Read(e.Ref)

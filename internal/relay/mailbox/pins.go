@@ -12,11 +12,14 @@ type Pins interface {
 	// StrandedFiles lists the senders of files that a lost phone awaited, and that nobody has sent again.
 	StrandedFiles(Address) []wire.Sender
 	// Acknowledged comes just before an ack deletes a letter, which may have the keys of files that are still awaited.
-	Acknowledged(*Queue, wire.Ref)
+	// Dated says that the ack named its date.
+	Acknowledged(q *Queue, ref wire.Ref, dated bool)
 	// CoverAfter finds the next letter that has been kept for that reason.
 	CoverAfter(Address, wire.Bookmark) (at wire.Bookmark, found bool)
 	// StrandedCover returns such a letter of a lost phone if nobody has sent its files again, and otherwise nil.
 	StrandedCover(Address, wire.Bookmark) *wire.Letter
+	// AwaitsFile reports the same of a letter that still waits for a lost phone.
+	AwaitsFile(Address, wire.Bookmark) bool
 	// SendCover gives such a letter to the phone that it was sealed for.
 	SendCover(Address, *wire.WantCover)
 	// Forked says that a device has been shown answers which another copy of its store has given.
@@ -31,12 +34,13 @@ func (s *Store) NoteForked(to Address) { s.pins.Forked(to) }
 
 type noPins struct{}
 
-func (noPins) PinsAck(Address, string, wire.ID) bool { return false }
-func (noPins) StrandedFiles(Address) []wire.Sender   { return nil }
-func (noPins) Forked(Address)                        {}
-func (noPins) Purged(Address)                        {}
-func (noPins) SendCover(Address, *wire.WantCover)    {}
-func (noPins) Acknowledged(*Queue, wire.Ref)         {}
+func (noPins) PinsAck(Address, string, wire.ID) bool  { return false }
+func (noPins) StrandedFiles(Address) []wire.Sender    { return nil }
+func (noPins) AwaitsFile(Address, wire.Bookmark) bool { return false }
+func (noPins) Forked(Address)                         {}
+func (noPins) Purged(Address)                         {}
+func (noPins) SendCover(Address, *wire.WantCover)     {}
+func (noPins) Acknowledged(*Queue, wire.Ref, bool)    {}
 
 func (noPins) CoverAfter(Address, wire.Bookmark) (at wire.Bookmark, found bool) { return at, false }
 func (noPins) StrandedCover(Address, wire.Bookmark) *wire.Letter                { return nil }

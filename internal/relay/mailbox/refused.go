@@ -50,6 +50,14 @@ func (s *Store) setsAside(a *wire.Answer) bool {
 	return a.Kind == wire.Refused && !deletes(a) && !s.expired(a.Day) && (r == nil || a.Serial > r.through)
 }
 
+// StandingRefusal returns a device's refusal of a letter if that still holds, and otherwise nil.
+func (s *Store) StandingRefusal(p Place) *wire.Answer {
+	if k := s.Refusal(p); k != nil && s.setsAside(&k.Answer) {
+		return &k.Answer
+	}
+	return nil
+}
+
 // refusalOf does not believe a day that has yet to come, or a device could have its mail kept for ever.
 func (s *Store) refusalOf(a *wire.Answer) refusal {
 	return refusal{a.Serial, min(a.Day, wire.DayOf(s.node.Keeper.Now())+1)}

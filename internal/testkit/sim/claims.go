@@ -70,10 +70,8 @@ func (n *Network) checkClaimAck(d *Device, c *claim, missed bool) {
 	m := c.letter.Message
 	switch {
 	case d.Unwatched || c.acked() || !slices.Contains(n.Devices, d) || m.From.stolen || n.formerPhoneAcked(c):
-	case missed && !d.Restored && !m.declined(d, c.file):
-		n.Failf("files: %s says that it missed %s, and has neither declined it nor been restored", d, c)
-	case missed && d.couldReopen(c):
-		n.Failf("P2: %s gives up %s, which is saved, and whose letter its owners have", d, c)
+	case missed && !m.declined(d, c.file):
+		n.Failf("P2: %s says that it missed %s, and has not declined it", d, c)
 	case !missed && !d.Restored && m.declined(d, c.file) && !m.Files[c.file].cameTo(d):
 		n.Failf("files: %s says that it has %s, which it declined before it had come", d, c)
 	case missed || c.file < 0 || slices.Contains(m.filesHad, fileAt{d, c.file}):
@@ -241,6 +239,9 @@ func (n *Network) owesFiles(m *Message, to *Device, kept bool) bool {
 	}
 	return false
 }
+
+// HoldsClaims reports whether the relay's synced disk has any claim that it has vouched for.
+func (r *Relay) HoldsClaims() bool { return len(r.claimRows) > 0 }
 
 // BlobBytes is the size of the relay's files of blobs.
 func (r *Relay) BlobBytes() (total int64) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A restored phone must fetch the saved files that its lost store left, and may show their message again only for that.
@@ -56,12 +57,19 @@ func (m *Message) isStillShown(in report.Incoming) bool {
 	return in.MayRepeat && slices.Contains(m.textlessAt, in.Pos)
 }
 
-// couldReopen reports whether a restored phone lacks the message of a saved file, whose letter two honest owners have kept.
-func (d *Device) couldReopen(c *claim) bool {
-	m := c.letter.Message
-	keepers := slices.DeleteFunc(d.Home(), func(r *Relay) bool {
-		return !r.Honest() || !slices.Contains(c.letter.On, r) || !slices.Contains(c.on, r)
+// enterCover notes a letter that was sealed only to go with a claim. Its flag of a break says nothing of its message's order.
+func (n *Network) enterCover(from *Device, sent *wire.Letter) {
+	if others := n.byID[sent.ID]; others != nil {
+		m, afterBreak := others[0].Message, others[0].Message.AfterBreak
+		n.enter(from, sent)
+		m.AfterBreak = afterBreak
+	}
+}
+
+// isOwedAgain reports whether a restored phone lacks a message with a file that it has not answered for, and that is
+// saved or that its sender still has. If the phone lacks the letter's key, only that sender can bring it.
+func (d *Device) isOwedAgain(m *Message, kept bool) bool {
+	return d.Restored && !d.Status().Copied && !slices.Contains(d.Inbox, m) && slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool {
+		return c.file >= 0 && c.letter.To == d && c.letter.acknowledged() && !c.acked() && (kept || (c.saved && !c.mayBeLost() && !d.lacksKeyOf(c.letter)))
 	})
-	return d.filesLeft[m] && c.file >= 0 && c.saved && !c.mayBeLost() && len(m.Letters) == 1 && !c.letter.garbled() && !d.lacksKeyOf(c.letter) &&
-		len(keepers) >= 2 && !slices.Contains(d.Inbox, m) && !m.declined(d, c.file)
 }

@@ -90,6 +90,7 @@ func erasingStorm(t *testing.T, config Config) *Network {
 	s.over = true
 	s.Heal()
 	s.Confine(p.sleeper)
+	s.renewIfDue() // a sender under an expired roster asks for no ack, so its post's life does not start
 	p.awaitNone("the posts to leave their senders", p.lingers)
 	s.Settle()
 	p.awaitNone("every copy to end", p.isOwed)
@@ -139,7 +140,7 @@ func (p *purge) read(d *Device, in report.Incoming) {
 	if c == nil || slices.ContainsFunc(p.inboxes[d], func(had report.Incoming) bool { return had.Pos == in.Pos && had.ID == in.ID }) {
 		return
 	}
-	if !bytes.Equal(in.Body, c.body) {
+	if !bytes.Equal(in.Body, c.body) && !c.cameOnlyForItsFile(d, in) {
 		p.Failf("P2: %s has come with another text", c)
 	}
 	for _, had := range p.inboxes[d] {
@@ -149,6 +150,14 @@ func (p *purge) read(d *Device, in report.Incoming) {
 		}
 	}
 	p.inboxes[d] = append(p.inboxes[d], in)
+}
+
+// cameOnlyForItsFile allows a long text to be missing from a marked repeat at a restored phone, which must name the gap too.
+func (c *purgedCopy) cameOnlyForItsFile(d *Device, in report.Incoming) bool {
+	id, _ := hex.DecodeString(c.ID)
+	wasLong := slices.ContainsFunc(d.Net.byID[wire.ID(id)], func(l *Letter) bool { return l.To == d && l.Label.Fields.Has(label.LargeBody) })
+	isMarked := in.Unreadable == report.Incomplete && len(in.Body) == 0 && in.MayRepeat && len(in.Attachments) > 0
+	return isMarked && wasLong && d.Restored && slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == in.From })
 }
 
 func (p *purge) copies() (all []*purgedCopy) {

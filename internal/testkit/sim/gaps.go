@@ -22,6 +22,9 @@ func (d *Device) noteArrival(link host.Link, f wire.Frame) {
 		d.greeters = append(d.greeters, link.Peer())
 	}
 	d.countGreetings()
+	if notice, is := f.(*wire.ClaimNotice); is && notice.Cover != nil {
+		d.noteKeyless(&notice.Cover.Letter)
+	}
 	deliver, ok := f.(*wire.Deliver)
 	if !ok || deliver.Letter.Form == wire.KeyAsk || deliver.Letter.Form == wire.KeyGrant {
 		return

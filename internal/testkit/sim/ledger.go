@@ -173,6 +173,9 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 		if d.pastExpiry() {
 			n.Failf("P4: %s sent a %T under an expired roster", d, f)
 		}
+		if offer, is := f.(*wire.OfferClaim); is && offer.Cover != nil {
+			n.enterCover(d, offer.Cover)
+		}
 	case *wire.Acknowledge:
 		n.enterAnswer(d, f.Answer)
 		if ack := n.ackOf(f.Answer.Ref.ID, f.Answer.ToKey); ack != nil {

@@ -47,11 +47,7 @@ func (n *Network) Settle() {
 	n.T.Helper()
 	n.Heal()
 	began := n.Elapsed()
-	if !n.Time().Add(renewWithin).Before(n.Bundle.Roster.Expires) || slices.ContainsFunc(n.living(), (*Device).expired) {
-		n.Config.Life = max(n.Config.Life, time.Hour)
-		n.Renew()
-		n.Publish()
-	} else if !slices.ContainsFunc(n.Seated(), (*Relay).spreadsNewest) || slices.ContainsFunc(n.living(), (*Device).stranded) {
+	if !n.renewIfDue() && (!slices.ContainsFunc(n.Seated(), (*Relay).spreadsNewest) || slices.ContainsFunc(n.living(), (*Device).stranded)) {
 		n.Publish()
 	}
 	n.Await("P3: the roster to reach every device", RosterBound, func() bool {
@@ -68,6 +64,16 @@ func (n *Network) Settle() {
 		}
 		next = n.Elapsed() + auditEvery
 	}
+}
+
+// renewIfDue publishes a new roster if the last has expired for some device, or is about to.
+func (n *Network) renewIfDue() (due bool) {
+	if due = !n.Time().Add(renewWithin).Before(n.Bundle.Roster.Expires) || slices.ContainsFunc(n.living(), (*Device).expired); due {
+		n.Config.Life = max(n.Config.Life, time.Hour)
+		n.Renew()
+		n.Publish()
+	}
+	return due
 }
 
 func (r *Relay) spreadsNewest() bool {
@@ -111,6 +117,8 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 			debts = append(debts, fmt.Sprint(m, " was saved and does not open, and its recipient reports no gap"))
 		case kept && m.isOwedToReplacement():
 			debts = append(debts, fmt.Sprint(m, " was acknowledged only nearby, by a key that has ended, and is not sent again"))
+		case to.isOwedAgain(m, kept):
+			debts = append(debts, fmt.Sprint(m, " has a file that a lost store left, and has not come again"))
 		case n.owesFiles(m, to, kept):
 			debts = append(debts, fmt.Sprintf("%s lacks its files (saved: %v): %+v, and at its sender %+v", m, m.Saved, to.Attachments(m), m.Outgoing()))
 		case kept && m.Outgoing().State != report.Delivered && !to.leavesFileToCopy(m):
