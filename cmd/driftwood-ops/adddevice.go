@@ -22,7 +22,7 @@ type addDeviceCommand struct {
 	ValidFor time.Duration `default:"14d" help:"How long the invitation lasts."`
 	Web      bool          `help:"Invite it to the web app, with a link."`
 	Duty     bool          `help:"It is a dispatcher's device, for a duty address. That may be a new name, and can have eight."`
-	For      string        `needs:"duty" placeholder:"NAME" help:"With --duty, the dispatcher's own name, so that sync revokes this device when she leaves."`
+	For      string        `needs:"duty" placeholder:"NAME" help:"With --duty, the dispatcher's own name, so that this device is revoked with her."`
 	Name     string        `arg:"" help:"The person, or the duty address, that gets another device."`
 }
 
@@ -57,6 +57,7 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s gets no further device: %w", name, err)
 	}
+	vacancy.For = text.Name(c.For)
 	offer := desk.Offer{Life: c.ValidFor, Web: c.Web}
 	if c.Web {
 		if offer.Usable, err = e.browserAddresses(ctx, c.siteNotes(), []string{vacancy.Name}); err != nil {
@@ -74,10 +75,8 @@ func (c *addDeviceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s gets no further device: %w", name, err)
 	}
-	if c.For != "" {
-		if err := e.NoteSeat(e.bundle, inv.Name, text.Name(c.For)); err != nil {
-			return err
-		}
+	if vacancy.Displaced {
+		cli.Remarkf("An earlier invitation for %s, which may have been another dispatcher's, is withdrawn.", inv.Name)
 	}
 	if err := handout.write(inv.Text()); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -159,7 +160,7 @@ type bridgesDealCommand struct {
 }
 
 func (*bridgesDealCommand) Help() string {
-	return "Two bridges are the team's, and one is drawn for the device. It is safe to run again: that finishes what was cut off, " +
+	return "Each of a person's devices gets a deal. Two bridges are the team's, and one is drawn for the device. It is safe to run again: that finishes what was cut off, " +
 		"deals to new phones, and leaves all others as they are.\n\n" +
 		cli.Example("driftwood-ops bridges deal staff.csv --through office --dir desk --roster v48.roster")
 }
@@ -203,13 +204,22 @@ func (c *bridgesDealCommand) Run(ctx context.Context) error {
 	if len(names) == 0 {
 		return cli.Usagef("nobody has had a deal yet: give a staff list")
 	}
-	err = c.handOut(ctx, d, names, func(w *bridges.Wish) {
+	owners, unknown, err := d.devicesOf(ctx, names)
+	if err != nil {
+		return fmt.Errorf("nothing was dealt: %w", err)
+	}
+	err = c.handOut(ctx, d, append(names, slices.Sorted(maps.Keys(owners))...), func(w *bridges.Wish) {
 		w.Only = c.only()
+		owner := d.ledger.People[owners[w.Name]]
 		if team, listed := teams[w.Name]; listed {
 			w.Team = &team
+		} else if team, listed := teams[owners[w.Name]]; listed {
+			w.Team = &team
+		} else if owner != nil && d.ledger.People[w.Name] == nil {
+			w.Team = &owner.Team
 		}
 	})
-	if c.Everyone && d.dealtToAll {
+	if err = errors.Join(err, unknown); c.Everyone && d.dealtToAll && unknown == nil {
 		err = errors.Join(err, d.update(func(l *bridges.Ledger) error { l.CloseGap(d.ledger.Gap); return nil }))
 	} else if d.ledger.Gap.Open {
 		remarkGap(d.ledger)
@@ -255,6 +265,11 @@ func (c *bridgesLinkCommand) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was dealt: %w", err)
+	}
+	if c.Only {
+		if others, _, _ := d.devicesOf(ctx, who.Names); len(others) > 0 {
+			cli.Remarkf("Warning: this link is for one device. Unless she has a link with --only for %s too, that still calls relays directly.", desk.Some(slices.Sorted(maps.Keys(others))))
+		}
 	}
 	if err := c.print(d.line(who.Names[0], r.links[0]), "%s", r.links[0]); err != nil || c.QR == "" {
 		return err

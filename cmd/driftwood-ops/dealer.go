@@ -110,6 +110,22 @@ func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wi
 	return r, nil
 }
 
+// devicesOf gives some people's other devices and invitations, each with its person. Unknown names the people who may have more.
+func (d *dealer) devicesOf(ctx context.Context, names []string) (owners map[string]string, unknown, err error) {
+	people, err := d.People(ctx, d.bundle, names)
+	owners = make(map[string]string)
+	var doubts []desk.Outcome
+	for _, p := range people {
+		for _, name := range p.InUse() {
+			owners[name] = p.Name
+		}
+		if p.Err != nil {
+			doubts = append(doubts, desk.Outcome{Name: p.Name, Err: fmt.Errorf("a further device of it may have NO deal, so run this again: %w", p.Err)})
+		}
+	}
+	return owners, desk.Failures(doubts), err
+}
+
 func hasNoPhone(o desk.Outcome) bool {
 	return errors.Is(o.Err, desk.ErrRevoked) || errors.Is(o.Err, desk.ErrNoDevice)
 }

@@ -254,7 +254,7 @@ func remarkLeft(outcomes []desk.Outcome) {
 // unfinished is the error of a command whose work the ledger keeps.
 func unfinished(outcomes []desk.Outcome) error {
 	err := desk.Failures(outcomes)
-	if errors.Is(err, desk.ErrNotStored) || errors.Is(err, desk.ErrNoted) || errors.Is(err, desk.ErrNoOwners) {
+	if errors.Is(err, desk.ErrNotStored) || errors.Is(err, desk.ErrNoted) || errors.Is(err, desk.ErrNoOwners) || errors.Is(err, desk.ErrOthersLeft) {
 		return fmt.Errorf("%w\nThe ledger has a note of it. When the relays can be reached, run driftwood-ops republish", err)
 	}
 	return err

@@ -64,34 +64,30 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	return e.revokePeople(ctx, c.jsonFlag, c.Names, c.Wipe)
 }
 
-// revokePeople looks for their further devices only afterwards, so that no other cell delays the first.
 func (e *enroller) revokePeople(ctx context.Context, out jsonFlag, names []string, wipe bool) error {
-	failure := e.revoke(ctx, out, names, wipe)
-	if errors.Is(failure, errNobodyRevoked) {
-		return failure
-	}
-	further, unread, err := e.FurtherDevices(ctx, e.bundle, names, wipe)
-	if further = slices.DeleteFunc(further, func(name string) bool { return slices.Contains(names, name) }); len(further) > 0 {
-		err = e.revoke(ctx, out, further, wipe)
-	}
-	return errors.Join(failure, unread, err)
+	return e.revokeWith(ctx, (*desk.Desk).RevokePeople, out, names, wipe)
 }
 
-var errNobodyRevoked = errors.New("nobody was revoked")
-
 func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wipe bool) error {
+	return e.revokeWith(ctx, (*desk.Desk).Revoke, out, names, wipe)
+}
+
+type revoking func(*desk.Desk, context.Context, *roster.Bundle, []string, bool) ([]desk.Outcome, error)
+
+func (e *enroller) revokeWith(ctx context.Context, revoke revoking, out jsonFlag, names []string, wipe bool) error {
 	// Nothing may delay a revocation, and the relays keep the mail all the same.
-	defer e.remarkWaiting(ctx, names)
+	defer func() { e.remarkWaiting(ctx, names) }()
 	outcomes, err := e.underLiveRoster(func() ([]desk.Outcome, error) {
 		e.Own = e.own
-		return e.Revoke(ctx, e.bundle, names, wipe)
+		return revoke(e.Desk, ctx, e.bundle, names, wipe)
 	})
 	if errors.Is(err, desk.ErrUnknown) {
 		err = fmt.Errorf("%w\nFor someone whom sync invited, give the name that invitations/people.csv has for her device", err)
 	}
 	if err != nil {
-		return fmt.Errorf("%w:\n%w", errNobodyRevoked, err)
+		return fmt.Errorf("nobody was revoked:\n%w", err)
 	}
+	names = namesIn(outcomes)
 	dealt := e.bridgesKnown(ctx)
 	defer remarkKnownBridges(dealt, names)
 	for _, o := range outcomes {
@@ -108,6 +104,13 @@ func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wip
 	return errors.Join(err, unfinished(outcomes))
 }
 
+func namesIn(outcomes []desk.Outcome) (names []string) {
+	for _, o := range outcomes {
+		names = append(names, o.Name)
+	}
+	return names
+}
+
 type withdrawCommand struct {
 	deskFlags
 	jsonFlag
@@ -115,7 +118,7 @@ type withdrawCommand struct {
 }
 
 func (*withdrawCommand) Help() string {
-	return "It holds at every desk, and at every copy of this one.\n\n" + cli.Example("driftwood-ops withdraw --dir desk --roster v48.roster amina")
+	return "That includes those for her further devices. It holds at every desk, and at every copy of this one.\n\n" + cli.Example("driftwood-ops withdraw --dir desk --roster v48.roster amina")
 }
 
 func (c *withdrawCommand) Run(ctx context.Context) error {
@@ -132,7 +135,7 @@ func (c *withdrawCommand) Run(ctx context.Context) error {
 	}
 	outcomes, err := e.underLiveRoster(func() ([]desk.Outcome, error) {
 		e.Own = e.own
-		return e.Withdraw(ctx, e.bundle, c.Names)
+		return e.WithdrawPeople(ctx, e.bundle, c.Names)
 	})
 	if err != nil {
 		return fmt.Errorf("nothing was withdrawn: %w", err)
@@ -146,11 +149,18 @@ func (c *withdrawCommand) Run(ctx context.Context) error {
 		case o.Held:
 			cli.Remarkf("Warning: %s has a device, which may have joined with an invitation. If that device is not the right one, revoke it.", o.Name)
 		}
+		if o.Beside != nil {
+			cli.Remarkf("Warning: %s also has %s, which may have joined with an invitation. If that is not hers, revoke it.", o.Name, desk.Some(o.Beside))
+		}
 		if o.Err == nil && err == nil {
 			err = c.print(invitationLine{Name: o.Name, State: "withdrawn"}, "%s has no open invitation now", o.Name)
 		}
 	}
 	remarkLeft(outcomes)
+	// No note says that a person's other invitations are owed, so republish would not end them.
+	if failures := desk.Failures(outcomes); errors.Is(failures, desk.ErrOthersLeft) {
+		return errors.Join(err, fmt.Errorf("%w\nRun this again when the relays answer", failures))
+	}
 	return errors.Join(err, unfinished(outcomes))
 }
 

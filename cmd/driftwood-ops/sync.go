@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -134,9 +135,7 @@ func (c *syncCommand) network(ctx context.Context, e *enroller, register *desk.R
 	if n.Employees, err = desk.Employees(desk.Dir(c.Dir), e.bundle); err != nil {
 		return n, err
 	}
-	if n.Seats, err = e.Seats(e.bundle); err != nil {
-		return n, err
-	}
+	n.Seats = maps.Clone(register.Seats)
 	for _, end := range register.Endings {
 		n.Enrolled[end.Name] = true
 	}

@@ -30,8 +30,8 @@ type Leave struct {
 	Again   bool                // the replacement has been run before, so the name's holder may be the new device already
 	Trusted map[wire.KeyID]bool // keys that only void records have ended, and that are true all the same
 
-	role   card.Role
-	vacant bool // the name may have had a device, as long as it has none now
+	role     card.Role
+	vacantAt *holder.Moment // when the name was found to be a free slot; it may have had a device before that
 }
 
 // advise adds what the operator can do about a refusal.
@@ -73,8 +73,11 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		for _, name := range names {
 			e, id := c.entries[name], byName[name].KeyID()
 			drafts, err := c.enrol(e, byName[name], holder.Leave{
-				Replace: leave.Replace || (leave.vacant && len(e.read(c.roster).Live()) == 0), Trust: leave.Trusted[id], Role: leave.role,
+				Replace: leave.Replace || (leave.vacantAt != nil && len(e.read(c.roster).Live()) == 0), Trust: leave.Trusted[id], Role: leave.role,
 			})
+			if err == nil && leave.vacantAt != nil {
+				err = e.bindTrial(*leave.vacantAt, c.roster)
+			}
 			if err == nil {
 				err = c.checkMode(name)
 			}
@@ -119,6 +122,17 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		return nil, err
 	}
 	return c.outcomes(names), nil
+}
+
+// bindTrial has a further device's card die as an invitation would, with anything that is signed for its slot after a moment.
+func (e *entry) bindTrial(made holder.Moment, r *roster.Roster) error {
+	if e.trial == nil {
+		return nil
+	}
+	if e.trial.invited, e.trial.made = true, made; !e.read(r).Admits(made) {
+		return errors.New("another desk gave out or revoked this name at the same moment: find out why before you run this again")
+	}
+	return nil
 }
 
 // closeReplacements comes before any pass is given. From then on the keys are in use, and may be stolen in their turn.

@@ -174,7 +174,8 @@ type Offer struct {
 	Web    bool                      // each is a link to the roster's site
 	Usable func(address string) bool // whether they may name a relay's address; nil for all
 
-	role card.Role
+	role   card.Role
+	bearer string // the dispatcher for whom a seat's invitation is
 }
 
 // InviteWith is Invite with more terms.
@@ -280,6 +281,9 @@ func (d *Desk) invite(l *ledger, name string, n *holder.Name, o Offer) *Invited 
 	record.dated, record.made = true, n.Moment()
 	if expires := now.Add(o.Life).UTC().Truncate(time.Second); expires.After(record.Expires) {
 		record.Expires = expires
+	}
+	if o.bearer != "" {
+		l.set(seatPrefix+name, append(record.salt[:], o.bearer...))
 	}
 	l.putInvitation(record)
 	l.set(idKey(d.secret(record).ID()), append(record.salt[:], name...))

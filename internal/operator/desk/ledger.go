@@ -28,6 +28,7 @@ const (
 	idPrefix         = "id/"         // an invitation's id: its salt, then the name
 	staffPrefix      = "staff/"      // name: its bearer's id in the staff list
 	employeePrefix   = "employee/"   // name: what sync last read of its bearer
+	orderPrefix      = "person/"     // address: the order to revoke all its names
 	seatPrefix       = "seat/"       // a dispatcher's device: the invitation's salt, then the person for whom that was made
 	dutyPrefix       = "duty/"       // address, or everyone: the profile for its devices
 	rosterPrefix     = "roster/"     // version: a roster that first listed an enroller

@@ -92,7 +92,9 @@ func (c *command) followNote(l *ledger, e *entry) {
 	c.results[e.name].Withdrew = e.note.signed
 }
 
-func (l *ledger) neverMet(e *entry) bool { return len(e.records) == 0 && l.invitation(e.name) == nil }
+func (l *ledger) neverMet(e *entry) bool {
+	return len(e.records) == 0 && l.invitation(e.name) == nil && l.get(staffPrefix+e.name) == nil
+}
 
 // settle closes the trial and the note of an entry whose records two owners have stored.
 func (c *command) settle(e *entry) {

@@ -17,10 +17,11 @@ import (
 // have shown it twice it is struck off here. The owners are still asked for it ever after, since
 // they may have been replaced by relays that never had it.
 func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Relays) (warnings []string, err error) {
-	var noted, unwiped, unpublished []string
+	var noted, unwiped, unpublished, ordered []string
 	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
 	noteEnds := make(map[string][]*card.Card) // of the notes that leave no known device
 	err = inspect(folder, b, func(l *ledger) error {
+		ordered = slices.DeleteFunc(l.names(orderPrefix), func(name string) bool { return l.entry(name).note != nil })
 		for _, name := range l.openOrEnded() {
 			switch e := l.entry(name); {
 			case len(e.unwiped(b.Roster)) > 0 && len(e.read(b.Roster).Live()) == 0 && e.trial == nil:
@@ -52,6 +53,7 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	noted = slices.DeleteFunc(noted, func(name string) bool { return slices.Contains(shown, name) })
 	warn(shown, "revoking %s is NOT finished: the relays now refuse the devices that this desk knew of, but there may be another: run driftwood-ops republish")
 	warn(noted, "%s could NOT be revoked: run driftwood-ops republish or, if this enroller is no longer active, driftwood-ops adopt --from this folder at one that is")
+	warn(ordered, "revoking %s is NOT finished: there may be a further device or a duty device: run driftwood-ops republish")
 	warn(unwiped, "an order to wipe has NOT reached every device of %s: run driftwood-ops republish, which names the keys")
 	warn(unpublished, "the revocation or new card of %s is NOT published: run driftwood-ops republish")
 	lost, _ := probe(ctx, b, relays, done, false)

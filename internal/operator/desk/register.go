@@ -21,6 +21,7 @@ type Register struct {
 	Further map[string]string    // the address of each name that is a further device, or is invited to be one
 	Joined  map[string]time.Time // when each further device that works got its card
 	Duty    []string             // the duty addresses
+	Seats   map[string]string    // the dispatcher who has each duty device or its invitation, as far as a desk was told
 	// Directory is the address that finds colleagues, as far as this desk has named one.
 	Directory string
 	// Unconfirmed has the revoked names, by each owner that has not shown their end and so may serve them.
@@ -62,6 +63,7 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 	}
 	register, wide := &Register{Further: make(map[string]string), Joined: make(map[string]time.Time), Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
 	restored := c.restored()
+	tenures, seats := make(map[string][]tenure), make(map[string]*holder.Name)
 	for _, name := range c.everyName() {
 		e := c.entries[name]
 		if e == nil {
@@ -79,6 +81,12 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 			}
 		} else if n.Role().Duty {
 			register.Duty = append(register.Duty, name)
+		}
+		if marked := tenuresIn(n.Records()); marked != nil {
+			tenures[name] = marked
+		}
+		if n.Role().Duty || n.MayBeInvited() {
+			seats[name] = n
 		}
 		register.Web.note(name, e.read(c.roster), n, atTwo)
 		switch {
@@ -101,8 +109,24 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 	// The ledger keeps each end that it is shown, for the day when the relays have lost theirs.
 	return register, c.transact(func(l *ledger) error {
 		register.Directory, _ = l.directory()
+		register.Seats = bearers(seats, tenures, l.unmarkedTenures())
 		return nil
 	})
+}
+
+// bearers says whose each of some seats is now.
+func bearers(seats map[string]*holder.Name, tenures ...map[string][]tenure) map[string]string {
+	people := make(map[string]string)
+	for _, byPerson := range tenures {
+		for person, hers := range byPerson {
+			for _, t := range hers {
+				if seat := seats[t.seat]; seat != nil && t.lasts(seat) {
+					people[t.seat] = max(people[t.seat], person)
+				}
+			}
+		}
+	}
+	return people
 }
 
 func endings(void, live []*card.Card, wide *roster.Roster) (list []Ending) {

@@ -1,9 +1,11 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/roster"
@@ -16,6 +18,42 @@ var errNothingOwed = errors.New("this desk owes no revocation of that name, so t
 // whose devices the operator has found to be the right ones, after ErrNewDevice or ErrNotWiped. With
 // ErrOtherDesks there are outcomes too.
 func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) ([]Outcome, error) {
+	outcomes, err := d.republish(ctx, b, keep)
+	if err == nil {
+		_ = d.ShareSeats(ctx, b) // a name whose owners do not answer has failed already
+	}
+	for round := 1; err == nil; round++ {
+		open, noted, err := d.followOrders(ctx, b, keep)
+		if err != nil {
+			return nil, err
+		}
+		if !noted || round == mostRounds {
+			for i := range outcomes {
+				outcomes[i].doubtOthers(open[outcomes[i].Name])
+			}
+			return outcomes, nil
+		}
+		earlier := outcomes
+		if outcomes, err = d.republish(ctx, b, nil); err != nil {
+			return outcomes, err
+		}
+		keepNews(outcomes, earlier)
+	}
+	return outcomes, err
+}
+
+// keepNews adds to some outcomes, which are in order, what an earlier pass did for their names.
+func keepNews(outcomes, earlier []Outcome) {
+	for _, old := range earlier {
+		if i, found := slices.BinarySearchFunc(outcomes, old.Name, func(o Outcome, name string) int { return strings.Compare(o.Name, name) }); found {
+			o := &outcomes[i]
+			o.Revoked, o.Withdrew, o.Err = o.Revoked || old.Revoked, o.Withdrew || old.Withdrew, cmp.Or(o.Err, old.Err)
+		}
+	}
+}
+
+// republish is one pass over the ledger's names.
+func (d *Desk) republish(ctx context.Context, b *roster.Bundle, keep []string) ([]Outcome, error) {
 	var wrong problems
 	c, err := d.begin(ctx, b, func(l *ledger) []string {
 		for _, name := range keep {

@@ -25,6 +25,11 @@ var (
 // Revoke ends every device of these names, and their invitations. If one is unknown it does
 // nothing. For a name whose owners do not answer, it ends the keys that it knows, and keeps a note.
 func (d *Desk) Revoke(ctx context.Context, b *roster.Bundle, names []string, wipe bool) ([]Outcome, error) {
+	return d.revoke(ctx, b, names, wipe, func(*ledger) {})
+}
+
+// revoke stores what also writes together with the first records that it signs.
+func (d *Desk) revoke(ctx context.Context, b *roster.Bundle, names []string, wipe bool, also func(*ledger)) ([]Outcome, error) {
 	c, err := d.readOnly(ctx, b, names)
 	if err == nil {
 		err = c.resume(true)
@@ -36,6 +41,7 @@ func (d *Desk) Revoke(ctx context.Context, b *roster.Bundle, names []string, wip
 	var unread []*card.Card
 	err = c.transact(func(l *ledger) error {
 		var wrong problems
+		also(l)
 		for _, name := range c.names {
 			e := c.entries[name]
 			l.withdrawInvitation(name)

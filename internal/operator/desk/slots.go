@@ -1,22 +1,22 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
-// Only a desk gives an address another device, and always in the lowest slot that is free. Senders count on that: they
-// look no further than the first that has never been used.
+// Only a desk gives an address another device, and always in the lowest slot that is free.
 
 // Why an address gets no further device.
 var (
@@ -31,8 +31,8 @@ type Vacancy struct {
 	Siblings      []string // its working devices
 	Duty          bool
 	BridgesOnly   bool
-
-	displayName string
+	For           string // the dispatcher whose duty device it is to be, which the caller may set
+	Displaced     bool   // an invitation for the seat that may have been somebody else's has been withdrawn
 }
 
 func (v *Vacancy) role() card.Role {
@@ -42,63 +42,33 @@ func (v *Vacancy) role() card.Role {
 	return holder.Further(v.Duty)
 }
 
-// readSlots reads the slots of some addresses, as far as any has been used. It has an error for each address whose owners did not all answer.
-func (d *Desk) readSlots(ctx context.Context, b *roster.Bundle, addresses []string) (slots map[string][]*holder.Name, unread map[string]error, err error) {
-	slots, unread = make(map[string][]*holder.Name), make(map[string]error)
-	open := slices.DeleteFunc(slices.Clone(addresses), func(of string) bool { return len(of) > address.LongestWithSlots })
-	for n := 2; n <= address.Slots && len(open) > 0; n++ {
-		names := make([]string, len(open))
-		for i, of := range open {
-			names[i] = address.Name(of, n)
-		}
-		c, err := d.readOnly(ctx, b, names)
-		if err != nil {
-			return nil, nil, err
-		}
-		open = slices.DeleteFunc(open, func(of string) bool {
-			name := address.Name(of, n)
-			if failure := c.results[name].Err; failure != nil {
-				unread[of] = failure
-			}
-			e := c.entries[name]
-			e.add(c.learned[name]...)
-			slots[of] = append(slots[of], e.read(c.roster))
-			return len(e.records) == 0
-		})
-	}
-	return slots, unread, nil
-}
-
 // Vacancy asks the relays which slot of an address is the lowest that is free.
 func (d *Desk) Vacancy(ctx context.Context, b *roster.Bundle, of string) (*Vacancy, error) {
 	if len(of) > address.LongestWithSlots {
 		return nil, fmt.Errorf("only a name of up to %d letters can have further devices", address.LongestWithSlots)
 	}
-	c, err := d.read(ctx, b, []string{of})
+	if _, err := d.read(ctx, b, []string{of}); err != nil {
+		return nil, err
+	}
+	people, err := d.People(ctx, b, []string{of})
 	if err != nil {
 		return nil, err
 	}
-	slots, unread, err := d.readSlots(ctx, b, []string{of})
-	if err = errors.Join(err, c.unread(), unread[of]); err != nil {
+	if err := people[0].Err; err != nil {
 		return nil, fmt.Errorf("%w\nOnly the relays know which devices a name has, so try again when they answer", err)
 	}
-	e := c.entries[of]
-	e.add(c.learned[of]...)
-	first := e.read(c.roster)
+	first := people[0].slots[0].view
 	if first.IsSlot() {
 		return nil, errors.New("that is itself a further device: give the name that it belongs to")
 	}
 	v := &Vacancy{Address: of, Duty: first.Role().Duty, BridgesOnly: first.BridgesOnly()}
-	if !v.Duty && !e.wasRenamedElsewhere(c.roster) {
-		v.displayName = e.displayName
-	}
-	for i, n := range append([]*holder.Name{first}, slots[of]...) {
-		switch name := address.Name(of, i+1); {
+	for i, slot := range people[0].slots {
+		switch n := slot.view; {
 		case i > 0 && !n.IsSlot() && (n.Taken() || n.MayBeInvited()): // it is somebody else's
-		case len(n.Live()) > 0:
-			v.Siblings = append(v.Siblings, name)
+		case slot.Works:
+			v.Siblings = append(v.Siblings, slot.Name)
 		case v.Name == "":
-			v.Name = name
+			v.Name = slot.Name
 		}
 	}
 	switch {
@@ -110,17 +80,82 @@ func (d *Desk) Vacancy(ctx context.Context, b *roster.Bundle, of string) (*Vacan
 	return v, nil
 }
 
+// bearer is the person whose device the vacancy is for, or "" for a duty device of nobody's.
+func (v *Vacancy) bearer() string {
+	if v.Duty {
+		return v.For
+	}
+	return v.Address
+}
+
 // prepare has a new device inherit what its person has been given.
 func (d *Desk) prepare(ctx context.Context, b *roster.Bundle, v *Vacancy) error {
-	if v.BridgesOnly {
-		if err := d.SetBridgesOnly(ctx, b, []string{v.Name}, true); err != nil {
-			return err
+	if _, err := d.readDevices(ctx, b, slices.DeleteFunc([]string{v.Name, v.For}, func(name string) bool { return name == "" })); err != nil {
+		return err
+	}
+	var displayName string
+	var mustWithdraw bool
+	err := inspect(d.folder, b, func(l *ledger) (err error) {
+		if _, isOwed := l.order(v.bearer()); isOwed {
+			return fmt.Errorf("revoking %s is not finished: run driftwood-ops republish first", v.bearer())
+		}
+		if e := l.entry(v.bearer()); !e.wasRenamedElsewhere(b.Roster) {
+			displayName = e.displayName
+		}
+		mustWithdraw, err = l.isOfferedToAnother(v, d.Now())
+		return err
+	})
+	if err == nil && mustWithdraw {
+		var outcomes []Outcome
+		outcomes, err = d.Withdraw(ctx, b, []string{v.Name})
+		err, v.Displaced = cmp.Or(err, Failures(outcomes)), true
+	}
+	if err == nil && v.BridgesOnly {
+		err = d.SetBridgesOnly(ctx, b, []string{v.Name}, true)
+	}
+	// A seat must not keep the name of its last dispatcher.
+	if err != nil || displayName == "" && !v.Duty {
+		return err
+	}
+	return d.NoteDisplayNames(b, map[string]string{v.Name: displayName})
+}
+
+// isOfferedToAnother reports whether a seat has an invitation that may be somebody else's, so that nobody could tell who has
+// joined. It is an error if that is an open one of this desk's, which its holder may be about to use.
+func (l *ledger) isOfferedToAnother(v *Vacancy, now time.Time) (bool, error) {
+	seat, record := l.entry(v.Name).read(l.roster), l.invitation(v.Name)
+	if !v.Duty || !seat.MayBeInvited() {
+		return false, nil
+	}
+	if record != nil {
+		record.follow(seat)
+	}
+	if record == nil || record.State(now) != "open" {
+		return true, nil
+	}
+	if bearer := l.invitedFor(record); bearer != v.For {
+		return false, fmt.Errorf("%s has an open invitation for %s: let that be used first, or run driftwood-ops withdraw %[1]s", v.Name, cmp.Or(bearer, "a dispatcher who was not named"))
+	}
+	return false, nil
+}
+
+// confirm follows the notice for a vacancy, and reads its people again. Whoever revokes one of them after that finds the notice.
+func (d *Desk) confirm(ctx context.Context, b *roster.Bundle, v *Vacancy) error {
+	people, err := d.People(ctx, b, slices.DeleteFunc([]string{v.Address, v.For}, func(name string) bool { return name == "" }))
+	if err != nil {
+		return err
+	}
+	for i, p := range people {
+		isThere := func(device Device) bool {
+			return device.Name != v.Name && device.silence == nil && (device.Works || i > 0 && device.Invited)
+		}
+		isNewAddress := i == 0 && len(v.Siblings) == 0
+		if !isNewAddress && !slices.ContainsFunc(p.Devices, isThere) {
+			_, _ = d.Withdraw(ctx, b, []string{v.Name}) // nothing is handed out, so this only tidies up
+			return cmp.Or(p.Err, fmt.Errorf("%s: %w", p.Name, ErrNoFirstDevice))
 		}
 	}
-	if v.displayName == "" {
-		return nil
-	}
-	return d.NoteDisplayNames(b, map[string]string{v.Name: v.displayName})
+	return nil
 }
 
 // InviteInto returns the invitation for a vacancy. One that is still open keeps its secret.
@@ -131,13 +166,19 @@ func (d *Desk) InviteInto(ctx context.Context, b *roster.Bundle, v *Vacancy, o O
 	if err := d.prepare(ctx, b, v); err != nil {
 		return nil, err
 	}
-	o.role = v.role()
+	o.role, o.bearer = v.role(), v.For
 	invitations, err := d.InviteWith(ctx, b, []string{v.Name}, o, func(taken Taken) (bool, error) {
 		if len(taken.Working) > 0 {
 			return false, errors.New("another desk has just given it a device: run this again if it needs one more")
 		}
 		return len(taken.Joining) == 0, nil
 	})
+	if err == nil && v.For != "" {
+		err = d.ShareSeats(ctx, b, v.For)
+	}
+	if err == nil {
+		err = d.confirm(ctx, b, v)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -161,10 +202,25 @@ func (d *Desk) EnrolInto(ctx context.Context, b *roster.Bundle, request *card.Re
 	if v.Name != request.Name {
 		return nil, fmt.Errorf("the next device of %s must be called %s: run driftwood init with that name, in an empty folder", of, v.Name)
 	}
+	leave := Leave{role: v.role()}
 	if err := d.prepare(ctx, b, v); err != nil {
 		return nil, err
 	}
-	return d.Enrol(ctx, b, []*card.Request{request}, Leave{vacant: true, role: v.role()})
+	err = d.signFor(ctx, b, []string{v.Name}, func(c *command, e *entry) []*card.Card {
+		n := e.read(c.roster)
+		leave.vacantAt = new(n.Moment())
+		if notice := n.NoticeAs(leave.role); notice != nil {
+			return []*card.Card{notice}
+		}
+		return nil
+	})
+	if err == nil {
+		err = d.confirm(ctx, b, v)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.Enrol(ctx, b, []*card.Request{request}, leave)
 }
 
 // checkRole keeps a further device's name from going to anyone but by its address, and the reverse.
@@ -176,24 +232,6 @@ func checkRole(n *holder.Name, wished card.Role) error {
 		return holder.ErrTaken
 	}
 	return keepsRole(n, wished)
-}
-
-// FurtherDevices lists the further devices of some addresses that work, or are invited. Unread has the addresses that may have more.
-func (d *Desk) FurtherDevices(ctx context.Context, b *roster.Bundle, addresses []string, wipe bool) (names []string, unread error, err error) {
-	slots, failures, err := d.readSlots(ctx, b, addresses)
-	for _, of := range addresses {
-		for i, n := range slots[of] {
-			isUnwiped := wipe && slices.ContainsFunc(n.Keys(), func(id wire.KeyID) bool { return !n.Wipes(id) })
-			if n.IsSlot() && (len(n.Live()) > 0 || n.MayBeInvited() || isUnwiped) {
-				names = append(names, address.Name(of, i+2))
-			}
-		}
-	}
-	var wrong problems
-	for _, of := range slices.Sorted(maps.Keys(failures)) {
-		wrong.add(of, fmt.Errorf("any further device of it may NOT be revoked, so run this again: %w", failures[of]))
-	}
-	return names, wrong.err(), err
 }
 
 // withKnownSlots gives the further devices that the ledger knows the display names of their people.

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"regexp"
@@ -83,33 +82,3 @@ func (d *Desk) DrawName(id string, spell int) string {
 
 // LooksDrawn reports whether a name has the shape of those that DrawName returns.
 func LooksDrawn(name string) bool { return drawn.MatchString(name) }
-
-// NoteSeat keeps whose the dispatcher's device is that has just been invited.
-func (d *Desk) NoteSeat(b *roster.Bundle, seat, person string) error {
-	return transact(d.folder, b, func(l *ledger) error {
-		if record := l.invitation(seat); record != nil {
-			l.set(seatPrefix+seat, append(record.salt[:], person...))
-		}
-		return nil
-	})
-}
-
-// Seats says whose each dispatcher's device is. It leaves out one that has since gone to another key, at any desk.
-// The ledger knows of that once Register has run.
-func (d *Desk) Seats(b *roster.Bundle) (map[string]string, error) {
-	seats := make(map[string]string)
-	return seats, inspect(d.folder, b, func(l *ledger) error {
-		for _, seat := range l.names(seatPrefix) {
-			record, n := l.invitation(seat), l.entry(seat).read(b.Roster)
-			if record == nil {
-				continue
-			}
-			record.follow(n)
-			person, isLatest := bytes.CutPrefix(l.get(seatPrefix+seat), record.salt[:])
-			if isLatest && (record.State(d.Now()) == "open" || !record.Used.IsZero() && !n.Gone(record.usedBy)) {
-				seats[seat] = string(person)
-			}
-		}
-		return nil
-	})
-}

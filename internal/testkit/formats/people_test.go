@@ -44,10 +44,10 @@ func (s *site) enrolPeople(b *roster.Bundle) {
 		s.join(name, s.issuePass(b, name))
 	}
 	s.accept(b, dt.Must(d.InviteInto(ctx, b, dt.Must(d.Vacancy(ctx, b, "sana")), offer)))
-	for _, person := range []string{"Wafa", "Xavier"} {
-		invitation := dt.Must(d.InviteInto(ctx, b, dt.Must(d.DutyVacancy(ctx, b, "duty")), offer))
-		dt.Check(d.NoteSeat(b, invitation.Name, person))
-		s.accept(b, invitation)
+	for _, person := range []string{"yusuf", "zara"} {
+		seat := dt.Must(d.DutyVacancy(ctx, b, "duty"))
+		seat.For = person
+		s.accept(b, dt.Must(d.InviteInto(ctx, b, seat, offer)))
 	}
 	dt.Check(desk.Failures(dt.Must(d.SetDuty(ctx, b, []string{"duty"}, []string{desk.Everyone}, dt.Must(d.Register(ctx, b))))))
 }
@@ -278,11 +278,12 @@ func TestTheDeskRemembersItsStaffItsSeatsAndItsSlots(t *testing.T) {
 		if got, want := fmt.Sprintf("%+v", staff), fmt.Sprintf("%+v", sanaAtWork); len(staff) != 1 || !strings.Contains(got, want[:strings.Index(want, "namedAt")]) {
 			s.Errorf("the staff are %s", got)
 		}
-		seats, duty := dt.Must(d.Seats(b)), dt.Must(d.Duty(b))[desk.Everyone].Duty
-		if seats["duty"] != "Wafa" || seats[secondSeat] != "Xavier" || !slices.Equal(duty, []string{"duty"}) || dt.Must(d.Directory(b)) != "staff" {
+		s.runRelays(nil)
+		seats, duty := dt.Must(d.Register(dt.Context(s), b)).Seats, dt.Must(d.Duty(b))[desk.Everyone].Duty
+		dispatchers := seats["duty"] + " " + seats[secondSeat] // those of 5.0.0's set have no names of their own
+		if dispatchers != "Wafa Xavier" && dispatchers != "yusuf zara" || !slices.Equal(duty, []string{"duty"}) || dt.Must(d.Directory(b)) != "staff" {
 			s.Errorf("the seats are %q, and calls go to %q", seats, duty)
 		}
-		s.runRelays(nil)
 		if next := dt.Must(d.Vacancy(dt.Context(s), b, "sana")); next.Name != address.Name("sana", 3) || len(next.Siblings) != 2 {
 			s.Errorf("her next device is %+v", next)
 		}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -130,6 +131,20 @@ func (d *Desk) Job(work func(*Job)) *Job {
 	j.folder, j.Desk = d, desk.New(j, d.Key, j)
 	j.Desk.Now, j.Desk.Sleep = d.net.Time, j.Sleep
 	return j
+}
+
+// AddDevice is the command of that name. With a dispatcher, the address is a duty address.
+func (j *Job) AddDevice(ctx context.Context, b *roster.Bundle, of, dispatcher string) (*invite.Invitation, error) {
+	find := j.Desk.Vacancy
+	if dispatcher != "" {
+		find = j.Desk.DutyVacancy
+	}
+	vacancy, err := find(ctx, b, of)
+	if err != nil {
+		return nil, err
+	}
+	vacancy.For = dispatcher
+	return j.Desk.InviteInto(ctx, b, vacancy, desk.Offer{Life: time.Hour})
 }
 
 // Do runs a command at the desk, alone.
