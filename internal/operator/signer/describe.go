@@ -3,6 +3,7 @@ package signer
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -94,6 +95,10 @@ func cautions(old, next *roster.Roster) (warnings []string) {
 					warn("Relays %s and %s have the same address, %s.", other, relay.Name, address)
 				}
 				users[address] = relay.Name
+				port, _ := strconv.ParseUint(address[strings.LastIndex(address, ":")+1:], 10, 16)
+				if taker := next.InnerDoorTaker(relay.Key, roster.InnerPort(uint16(port), next.InnerDoor)); taker != nil {
+					warn("Relay %s will have no inner door, since %s has that port. Choose another inner_door.", relay.Name, taker.Name)
+				}
 			}
 		}
 	}

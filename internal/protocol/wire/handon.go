@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 // These frames hand letters and answers from one relay to another. The link proves who speaks. That relay may lie,
 // so whatever is stored comes with its signature, and with the card by which to check it.
 
@@ -48,6 +50,7 @@ type Parcel struct {
 type HandedLetter struct {
 	Letter Letter
 	Before *KeptAnswer // to the letter's After, if that no longer waits
+	Orphan bool        // its After neither waits nor has an answer at the relay that hands it on
 }
 
 func (f *Parcel) Code(c *Coder) {
@@ -56,6 +59,11 @@ func (f *Parcel) Code(c *Coder) {
 		codeOptional(c, &item.Before)
 	})
 	codeCards(c, &f.Cards)
+	if c.More() && (c.reading || slices.ContainsFunc(f.Letters, func(item HandedLetter) bool { return item.Orphan })) {
+		for i := range f.Letters {
+			c.Flags(&f.Letters[i].Orphan)
+		}
+	}
 }
 
 // Holdings answers a Manifest or a Parcel letter for letter, once what it describes is on disk. It is the

@@ -106,7 +106,7 @@ type shardCopy struct {
 func (c *shardCopy) start(theirs wire.Digest) {
 	c.next, c.end = bounds(c.shard)
 	c.digests.refresh([]wire.Shard{c.shard}, c.node.Cell(), func() {
-		if theirs != unhashed && theirs == c.digests.of(c.shard, c.node.Cell()) {
+		if theirs != unhashed && theirs != (wire.Digest{}) && theirs == c.digests.of(c.shard, c.node.Cell()) {
 			c.next = c.end
 		}
 		c.askForPage()
@@ -125,8 +125,11 @@ func (c *shardCopy) askForPage() {
 	}
 	own := c.readPage(c.node.Cell(), c.shard.Day, c.next, c.end)
 	request := &wire.AnswersRequest{Day: c.shard.Day, From: c.next, Until: own.until, Digest: digestOf(own.answers)}
+	if !c.hasHadThisCell(c.from) {
+		request.Until, request.Digest = c.end, wire.Digest{}
+	}
 	c.request(c.from, request, func(theirs *wire.AnswersPage) {
-		until, news := own.until, c.newsIn(theirs, own.answers)
+		until, news := mailbox.Cursor(request.Until), c.newsIn(theirs, own.answers)
 		if !theirs.Same && bytes.Compare(theirs.Until, c.next) > 0 && bytes.Compare(theirs.Until, until) < 0 {
 			until = theirs.Until
 		}
@@ -156,6 +159,13 @@ func (c *shardCopy) newsIn(theirs *wire.AnswersPage, own []wire.KeptAnswer) (new
 		}
 	}
 	return news
+}
+
+// hasHadThisCell reports whether a source sits or sat in this relay's cell. No other is told what this relay has in a range
+// of answers, since it chooses the ranges, and could so watch when a name takes its mail.
+func (s *Syncer) hasHadThisCell(from *source) bool {
+	old := s.node.Removed(from.key())
+	return s.isCellmate(from) || (old != nil && old.Cell == s.node.CellName())
 }
 
 func (s *Syncer) isCellmate(from *source) bool {

@@ -34,6 +34,10 @@ func (d *daemon) followInnerDoor(in *instance, r *roster.Roster) {
 		return
 	}
 	port := roster.InnerPort(uint16(outer.Port), r.InnerDoor)
+	taker := r.InnerDoorTaker(roster.KeyOf(d.key), port)
+	if taker != nil {
+		port = 0
+	}
 	if in.inner == nil || port != in.inner.port {
 		if in.inner != nil && in.inner.Listener != nil {
 			in.inner.Close()
@@ -42,6 +46,8 @@ func (d *daemon) followInnerDoor(in *instance, r *roster.Roster) {
 	}
 	door, links, trouble := in.inner, in.host.Stats().Handshakes, ""
 	switch {
+	case taker != nil:
+		trouble = "the roster gives its port to " + taker.Name
 	case port == 0:
 	case door.Listener == nil:
 		listener, err := net.Listen("tcp", (&net.TCPAddr{IP: outer.IP, Zone: outer.Zone, Port: int(port)}).String())

@@ -61,6 +61,9 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	if k.Under == Pinned || ((len(ended) == 0 || m.revoked || !deletes(a)) && !s.outranksAll(book, a)) {
 		old = s.get(book, k.key(book.hash))
 	}
+	if old != nil && k.isLaterThan(old) && !s.mayReplace(old, a) {
+		return Taken{}
+	}
 	changed := k.join(old)
 	changed = s.count(&k, came.CountedBy) || changed
 
@@ -170,15 +173,19 @@ func (k *Kept) join(old *Kept) (differs bool) {
 	if old == nil {
 		return true
 	}
-	ours, theirs := &k.Answer, &old.Answer
-	order := cmp.Or(cmp.Compare(ours.Serial, theirs.Serial), bytes.Compare(ours.Sig[:], theirs.Sig[:]))
+	ours, theirs, isLater := &k.Answer, &old.Answer, k.isLaterThan(old)
 	switch {
-	case order <= 0:
+	case !isLater:
 		*k = *old
 	case old.Counts && ours.Kind == theirs.Kind && ours.From == theirs.From:
 		k.Counts = true // it says nothing that the earlier one did not
 	}
-	return order > 0
+	return isLater
+}
+
+func (k *Kept) isLaterThan(old *Kept) bool {
+	ours, theirs := &k.Answer, &old.Answer
+	return cmp.Or(cmp.Compare(ours.Serial, theirs.Serial), bytes.Compare(ours.Sig[:], theirs.Sig[:])) > 0
 }
 
 func (s *Store) keep(book *ledger, k *Kept, isNew bool) {
@@ -253,6 +260,7 @@ func (s *Store) find(name, from string, since wire.Day, key func(wire.Day, *ledg
 		if day < since && day != Pinned {
 			continue
 		}
+		s.reads++
 		k := s.get(book, key(day, book))
 		if k == nil || k.Answer.From != from {
 			continue

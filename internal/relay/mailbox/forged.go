@@ -1,72 +1,83 @@
 package mailbox
 
-import "tideline.example/driftwood/internal/protocol/wire"
+import (
+	"slices"
 
-// An owner takes letters and answers on their tags, so a device can have it store a false signature. Whatever depends on
-// that could never be handed on, and is deleted with it. One queue is cleared of one such fault at a time. A second is
-// ignored meanwhile: it is disputed again, or found again when a peer does not take its letter.
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// An owner takes letters and answers on their tags, so a device can have it store a false signature. Such a letter could
+// never be handed on, and is deleted with those that follow it. A queue is cleared in passes, each of which takes
+// all the faults that were found before it began.
 
 // DropFalse deletes a letter whose signature is false, and the letters that depend on it. Those are all from the
 // key that tagged it, so no other key's mail is harmed, and earlier mail stays.
 func (s *Store) DropFalse(p Place) {
 	q, e := s.locate(p)
-	if q == nil || s.dropping[q] != nil {
+	if q == nil {
 		return
 	}
 	if !e.from.forged {
 		e.from.forged = true
 		s.node.Log.Warn("a device uploaded mail with a false signature", "device", p.From)
 	}
-	q.dropChains(e.Ref, func(other Entry) bool { return other.Ref == e.Ref })
+	if d := s.dropping[q]; d != nil {
+		d.later = append(d.later, e.Ref)
+	} else {
+		q.dropLetters([]wire.Ref{e.Ref})
+	}
 }
 
-// DropFalseAnswer deletes an answer whose signature is false, and the letters that could be handed on only with
-// it. The device that tagged it thus harms only its own mail.
+// DropFalseAnswer deletes an answer whose signature is false. The letters that name its message are other people's mail, and
+// stay as orphans.
 func (s *Store) DropFalseAnswer(a *wire.Answer) {
-	book, pair := s.ledger(a.To), s.Mailbox(Address{a.To, a.ToKey}).Pair(a.From)
-	if book == nil || s.dropping[pair[0]] != nil || s.dropping[pair[1]] != nil {
+	book := s.ledger(a.To)
+	if book == nil {
 		return
 	}
-	dropped := false
 	for _, day := range []wire.Day{a.Day, Pinned} {
 		if k := s.get(book, (&Kept{Answer: *a, Under: day}).key(book.hash)); k != nil && k.Answer == *a {
+			s.node.Log.Warn("a device gave an answer with a false signature", "device", a.To)
 			s.forget(book, k)
-			dropped = true
 		}
-	}
-	for _, q := range pair {
-		if !dropped || q == nil {
-			continue
-		}
-		s.node.Log.Warn("a device gave an answer with a false signature", "device", a.To)
-		id := a.Ref.ID
-		q.dropChains(wire.Ref{}, func(e Entry) bool {
-			after := q.Place(e.After)
-			return !e.After.IsZero() && e.After.ID == id && !s.Holds(after) && s.AnswerTo(after) == nil
-		})
 	}
 }
 
-// A dropping finds the letters of a queue that are doomed, and all that follow from those, and then deletes them.
+// mayReplace reports whether a later answer may take the place of one that is kept. A tag is not enough for that. Nor may a key that
+// has lost its name take back an ack that counts, or the name's next phone would be sent that message again.
+func (s *Store) mayReplace(old *Kept, a *wire.Answer) bool {
+	if old.Counts && old.Answer.Kind == wire.Acked && (a.Kind != wire.Acked || a.From != old.Answer.From) && s.cards.View(a.To).Gone(a.ToKey) {
+		return false
+	}
+	signer := s.cards.Bearing(a.To, a.ToKey)
+	return signer != nil && letter.AnswerSigned(signer.Key, a)
+}
+
+// A dropping finds the letters of a queue that follow from some false ones, and then deletes them all.
 type dropping struct {
 	queue    *Queue
-	isDoomed func(Entry) bool
+	isFalse  map[wire.Ref]bool
 	next     wire.Ref // where the search goes on
 	searched bool
 	doomed   []wire.Ref // each behind the one that it follows
 	gone     map[wire.Ref]bool
+	later    []wire.Ref // false letters that have been found since it began
 }
 
-// dropChains begins with the letter at a ref. It takes several turns of the loop if the queue is long.
-func (q *Queue) dropChains(from wire.Ref, isDoomed func(Entry) bool) {
-	d := &dropping{queue: q, isDoomed: isDoomed, next: from, gone: make(map[wire.Ref]bool)}
+// dropLetters takes several turns of the loop if the queue is long.
+func (q *Queue) dropLetters(refs []wire.Ref) {
+	d := &dropping{queue: q, next: slices.MinFunc(refs, wire.Ref.Compare), isFalse: make(map[wire.Ref]bool), gone: make(map[wire.Ref]bool)}
+	for _, ref := range refs {
+		d.isFalse[ref] = true
+	}
 	q.to.store.dropping[q] = d
 	d.step()
 }
 
 // judge is also given each letter that comes meanwhile. It may be called on nil.
 func (d *dropping) judge(e Entry) {
-	if d != nil && (d.gone[e.After] || d.isDoomed(e)) {
+	if d != nil && (d.gone[e.After] || d.isFalse[e.Ref]) {
 		d.doomed, d.gone[e.Ref] = append(d.doomed, e.Ref), true
 	}
 }
@@ -94,9 +105,14 @@ func (d *dropping) step() {
 			q.remove(e)
 		}
 	}
-	if d.searched && len(d.doomed) == 0 {
-		delete(s.dropping, q)
-	} else {
+	if !d.searched || len(d.doomed) > 0 {
 		s.node.Host.After(walkPause, d.step)
+		return
 	}
+	// The pause lets the rest of a parcel's false letters join one pass.
+	s.node.Host.After(walkPause, func() {
+		if delete(s.dropping, q); len(d.later) > 0 {
+			q.dropLetters(d.later)
+		}
+	})
 }

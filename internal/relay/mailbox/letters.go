@@ -171,7 +171,10 @@ func (q *Queue) addAgain(e Entry) Outcome {
 
 // addNew stores a letter that is not here. It goes among the refused ones if a refusal is given.
 func (s *Store) addNew(l *wire.Letter, place Place, from *card.Card, allowed Allowance, refusedBy *wire.Answer) wire.Reason {
-	follows, refused, reason := s.checkAfter(l)
+	follows, behind, reason := s.checkAfter(l)
+	if reason == wire.Gap && allowed.orphan {
+		behind, reason = &gap{ref: place.Ref, orphaned: true}, wire.None
+	}
 	if reason != wire.None {
 		return reason
 	}
@@ -184,13 +187,17 @@ func (s *Store) addNew(l *wire.Letter, place Place, from *card.Card, allowed All
 		return wire.SenderQuota
 	}
 
+	if allowed == ForUploads && s.isOneKeyTooMany(place.To) {
+		return wire.SenderQuota
+	}
+
 	m := s.mailboxAt(place.To)
 	inReserve, reason := m.roomFor(sender, !follows, allowed)
 	if reason != wire.None {
 		m.forgetIfUnused()
 		return reason
 	}
-	q, e := m.queueFrom(l.From, refusedBy != nil), Entry{Ref: place.Ref, After: l.After, Size: SizeOf(l), from: sender, refused: refused}
+	q, e := m.queueFrom(l.From, refusedBy != nil), Entry{Ref: place.Ref, After: l.After, Size: SizeOf(l), from: sender, gap: behind}
 	e.standsIn, e.misdated = q.shareOf(sender).standsForConverted(l, e.Ref), misdated(l)
 	if inReserve {
 		q.reserved++
@@ -220,8 +227,8 @@ func (s *Store) earlierAnswer(l *wire.Letter, place Place) *Kept {
 }
 
 // checkAfter keeps gaps out of a queue. A receipt for a letter thus covers all those before it. Only a refusal may stand for
-// a letter that waits, since the mail behind that must still be handed on. The ref of such a letter is returned.
-func (s *Store) checkAfter(l *wire.Letter) (waits bool, refused *wire.Ref, reason wire.Reason) {
+// a letter that waits, since the mail behind that must still be handed on. That is returned as a gap.
+func (s *Store) checkAfter(l *wire.Letter) (waits bool, behind *gap, reason wire.Reason) {
 	if l.After.IsZero() {
 		return false, nil, wire.None
 	}
@@ -230,15 +237,15 @@ func (s *Store) checkAfter(l *wire.Letter) (waits bool, refused *wire.Ref, reaso
 	case l.After.Date >= l.Date || (q != nil && before.from.id != l.FromKey):
 		return false, nil, wire.BadProof
 	case q != nil && q.refused:
-		return false, new(l.After), wire.None
+		return false, &gap{ref: l.After}, wire.None
 	case q != nil:
-		return true, before.refused, wire.None
+		return true, before.gap, wire.None
 	}
 	switch kept := s.AnswerTo(place); {
 	case kept == nil:
 		return false, nil, wire.Gap
 	case kept.Answer.Kind == wire.Refused:
-		return false, new(l.After), wire.None
+		return false, &gap{ref: l.After}, wire.None
 	}
 	return false, nil, wire.None
 }
@@ -246,10 +253,10 @@ func (s *Store) checkAfter(l *wire.Letter) (waits bool, refused *wire.Ref, reaso
 // RefusalBefore returns the refusal that stood for an earlier letter when a waiting one came. It returns nil if there was none, or that
 // message has since been acknowledged. Until then the waiting letter must get no receipt, which would cover mail that nobody has.
 func (q *Queue) RefusalBefore(e Entry) *wire.Answer {
-	if e.refused == nil {
+	if e.gap == nil || e.gap.orphaned {
 		return nil
 	}
-	kept := q.to.store.AnswerTo(q.Place(*e.refused))
+	kept := q.to.store.AnswerTo(q.Place(e.gap.ref))
 	if kept == nil || kept.Answer.Kind != wire.Refused {
 		return nil
 	}

@@ -52,14 +52,7 @@ type Mailbox struct {
 }
 
 // Mailbox returns nil for a device that has no mail and no reader.
-func (s *Store) Mailbox(a Address) *Mailbox {
-	for _, m := range s.mailboxes[a.Name] {
-		if m.address.Key == a.Key {
-			return m
-		}
-	}
-	return nil
-}
+func (s *Store) Mailbox(a Address) *Mailbox { return s.byAddress[a] }
 
 // Address is whose mailbox it is.
 func (m *Mailbox) Address() Address { return m.address }
@@ -150,6 +143,15 @@ func (m *Mailbox) Close() {
 	m.forgetIfUnused()
 }
 
+// mostKeys is how many mailboxes a name may have before uploads to a further key need that key's card. Much walks a name's
+// mailboxes, and a sender can make up keys.
+const mostKeys = 32
+
+// isOneKeyTooMany is for an upload.
+func (s *Store) isOneKeyTooMany(a Address) bool {
+	return len(s.mailboxes[a.Name]) >= mostKeys && s.Mailbox(a) == nil && s.cards.Bearing(a.Name, a.Key) == nil
+}
+
 // mailboxAt makes a mailbox if need be. A caller that may leave it empty must call forgetIfUnused.
 func (s *Store) mailboxAt(a Address) *Mailbox {
 	m := s.Mailbox(a)
@@ -157,7 +159,7 @@ func (s *Store) mailboxAt(a Address) *Mailbox {
 		m = &Mailbox{store: s, address: a, order: a.order(), placement: placement{doubts: cardDoubts}}
 		m.locate()
 		m.shared = m.shouldShare()
-		s.mailboxes[a.Name] = append(s.mailboxes[a.Name], m)
+		s.byAddress[a], s.mailboxes[a.Name] = m, append(s.mailboxes[a.Name], m)
 		s.tree.Add(m)
 	}
 	return m
@@ -171,6 +173,7 @@ func (m *Mailbox) forgetIfUnused() {
 	}
 	m.setAside(nil)
 	s.tree.Remove(m)
+	delete(s.byAddress, m.address)
 	s.mailboxes[name] = slices.DeleteFunc(slices.Clone(s.mailboxes[name]), func(other *Mailbox) bool { return other == m })
 	if len(s.mailboxes[name]) == 0 {
 		delete(s.mailboxes, name)

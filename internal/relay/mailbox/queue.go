@@ -17,8 +17,8 @@ type Entry struct {
 	Size  int // as the quotas count it
 
 	from     *sender
-	refused  *wire.Ref // see RefusalBefore; usually nil
-	standsIn bool      // see standsForConverted
+	gap      *gap // see RefusalBefore and FollowsOrphan; usually nil
+	standsIn bool // see standsForConverted
 	misdated bool
 }
 
@@ -60,6 +60,8 @@ type Queue struct {
 
 	// Progress belongs to the mailbox's Reader, which must clear it when it closes.
 	Progress any
+
+	earliestOrphans map[wire.Ref]wire.Ref // how far FollowsOrphan has come from each; usually nil
 }
 
 // A cache holds the front of a queue's index. A queue starts with all its entries there, so mail that is soon
@@ -113,7 +115,7 @@ func (q *Queue) indexKey(ref wire.Ref) []byte { return ref.Append(q.indexRows())
 // indexValue encodes a letter's row in the queue's index. Only a queue of refused letters needs the refusal.
 func (q *Queue) indexValue(e Entry, why refusal) []byte {
 	to := q.to.address
-	row := indexRow{wire.Route{From: q.from, FromKey: e.from.id, To: to.Name, ToKey: to.Key}, e.Size, e.After, e.refused, e.standsIn, e.misdated}
+	row := indexRow{wire.Route{From: q.from, FromKey: e.from.id, To: to.Name, ToKey: to.Key}, e.Size, e.After, e.gap, e.standsIn, e.misdated}
 	if q.refused {
 		return wire.Marshal(nil, &refusedRow{row, why})
 	}

@@ -48,15 +48,18 @@ const (
 )
 
 // An Allowance says how many times past the limits mail may go.
-type Allowance struct{ quotas, disk int64 }
+type Allowance struct {
+	quotas, disk int64
+	orphan       bool
+}
 
 // ForUploads is the limits themselves.
-var ForUploads = Allowance{1, 1}
+var ForUploads = Allowance{quotas: 1, disk: 1}
 
 // ForHandOffs is for mail from other relays. Uploads can fill each of three owners with different mail, up to a
 // quota and as much again in shares. Each owner must have room for all of it, or the cell would never be settled.
 // Leeway multiplies the quotas further.
-func ForHandOffs(leeway int64) Allowance { return Allowance{8 * leeway, 4} }
+func ForHandOffs(leeway int64) Allowance { return Allowance{quotas: 8 * leeway, disk: 4} }
 
 // roomFor says whether a sender's next letter fits. A relay refuses what does not, and never drops to make room. A letter
 // is first if it follows none that waits. A pair's refused letters count, or two phones could fill the disk with those.

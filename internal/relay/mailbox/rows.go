@@ -80,7 +80,7 @@ type indexRow struct {
 	wire.Route
 	size     int
 	after    wire.Ref
-	refused  *wire.Ref
+	gap      *gap
 	standsIn bool
 	misdated bool
 }
@@ -88,19 +88,20 @@ type indexRow struct {
 func (r *indexRow) Code(c *wire.Coder) {
 	r.Route.Code(c)
 	wire.Int(c, &r.size, 1<<20)
-	follows, followsRefusal := !r.after.IsZero(), r.refused != nil
-	c.Flags(&follows, &followsRefusal, &r.standsIn, &r.misdated)
+	follows, hasGap := !r.after.IsZero(), r.gap != nil
+	orphaned := r.gap.isOrphan()
+	c.Flags(&follows, &hasGap, &r.standsIn, &r.misdated, &orphaned)
 	if follows {
 		r.after.Code(c)
 	}
-	if followsRefusal {
-		r.refused = cmp.Or(r.refused, new(wire.Ref))
-		r.refused.Code(c)
+	if hasGap {
+		r.gap = cmp.Or(r.gap, &gap{orphaned: orphaned})
+		r.gap.ref.Code(c)
 	}
 }
 
 func (r *indexRow) entry(key []byte, from *sender) Entry {
-	e := Entry{After: r.after, Size: r.size, from: from, refused: r.refused, standsIn: r.standsIn, misdated: r.misdated}
+	e := Entry{After: r.after, Size: r.size, from: from, gap: r.gap, standsIn: r.standsIn, misdated: r.misdated}
 	record.Read(key[len(key)-wire.RefSize:], &e.Ref)
 	return e
 }

@@ -72,7 +72,9 @@ type Store struct {
 	audited   func()
 	observers []Observer
 	pins      Pins
+	reads     int // see Searches
 
+	byAddress map[Address]*Mailbox
 	mailboxes map[string][]*Mailbox // by name, with one for each of its keys
 	tree      hashtree.Tree[*Mailbox]
 	senders   map[string][]*sender // by name, with one for each of its keys
@@ -114,6 +116,7 @@ func (t *tally) add(other tally, sign int64) {
 func New(c Config) *Store {
 	return &Store{
 		node: c.Node, cards: c.Cards, limits: c.Limits.withDefaults(), ready: c.Ready, stranding: c.Stranding, audited: c.Audited, pins: noPins{},
+		byAddress: make(map[Address]*Mailbox),
 		mailboxes: make(map[string][]*Mailbox),
 		senders:   make(map[string][]*sender),
 		ledgers:   make(map[nameHash]*ledger),
@@ -161,6 +164,9 @@ func (s *Store) Housekeep() {
 
 // today is the relay's time as a date.
 func (s *Store) today() wire.Date { return wire.DateOf(s.node.Keeper.Now()) }
+
+// Searches counts the days under which an answer has been looked for, so that whoever causes many can be charged.
+func (s *Store) Searches() int { return s.reads }
 
 // Empty reports whether the store has no mailbox at all.
 func (s *Store) Empty() bool { return len(s.mailboxes) == 0 }

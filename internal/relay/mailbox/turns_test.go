@@ -23,27 +23,15 @@ func chained(t *testing.T, letters int) (l *relaytest.Lone, first *relaytest.Let
 }
 
 func TestAChainBehindAFalseSignatureGoesInShortTurns(t *testing.T) {
-	for name, drop := range map[string]func(*relaytest.Lone, *relaytest.Letter){
-		"of a letter": func(l *relaytest.Lone, first *relaytest.Letter) {
-			l.Machine.Do(func() { l.Mail.DropFalse(first.Place()) })
-			l.Write(0, 1, first) // it comes while the rest is being deleted
-		},
-		"of an ack": func(l *relaytest.Lone, first *relaytest.Letter) {
-			ack := l.Acknowledge(first)
-			l.Machine.Do(func() { l.Mail.DropFalseAnswer(ack) })
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			relaytest.ExpectShortTurns(t, 1500, func(count int) int {
-				l, first := chained(t, count)
-				other := l.Write(0, 1, nil)
-				drop(l, first)
-				l.World.Run(time.Second)
-				expectWaiting(t, l, other)
-				return l.Machine.DearestTurn
-			})
-		})
-	}
+	relaytest.ExpectShortTurns(t, 1500, func(count int) int {
+		l, first := chained(t, count)
+		other := l.Write(0, 1, nil)
+		l.Machine.Do(func() { l.Mail.DropFalse(first.Place()) })
+		l.Write(0, 1, first) // it comes while the rest is being deleted
+		l.World.Run(time.Second)
+		expectWaiting(t, l, other)
+		return l.Machine.DearestTurn
+	})
 }
 
 func TestADaysAnswersEndInShortTurnsBesideALongQueue(t *testing.T) {
@@ -98,4 +86,20 @@ func TestOneAnswerThatIsSignedAgainAndAgainTakesBoundedRoom(t *testing.T) {
 	if rows := rowsIn(l, node.SerialTable); rows > 3*limit || l.Mail.Newest(only.Place().To).Serial != l.LastSerial {
 		t.Errorf("it has left %d rows, or its newest is lost", rows)
 	}
+}
+
+func TestManyFalseSignaturesInOneQueueGoInAFewPasses(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	var forged []*relaytest.Letter
+	for range 3000 {
+		forged = append(forged, l.Write(0, 1, nil))
+	}
+	sound := l.Write(0, 1, nil)
+	l.Machine.Do(func() {
+		for _, each := range forged {
+			l.Mail.DropFalse(each.Place())
+		}
+	})
+	l.World.Run(time.Second)
+	expectWaiting(t, l, sound)
 }

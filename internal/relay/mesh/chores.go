@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -72,7 +73,7 @@ func (c *Contact) pool() pool {
 }
 
 const (
-	choresATurn   = 16 // the host charges a chore that had to wait to no link, so pause often
+	choresATurn   = 16 // the host charges a chore that had to wait to no link, so pause often, and see Charge
 	choreOverhead = 1 << 10
 )
 
@@ -197,9 +198,29 @@ func (m *Mesh) beginChore(c *Contact, from *line) {
 	c.choreRuns = true
 	from.underWay++
 	next.run(func() {
-		c.choreRuns = false
 		from.underWay--
 		c.choreBytes -= next.size
+		if rest := c.takeRest(from == &m.chores.lines[matesLine]); rest > 0 {
+			m.node.Host.After(rest, func() {
+				c.choreRuns = false
+				m.doChores()
+			})
+		} else {
+			c.choreRuns = false
+		}
 		m.doChores()
 	})
+}
+
+// Charge notes about how long the link's present chore has taken. The link's next chore waits in proportion, so that
+// a cellmate gets half of the loop at most, and any other caller a tenth.
+func (c *Contact) Charge(work time.Duration) { c.worked += work }
+
+func (c *Contact) takeRest(isMate bool) time.Duration {
+	const ordinary, othersRest = 2 * time.Millisecond, 9 // the pauses between turns pay for so much
+	rest := max(c.worked-ordinary, 0)
+	if c.worked = 0; !isMate {
+		rest *= othersRest
+	}
+	return rest
 }

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -41,8 +42,9 @@ type Contact struct {
 	closed   bool
 
 	chores     []chore
-	choreBytes int // with the one under way
-	choreRuns  bool
+	choreBytes int           // with the one under way
+	choreRuns  bool          // or the link rests after one
+	worked     time.Duration // see Charge
 	pooled     [pools]int
 
 	roundAnswers int // that wait for the disk

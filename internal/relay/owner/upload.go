@@ -217,7 +217,7 @@ func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Pla
 		o.Reply(to, &wire.Delivered{Answer: *refusal}) // the sender then seals both letters again
 		return
 	}
-	if o.mail.KnowsEveryRecord() && q.Mailbox().Owned() {
+	if o.mail.KnowsEveryRecord() && q.Mailbox().Owned() && !q.FollowsOrphan(e) {
 		o.vouch(to, device, place, asksSole)
 	}
 }

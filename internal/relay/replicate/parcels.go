@@ -133,6 +133,7 @@ type packing struct {
 	letters []offered
 	places  []mailbox.Place
 	befores []*wire.KeptAnswer
+	orphans []bool
 
 	// These are filled off the loop.
 	read         []*wire.Letter // nil for one that has gone meanwhile
@@ -182,26 +183,28 @@ func (c *courier) pack(rd *round) *packing {
 		if !o.waits() || o.queue.Mailbox().ForNobody() {
 			continue
 		}
-		before := c.answerBefore(&o)
+		before, isOrphan := c.answerBefore(&o)
 		if before != nil {
 			p.signers.AddSigner(&before.Answer)
 		}
 		p.signers.Add(o.Sender())
 		p.letters, p.places, p.befores = append(p.letters, o), append(p.places, o.place()), append(p.befores, before)
+		p.orphans = append(p.orphans, isOrphan)
 		size += o.Size
 	}
 	return p
 }
 
 // answerBefore is nil unless the letter's after has ceased to wait.
-func (c *courier) answerBefore(o *offered) *wire.KeptAnswer {
+func (c *courier) answerBefore(o *offered) (answer *wire.KeptAnswer, isOrphan bool) {
 	if o.follows || o.After.IsZero() {
-		return nil
+		return nil, false
 	}
 	if _, waits := o.queue.Find(o.After); waits {
-		return nil
+		return nil, false
 	}
-	return c.mail.AnswerTo(o.queue.Place(o.After)).Handed()
+	kept := c.mail.AnswerTo(o.queue.Place(o.After))
+	return kept.Handed(), kept == nil
 }
 
 // audit checks the signatures of what a peer has refused. An owner takes letters and answers on their tags alone,
@@ -238,7 +241,7 @@ func (p *packing) parcel() (parcel *wire.Parcel, sent []offered) {
 	parcel = &wire.Parcel{Cards: p.signers.Bytes()}
 	for i, l := range p.read {
 		if l != nil {
-			parcel.Letters, sent = append(parcel.Letters, wire.HandedLetter{Letter: *l, Before: p.befores[i]}), append(sent, p.letters[i])
+			parcel.Letters, sent = append(parcel.Letters, wire.HandedLetter{Letter: *l, Before: p.befores[i], Orphan: p.orphans[i]}), append(sent, p.letters[i])
 		}
 	}
 	return parcel, sent

@@ -2,11 +2,13 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/hashtree"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/timers"
 )
 
 // The other end of a courier's round. Each answer is one of its link's chores.
@@ -47,7 +49,7 @@ func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
 			done()
 		}
 		switch {
-		case !c.MayHandIn():
+		case !c.MayHandIn(), f.Table != wire.CardTable && !r.isMate(c): // a bucket's hash shows when a name gets and takes mail
 			r.mesh.AnswerRoundOnDisk(c, answer)
 			done()
 		case f.Group == wire.WholeTable:
@@ -62,14 +64,21 @@ func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
 func (r *Replicator) AnswerManifest(c *mesh.Contact, f *wire.Manifest) {
 	r.mesh.Enqueue(c, 0, func(done func()) {
 		var items []wire.LetterHolding
+		reads := r.mail.Searches()
 		for _, list := range f.Lists {
 			for i := 0; i < len(list.Refs) && c.MayHandIn(); i++ {
 				items = append(items, r.mail.Holding(mailbox.Place{To: mailbox.Address{Name: list.To, Key: list.ToKey}, From: list.From, Ref: list.Refs[i]}))
 			}
 		}
+		r.chargeReads(c, reads)
 		r.answerHoldings(c, items)
 		done()
 	})
+}
+
+// chargeReads bills a caller for the rows of answers that have been looked for since a count. An old letter costs up to two for each day.
+func (r *Replicator) chargeReads(c *mesh.Contact, since int) {
+	c.Charge(time.Duration(r.mail.Searches()-since) * timers.RowRead)
 }
 
 func (r *Replicator) answerHoldings(c *mesh.Contact, items []wire.LetterHolding) {

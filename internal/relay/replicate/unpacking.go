@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/relay/keyring"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/timers"
 )
 
 // A parcel is checked off the loop, and stored in its turn among its link's chores. A relay that serves mail checks one at a time.
@@ -33,8 +34,9 @@ type earlyChecks struct {
 }
 
 const (
-	mostEarlyChecks = 2 // each takes most of the cores
-	mostFollowers   = parcelsInFlight/2 - 1
+	mostEarlyChecks     = 2 // each takes most of the cores
+	falseSignatureReads = 8 // what one is billed as; it is checked singly, but off the loop
+	mostFollowers       = parcelsInFlight/2 - 1
 )
 
 // TakeParcel checks a parcel, stores what is good, and says what the relay then holds.
@@ -138,9 +140,13 @@ func checkSignatures(batch []*unpacking, owned []bool, befores []*wire.Answer) {
 func (r *Replicator) storeParcel(u *unpacking) {
 	u.signers.Learn()
 	items, allowed := make([]wire.LetterHolding, len(u.Letters)), mailbox.ForHandOffs(r.Leeway(u.from))
+	reads := r.mail.Searches()
 	for i := range items {
-		items[i] = r.takeLetter(u, i, allowed)
+		if items[i] = r.takeLetter(u, i, allowed); !u.letterSigned[i] && !r.isMate(u.from) {
+			u.from.Charge(timers.RowRead * falseSignatureReads)
+		}
 	}
+	r.chargeReads(u.from, reads)
 	r.answerHoldings(u.from, items)
 }
 
@@ -155,6 +161,10 @@ func (r *Replicator) takeLetter(u *unpacking, i int, allowed mailbox.Allowance) 
 		came := mailbox.HandedBy(before, u.from.Link().Peer())
 		came.Date, came.Named = l.After.Date, true
 		r.mail.TakeAnswer(&before.Answer, came)
+	}
+	// A true answer may have been too weak to replace another of its key's.
+	if u.Letters[i].Orphan || u.beforeSigned[i] {
+		allowed = allowed.AsOrphan()
 	}
 	outcome := r.mail.Add(l, u.refs[i], u.signers.Card(l.From, l.FromKey), allowed)
 	r.noteBrought(u.from.Link().Peer(), l, outcome.Refused)

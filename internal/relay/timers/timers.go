@@ -116,5 +116,8 @@ const (
 	RelayStepIn  = time.Second / 200
 )
 
+// RowRead is about how long it takes to look for one row of the store.
+const RowRead = 2 * time.Microsecond
+
 // SignatureCheck is the average gap between checks of uploads that have no good tag.
 const SignatureCheck = time.Second / 2000
