@@ -59,7 +59,7 @@ func TestManifestsThatSearchAMonthOfAnswersGetAnOutsiderATenthOfTheLoop(t *testi
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	phone := sim.Steal(n, to)
 	for day := range 25 {
-		ack := phone.Ack(from.Card.Name, wire.Ref{ID: wire.ID{byte(day)}})
+		ack := phone.Ack(from.Card.Name, wire.Ref{ID: wire.ID{byte(day + 1)}})
 		ack.Answer.Day -= wire.Day(day)
 		phone.Say(phone.SignAnswer(ack))
 	}
