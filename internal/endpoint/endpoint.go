@@ -309,16 +309,17 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
 		},
-		Changed:  e.reportStatus,
-		Report:   e.outbox.Report,
-		InCamp:   func() bool { return !e.Camp().IsZero() },
-		Reported: func(from string, r label.Report) { e.outbox.TakeReport(from, r); e.people.TakeReport(from, r) },
-		Post:     e.teams.TakePost,
-		TeamNews: e.teams.TakeNews,
-		Deal:     e.ways.TakeMessage,
-		Annotate: e.teams.Annotate,
-		Timer:    e.heedTimer,
-		Taking:   func(m *rows.Message, by wire.KeyID) { e.taking(m, by); e.finder.Take(m, by) },
+		Changed:     e.reportStatus,
+		Report:      e.outbox.Report,
+		InCamp:      func() bool { return !e.Camp().IsZero() },
+		Reported:    func(from string, r label.Report) { e.outbox.TakeReport(from, r); e.people.TakeReport(from, r) },
+		Post:        e.teams.TakePost,
+		TeamNews:    e.teams.TakeNews,
+		Deal:        e.ways.TakeMessage,
+		Annotate:    e.teams.Annotate,
+		HasSiblings: func() bool { return len(e.people.Siblings()) > 0 },
+		Timer:       e.heedTimer,
+		Taking:      func(m *rows.Message, by wire.KeyID) { e.taking(m, by); e.finder.Take(m, by) },
 		Gap: func(from string) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {

@@ -112,6 +112,19 @@ func TestATimedTextGoesFromItsSenderThoughHerLaptopDeclinesItsFileAndHerPhoneIsO
 	w.Await("its sender to erase it", 2*minute, func() bool { return !holdsText(w.outsider, w.a.Address(), "secret") })
 }
 
+func TestAFileThatOneOfHerDevicesPutsOffKeepsNoTimedTextThere(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.a, w.outsider)
+	w.a.SetFetchLimit(1000)
+	w.writeWithFile(laptop, w.outsider, "hers", minute)
+	w.writeWithFile(w.outsider, w.a, "his", minute)
+	for _, want := range []bool{true, false} {
+		w.Await("her phone to show both, and then neither", 2*minute, func() bool {
+			return holdsText(w.a, w.outsider.Address(), "hers") == want && holdsText(w.a, w.outsider.Address(), "his") == want
+		})
+	}
+}
+
 func TestACopyThatIsMadeLateKeepsItsTimeOfWriting(t *testing.T) {
 	w := startCrew(t)
 	w.deliver(w.outsider, w.a, "hello")

@@ -281,6 +281,13 @@ func (f *Fetcher) Awaits(b wire.Blob) bool {
 	return w != nil && w.waiters > 0 && !w.lapsed && !w.came
 }
 
+// PutsOff reports whether the limit keeps an attachment from being fetched.
+func (f *Fetcher) PutsOff(b wire.Blob) bool { return f.wants[b] != nil && f.putsOff(f.wants[b]) }
+
+func (f *Fetcher) putsOff(w *want) bool {
+	return f.limit > 0 && w.blob.Size > f.limit && !w.urged && !w.isBody()
+}
+
 // Urge fetches an attachment that was put off, or seemed lost.
 func (f *Fetcher) Urge(b wire.Blob) {
 	if w := f.wants[b]; w != nil {
@@ -322,7 +329,7 @@ func (f *Fetcher) review(w *want) {
 		if w.waiters > 0 && !w.came { // this device has made the same tiny blob itself, or stopped while it told the waiters
 			f.env.Host.After(0, func() { f.moved(w.blob) })
 		}
-	case f.limit > 0 && w.blob.Size > f.limit && !w.urged && !w.isBody():
+	case f.putsOff(w):
 		f.setWait(w, putOff)
 	case !f.roomFor(w):
 		f.setWait(w, noRoom)

@@ -246,16 +246,6 @@ func (f *Files) release(pos uint64, m *rows.Message) {
 	}
 }
 
-// awaited reports whether any of a message's attachments is still to come.
-func (f *Files) awaited(m *rows.Message) bool {
-	for i, a := range m.Fields.Attachments() {
-		if !m.Skips(i) && f.Awaits(a.Blob) {
-			return true
-		}
-	}
-	return false
-}
-
 // describe lists a message's attachments as they stand.
 func (f *Files) describe(m *rows.Message) []report.Attachment {
 	if !m.ShowsFiles() {

@@ -42,11 +42,12 @@ type Parts struct {
 
 // Hooks connect an Inbox to the rest of the endpoint.
 type Hooks struct {
-	WentBack func()                            // another store has run under the device's key, or under its name
-	Changed  func()                            // the device's status may have changed
-	Report   func(to string, r label.Report)   // tell a sender what became of its message
-	InCamp   func() bool                       // the device has a camp's code
-	Reported func(from string, r label.Report) // a recipient has told this device
+	WentBack    func()                            // another store has run under the device's key, or under its name
+	Changed     func()                            // the device's status may have changed
+	Report      func(to string, r label.Report)   // tell a sender what became of its message
+	InCamp      func() bool                       // the device has a camp's code
+	HasSiblings func() bool                       // its user has another device
+	Reported    func(from string, r label.Report) // a recipient has told this device
 
 	Post     func(from string, ref team.Ref) (unlisted, private bool)
 	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte, question uint64)

@@ -186,10 +186,21 @@ func (in *Inbox) erase(pos uint64, m *rows.Message) {
 	}
 }
 
+// lifeWaits reports whether a message's life waits for an attachment. It does not wait for one that is put off if the user has
+// another device: that one's ack makes the message delivered, so nobody would see that this copy lingers.
+func (in *Inbox) lifeWaits(m *rows.Message) bool {
+	for i, a := range m.Fields.Attachments() {
+		if !m.Skips(i) && in.files.Awaits(a.Blob) && !(in.files.PutsOff(a.Blob) && (m.IsOwnCopy() || in.hooks.HasSiblings())) {
+			return true
+		}
+	}
+	return false
+}
+
 // planExpiry starts a message's life, unless some of its attachments are still to come.
 func (in *Inbox) planExpiry(pos uint64, m *rows.Message) {
 	life := m.Life()
-	if life == 0 || in.files.awaited(m) {
+	if life == 0 || in.lifeWaits(m) {
 		m.ExpiresMs = 0
 		return
 	}
@@ -205,7 +216,7 @@ func (in *Inbox) reviewLife(pos uint64) {
 		in.files.judgeLater(pos)
 	}
 	var m rows.Message
-	if !in.find(pos, &m) || m.Life() == 0 || (m.ExpiresMs == 0) == in.files.awaited(&m) {
+	if !in.find(pos, &m) || m.Life() == 0 || (m.ExpiresMs == 0) == in.lifeWaits(&m) {
 		return
 	}
 	if m.ExpiresMs != 0 {
@@ -222,7 +233,7 @@ func (in *Inbox) Expire(pos uint64) {
 	case !in.find(pos, &m):
 		in.eraseUnread(pos)
 		in.env.Store.Sync(func() {})
-	case in.files.awaited(&m):
+	case in.lifeWaits(&m):
 		in.reviewLife(pos)
 	default:
 		in.erase(pos, &m)
