@@ -13,7 +13,7 @@ It broke promise 2. Rows K6 and K8, and the scripts `v5-files-bad-page-saves-a-f
 | K6: a cellmate was handed a claim without its letter, which it had just deleted at the text's ack. | The letter goes with every offer of a claim that the peer has yet to admit. |
 | K8: an ack with no date had an owner keep the letter with the latest date, which a thief of the sender's key can choose. | The claim's date decides. A thief's cover is refused by the restored phone, and the sender's or a cellmate's takes its place. |
 
-**Cost.** A claim that waits for over 5 s takes its letter, of at most 4 KiB, to each cellmate until that has admitted it. Our first try sent it with every offer, and a refill of 1,024 small files then took 5 minutes where the link needs 2.
+**Cost.** A claim that waits for over 5 s takes its letter, of at most 4 KiB, to each cellmate until that has admitted it. Our first try sent it with every offer, and a refill of 1,024 small files then took 315 s. It now takes 153 s, and took 150 s before.
 An offer takes one more byte. A saved file's offers carry the letter only when an owner asks.
 
 **What remains of K8.** A thief who gets a rival with the same date to all three owners before the true letter and its claim must have a relay's help too, since only a relay sees the id that early.

@@ -45,3 +45,32 @@ func TestARefillGoesAtThePaceOfTheLink(t *testing.T) {
 		})
 	}
 }
+
+// Each claim takes its letter along, so a manifest needs longer on this link than a round lasts.
+func TestFilesFollowTheirMailboxToACellWithSlowLinks(t *testing.T) {
+	const files, rate = 80, 64_000
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.Confine(to)
+	var mail []*sim.Message
+	for range files {
+		mail = append(mail, from.SendLongWithFile(to, 3500, 1000))
+	}
+	n.AwaitSaved(10*time.Minute, mail...)
+	n.Run(sim.Soon)
+	from.Destroy()
+
+	next := n.Cell(sim.AddHomeFor(n, to))
+	for _, r := range next {
+		r.Radio = &world.Radio{Rate: rate}
+	}
+	sent := sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
+		if _, hands := f.(*wire.ClaimManifest); hands && to == next[0].Node {
+			return len(wire.Append(nil, f))
+		}
+		return 0
+	})
+	n.Publish()
+	began := n.Elapsed()
+	n.Await("the move to settle", 4*time.Minute, n.Settled)
+	t.Logf("that took %v, and %d kB of manifests for one relay", n.Elapsed()-began, *sent/1000)
+}

@@ -178,15 +178,30 @@ func (t *Table) coverOf(message subject) *wire.Letter {
 }
 
 // coverToHand is the letter itself, if that still waits. The peer may have had its ack already, and so deleted it before it had the claim.
-// A cellmate that has admitted the claim keeps that letter by itself.
+// One that has admitted the claim keeps a waiting letter by itself.
 func (t *Table) coverToHand(d *debt) *wire.Letter {
+	if d.hasKey {
+		return nil
+	}
 	c := d.claim
 	l := t.coverOf(c.subject(c.Message))
-	if l == nil && c.takesCover() && c.message == waiting && (!d.admitted || !t.Node.Owns(c.Route.To)) {
+	if l == nil && c.takesCover() && c.message == waiting && (!d.routine || d.lacksLetter) {
 		l = t.Mail.Mailbox(c.to()).Pair(c.Route.From)[0].ReadSealing(c.place().Ref)
 	}
 	return l
 }
+
+// shareCovers gives each of a manifest's claims the letter that came with the one before, if they are of one message. Between
+// cellmates a waiting letter goes only once for all its files.
+func shareCovers(items []wire.HandedClaim) {
+	for i := 1; i < len(items); i++ {
+		if items[i].Cover == nil && sameMessage(&items[i].Claim, &items[i-1].Claim) {
+			items[i].Cover = items[i-1].Cover
+		}
+	}
+}
+
+func sameMessage(a, b *wire.Claim) bool { return a.Route == b.Route && a.Message == b.Message }
 
 // noteCover follows an offer. An entry relay can pass a sender off as one of release 4.0.0, which shows no letter. So that takes the word of two.
 func (c *claim) noteCover(from node.Origin, hasCover bool) {

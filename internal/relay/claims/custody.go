@@ -30,20 +30,26 @@ type courier struct {
 	table *Table
 	peer  *mesh.Peer
 
-	debts        map[*claim]*debt
-	blocking     claimSet  // the debts from before the last restart
-	onLostStore  claimSet  // those that the peer holds, but in a store that replaces a lost one
-	queue        list.List // the debts; each goes to the back as a pass comes to it
-	pass         int
-	listing      listing
-	awaited      bool     // the first listing took several turns, so the relay must be told when it ends
-	listed       bool     // all that it was owed at the restart is among its debts
-	offered      []*claim // in the manifest that awaits its answer
-	round        uint64   // of that manifest
-	afterLetters bool     // the peer had by then taken all the letters that it would
-	passes       int      // in a row that have settled nothing
-	next         host.Alarm
-	listedAt     time.Duration // when every claim last became a debt
+	debts            map[*claim]*debt
+	blocking         claimSet  // the debts from before the last restart
+	onLostStore      claimSet  // those that the peer holds, but in a store that replaces a lost one
+	queue            list.List // the debts; each goes to the back as a pass comes to it
+	pass             int
+	listing          listing
+	awaited          bool          // the first listing took several turns, so the relay must be told when it ends
+	listed           bool          // all that it was owed at the restart is among its debts
+	offered          []offered     // in the manifest that awaits its answer
+	sentAt, patience time.Duration // when that first left, and how long an answer may take
+	round            uint64        // of that manifest
+	afterLetters     bool          // the peer had by then taken all the letters that it would
+	passes           int           // in a row that have settled nothing
+	next             host.Alarm
+	listedAt         time.Duration // when every claim last became a debt
+}
+
+type offered struct {
+	*claim
+	withKey bool
 }
 
 type claimSet map[*claim]bool
@@ -63,13 +69,14 @@ type debt struct {
 	pass        int           // the last that came to it
 	since       time.Duration
 	lacksLetter bool
-	admitted    bool // as far as the peer has said
+	routine     bool // the peer has confirmed the claim before
+	hasKey      bool // the peer has admitted it from a manifest that had its letter
 }
 
 // Restart implements replicate.Custodian.
 func (t *Table) Restart(p *mesh.Peer) {
 	old := t.couriers[p]
-	x := &courier{table: t, peer: p, debts: make(map[*claim]*debt), blocking: make(claimSet), onLostStore: make(claimSet)}
+	x := &courier{table: t, peer: p, patience: timers.Round, debts: make(map[*claim]*debt), blocking: make(claimSet), onLostStore: make(claimSet)}
 	if old != nil {
 		old.next.Stop()
 		x.round = old.round + 1
@@ -117,7 +124,7 @@ func (t *Table) listDebt(c *claim) {
 		}
 		isNew := x.debts[c] == nil
 		if x.owe(c); isNew {
-			x.debts[c].admitted = x.listed // it has confirmed all that is no debt
+			x.debts[c].routine = x.listed
 		}
 		if !x.listed {
 			x.debts[c].since = -timers.Round
@@ -240,6 +247,10 @@ func (x *courier) sendManifest() {
 		}
 		c := d.claim
 		item := wire.HandedClaim{Claim: c.Claim, Body: c.body, Cover: t.coverToHand(d)}
+		withKey := item.Cover != nil || d.hasKey
+		if last := len(x.offered) - 1; last >= 0 && x.offered[last].withKey && c.hasLetter() && t.Node.Owns(c.Route.To) && sameMessage(&c.Claim, &x.offered[last].Claim) {
+			item.Cover = nil // see shareCovers
+		}
 		if item.Cover != nil {
 			covers += mailbox.SizeOf(item.Cover)
 		}
@@ -251,12 +262,12 @@ func (x *courier) sendManifest() {
 		if item.Ack != nil {
 			signers.AddSigner(&item.Ack.Answer)
 		}
-		manifest.Items, x.offered = append(manifest.Items, item), append(x.offered, c)
+		manifest.Items, x.offered = append(manifest.Items, item), append(x.offered, offered{c, withKey})
 	}
 	if x.offered != nil {
 		manifest.Cards = signers.Bytes()
-		x.peer.Send(manifest)
-		t.Node.After(&x.next, timers.Round, x.startPass)
+		x.sentAt = t.Node.Host.Now()
+		x.send(manifest)
 	} else if x.nextDebt() != nil {
 		t.Node.After(&x.next, timers.Breather, x.sendManifest)
 	} else if len(x.debts) > 0 {
@@ -265,18 +276,34 @@ func (x *courier) sendManifest() {
 	}
 }
 
+// send keeps one manifest under way. It goes again under the same number and ever more rarely, so an answer counts however
+// late it comes, and repeats never fill a slow link.
+func (x *courier) send(manifest *wire.ClaimManifest) {
+	x.peer.Send(manifest)
+	x.table.Node.After(&x.next, x.patience, func() {
+		if len(x.debts) == 0 || x.peer.Version() == 0 {
+			x.offered = nil
+			return
+		}
+		x.patience = min(2*x.patience, timers.FullComparison)
+		x.send(manifest)
+	})
+}
+
 // TakeHoldings takes a peer's answer. Only one under this relay's own version confirms anything.
 func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 	x := t.couriers[p]
 	if x == nil || f.Round != x.round || len(f.Items) != len(x.offered) {
 		return
 	}
+	x.patience = min(max(2*(t.Node.Host.Now()-x.sentAt), x.patience/2, timers.Round), timers.FullComparison)
 	var shown []shownAcks
-	for i, c := range x.offered {
-		item := &f.Items[i]
+	for i, o := range x.offered {
+		c, item := o.claim, &f.Items[i]
 		if x.debts[c] == nil {
 			continue
 		}
+		x.debts[c].hasKey = o.withKey && (item.State == wire.LacksBlob || item.State == wire.ClaimHeld)
 		if item.State == wire.ClaimAcked {
 			shown = append(shown, shownAcks{c, item.Acks})
 		}
@@ -289,7 +316,7 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 // takeHolding takes the peer's word that a claim is acknowledged, since a liar could as well say that it holds it.
 func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHoldings) {
 	t := x.table
-	x.debts[c].lacksLetter, x.debts[c].admitted = state == wire.LacksLetter, state == wire.LacksBlob || state == wire.ClaimHeld
+	x.debts[c].lacksLetter = state == wire.LacksLetter
 	switch {
 	case c.box.Lost() && f.Version == t.Node.Version() && state == wire.LacksLetter && c.hasLetter() && x.afterLetters:
 		x.settle(c) // the peer has purged that phone's mail

@@ -18,6 +18,7 @@ func (t *Table) TakeManifest(from *mesh.Contact, f *wire.ClaimManifest) {
 	const itemSize, itemsATurn = 1 << 10, 16
 	answer := &wire.ClaimHoldings{Round: f.Round, Version: t.Node.Version()}
 	signers := keyring.New(t.Cards, f.Cards)
+	shareCovers(f.Items)
 	for items := range slices.Chunk(f.Items, itemsATurn) {
 		t.Mesh.Enqueue(from, len(items)*itemSize, func(done func()) {
 			claims, acks := t.needingChecks(items, signers)
