@@ -9,7 +9,6 @@
 
 [The independent check](independent-check-5.0.0.md#findings) has the first three, and [the storms](storms-5.0.0.md#traced-and-left-as-they-are) the last. None lost mail.
 
-- The warning that her cell is down lapsed for 16 s, while two of the relays that pass its mail restarted.
 - After a disowning, a desk listed a call for help under her laptop's name, and not her own.
 - A row stays in doubt for good if she has deleted the roll call.
 - After three faults in one cell, mail that its sender still had did not move for two minutes (`Harsh` 43100134).
@@ -24,7 +23,6 @@ Independent tests left these. Those that were only read may be no bugs.
 | When a command makes way for `run`, any other waiting command can take the folder first. Behind 12 or more of them, on a disk that stalled for seconds, `run` started 57 s late. The commands sent and fetched mail meanwhile. | `FAULTS=all cases/load`, seed 1030132, once. A delay, and no wrong answer. |
 | A relay's link to a cellmate stayed silent for 70 s after that one's line was no longer throttled, while the link the other way worked. `status --check` warned, rightly, and no mail was late. | `FAULTS=all cases/load`, seed 1010102, once. A silent link is kept for three minutes if its peer shows that it runs. Whether TCP or the relay held it up is not known, so the rig now keeps each relay's sockets when this happens. |
 | A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept. Five later runs did not show it. |
-| A founder with over 64 open teams stays `removed` when she is added to one of them again, and only her log says why. | [An earlier script](earlier-scripts-5.0.0.md), at one seed. It is past a stated limit, and was traced from the script's model alone. |
 | Three large refills of the benchmark ended when a relay refused a light device's letter for a missing predecessor. | [The figures' runs](figures-5.0.0.md). Not traced |
 | Firefox's own process crashed once as the web app was reloaded, on an overloaded machine. | Not traced |
 | With one owner gone and another whose takeover is incomplete, a restored phone takes under two letters a second. After worse faults, mail stood still for two minutes. | Three `Harsh` seeds of [the storms](storms-5.0.0.md#traced-and-left-as-they-are) |

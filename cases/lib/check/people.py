@@ -138,9 +138,7 @@ class Staff(Brief):
             for e in [e for e in self.of["outage_seen"] if e["cell"] == cell and down + 58 < e["t"] < back]:
                 for life, says in e["says"].items():
                     if life in steady and there(self.name(life)) and not says["home_down"]:
-                        linked = [s.get("connected") or [] for s in self.of["status"] if s["life"] == life and s["t"] < e["t"]][-1]
-                        sure = [relay for relay in linked if not any(a < e["t"] and b > e["t"] - 35 for a, b, _ in self.spans(relay))]
-                        self.judge(len(sure) < 2 and "a device stops saying that its cell is down while the relays that told it restart", "a device does not say that its cell is down", (life, e["t"], says))
+                        self.broken["a device does not say that its cell is down"].append((life, e["t"], says))
 
     def datagrams(self):
         for e in self.of["only_datagrams"]:

@@ -13,7 +13,13 @@ import (
 type outages struct {
 	words    []word
 	down     []string // the cells that the device believes to be down, in order
-	homeless bool
+	homeless homelessness
+}
+
+// A homelessness is an outage of the device's own cell. It outlasts the links that told of it, and ends only when owners serve the device.
+type homelessness struct {
+	cell             string    // empty while there is none
+	earliest, latest time.Time // at which relays found it
 }
 
 // A word is one relay's latest.
@@ -66,17 +72,35 @@ func (s *Service) reviewOutages() {
 			named[cell.Name] = count
 		}
 	}
-	before, wasHomeless := s.down, s.homeless
-	saidOfHome := named[s.env.Home().Name]
-	s.down, s.homeless = slices.Sorted(maps.Keys(named)), s.Owners() < 2 && (saidOfHome >= 2 || saidOfHome == 1 && !s.Links.HomeUntried())
+	before, wasHomeless := s.down, s.Homeless()
+	s.down = slices.Sorted(maps.Keys(named))
+	s.reviewHome(named[s.env.Home().Name])
 	for _, cell := range s.env.Roster().Cells {
 		if down := s.isDown(cell.Name); down != slices.Contains(before, cell.Name) {
 			s.Outbox.FollowOutage(cell.Name, down)
 		}
 	}
-	if !slices.Equal(before, s.down) || wasHomeless != s.homeless {
+	if !slices.Equal(before, s.down) || wasHomeless != s.Homeless() {
 		s.Changed()
 	}
+}
+
+// reviewHome is given how many relays, of those that are believed, say that the device's cell is down.
+func (s *Service) reviewHome(witnesses int) {
+	home := s.env.Home().Name
+	if s.Owners() >= 2 || s.homeless.cell != home {
+		s.homeless = homelessness{}
+	}
+	if s.Owners() >= 2 || witnesses == 0 || witnesses == 1 && !s.Homeless() && s.Links.HomeUntried() {
+		return
+	}
+	var times []time.Time
+	for _, w := range s.words {
+		if since, down := w.since(home); down {
+			times = append(times, since)
+		}
+	}
+	s.homeless = homelessness{home, slices.MinFunc(times, time.Time.Compare), slices.MaxFunc(times, time.Time.Compare)}
 }
 
 func (s *Service) isDown(cell string) bool { return slices.Contains(s.down, cell) }
@@ -100,18 +124,9 @@ func (s *Service) LacksHome(name string) bool {
 }
 
 // Homeless reports whether the device's own cell is down, and at most one of that cell serves it. One relay's word counts only once the dials to all three have ended.
-func (s *Service) Homeless() bool { return s.homeless }
+func (s *Service) Homeless() bool { return s.homeless.cell != "" }
 
 // HomelessSince gives the earliest and the latest time at which those relays found it.
 func (s *Service) HomelessSince() (earliest, latest time.Time, homeless bool) {
-	var times []time.Time
-	for _, w := range s.words {
-		if since, down := w.since(s.env.Home().Name); down {
-			times = append(times, since)
-		}
-	}
-	if len(times) == 0 || !s.homeless {
-		return earliest, latest, false
-	}
-	return slices.MinFunc(times, time.Time.Compare), slices.MaxFunc(times, time.Time.Compare), true
+	return s.homeless.earliest, s.homeless.latest, s.Homeless()
 }

@@ -109,7 +109,7 @@ func (s *Service) takePassing(from *links.Path, f *wire.Passing) (wanted bool) {
 
 // Review follows a change to the links, to the roster, or to what the time allows.
 func (s *Service) Review() {
-	if len(s.words)+len(s.down)+len(s.standIns)+len(s.passages) > 0 {
+	if len(s.words)+len(s.down)+len(s.standIns)+len(s.passages) > 0 || s.Homeless() {
 		s.reviewing.NoLater(s.env.Host, s.env.Now(), s.review)
 	}
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // hasRoom reports whether the device may join a team. It counts only teams that are open. A manager keeps within
-// the founder's share, in Update.
+// the founder's share, in Update. That does not bound the user's own teams.
 func (s *Set) hasRoom(list *team.List) bool {
 	theirs, invitations := 0, 0
 	for other, h := range s.load() {
@@ -33,7 +33,7 @@ func (s *Set) hasRoom(list *team.List) bool {
 		}
 	}
 	mayInvite := invitations < mostInvitations && s.mayCarry(list, report.Invited)
-	return theirs < mostTeamsOfOne && (mayInvite || s.trusts(list.ID, list.Founder))
+	return (theirs < mostTeamsOfOne || list.Founder == s.self()) && (mayInvite || s.trusts(list.ID, list.Founder))
 }
 
 // mayCarry reports whether a list, in place of the one held, would keep the memory of all teams within the bounds.
