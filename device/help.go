@@ -12,6 +12,16 @@ type (
 	HelpCall = report.HelpCall
 	// A HelpState is how far that has come.
 	HelpState = report.HelpState
+	// A HelpHindrance is something known that keeps the user's call from every dispatcher.
+	HelpHindrance = report.HelpHindrance
+)
+
+// The hindrances of a HelpCall. She should use the radio.
+const (
+	HelpNoDuty       = report.HelpNoDuty
+	HelpNoDispatcher = report.HelpNoDispatcher
+	HelpExpired      = report.HelpExpired
+	HelpRevoked      = report.HelpRevoked
 )
 
 // The states of a HelpCall. Only HelpTaken and HelpClosed say that a person knows of it.
@@ -26,9 +36,11 @@ const (
 // HelpChanged is the kind of an Event after which HelpCalls.List should be read again.
 const HelpChanged = report.HelpChanged
 
-// Errors of calls for help. Nothing is stored.
+// ErrNoDuty says that the device has no duty address. Unless it is a dispatcher's, the call is stored, and leaves once it is given one.
+var ErrNoDuty = duty.ErrNoDuty
+
+// Other errors of calls for help. Nothing is stored.
 var (
-	ErrNoDuty      = duty.ErrNoDuty
 	ErrNotSeat     = duty.ErrNotSeat
 	ErrNoHelpCall  = duty.ErrNotFound
 	ErrHelpChanged = duty.ErrChanged
@@ -46,7 +58,7 @@ func (h HelpCalls) List() ([]HelpCall, error) {
 	return read(h.d, func() []HelpCall { return h.d.core.Duty().List() })
 }
 
-// Call sends a call to the user's duty addresses, and returns once it is on disk. Under an expired roster it waits there.
+// Call sends a call to the user's duty addresses, and returns once it is on disk. Under an expired roster, or with no address, it waits there.
 // While her call is open, a text or a place adds to it, and a call with neither rings everywhere again.
 func (h HelpCalls) Call(ctx context.Context, text string, place *Location) (HelpCall, error) {
 	return change(context.WithoutCancel(ctx), h.d, func() (HelpCall, error) { return h.d.core.Duty().Call(text, place) })
@@ -57,7 +69,12 @@ func (h HelpCalls) Take(ctx context.Context, id, text string) (HelpCall, error) 
 	return change(ctx, h.d, func() (HelpCall, error) { return h.d.core.Duty().Answer(id, false, text) })
 }
 
-// Close ends a call. It fails with ErrHelpChanged if the id is no longer its latest.
+// Close ends a call. Its caller can end only one that has had no address to go to. It fails with ErrHelpChanged if the id is no longer its latest.
 func (h HelpCalls) Close(ctx context.Context, id, text string) (HelpCall, error) {
 	return change(ctx, h.d, func() (HelpCall, error) { return h.d.core.Duty().Answer(id, true, text) })
+}
+
+// PutAway notes that the user has read of a call's close.
+func (h HelpCalls) PutAway(ctx context.Context, id string) (HelpCall, error) {
+	return change(ctx, h.d, func() (HelpCall, error) { return h.d.core.Duty().PutAway(id) })
 }

@@ -34,6 +34,7 @@ func startDuty(t *testing.T) (*network, map[string]*daemon) {
 	n := newNetwork(t, programs(t), "amina")
 	n.start("driftwood-ops redeem" + atDesk)
 	n.refuse(1, "no duty address", "driftwood sos --dir amina")
+	n.run("driftwood calls close --dir amina %s", n.awaitCall("amina", "is stored", func(c helpCall) bool { return c.State == "not_sent" }).ID)
 	n.refuse(1, "no duty address with a working device", "driftwood-ops duty amina"+atDesk)
 	running := map[string]*daemon{
 		"day": n.addDevice("--duty security", "day"), "night": n.addDevice("--duty security", "night"), "hq": n.addDevice("--duty hq", "hq"),
@@ -61,7 +62,7 @@ func TestDutyDispatchersShareADeskAndARevokedOneIsOut(t *testing.T) {
 		n.awaitOutput("driftwood calls --dir "+device, "Taken by security--2: Omar here")
 	}
 	n.run("driftwood send --dir night amina 'Stay in the car' --wait delivered")
-	n.awaitConversation("day", "amina", "HELP: two injured", "Stay in the car")
+	n.awaitConversation("day", "amina", "HELP: two injured", "Omar here", "Stay in the car")
 	n.run("driftwood calls close --dir night %s", call.ID)
 	n.awaitCall("amina", "is closed", func(c helpCall) bool { return c.State == "closed" })
 	n.awaitCall("day", "is closed", func(c helpCall) bool { return c.State == "closed" })
@@ -106,7 +107,7 @@ func TestDutyOnlyADispatcherOrAManagerRaisesAnAlarm(t *testing.T) {
 	n.enrol("bilal", "mallory")
 	n.run("driftwood team set --dir bilal north amina; echo amina >names")
 	n.eventually("she is invited", func() bool { return n.try("driftwood team accept --dir amina north").status == 0 })
-	n.run("driftwood block --dir amina security") // which spares its roll calls
+	n.refuse(1, "not your duty desk", "driftwood block --dir amina security")
 	for _, caller := range []string{"mallory", "bilal", "night"} {
 		n.run("driftwood rollcall start --dir %s --to-file names 'EVACUATE, says %[1]s' --wait delivered", caller)
 	}
@@ -129,7 +130,7 @@ func TestDutyOnlyADispatcherOrAManagerRaisesAnAlarm(t *testing.T) {
 	if !slices.Equal(inbox, []string{"EVACUATE, says mallory", "EVACUATE, says bilal", "EVACUATE, says night", "sorry"}) {
 		t.Errorf("her inbox has %q", inbox)
 	}
-	if blocked := n.run("driftwood block --dir amina"); blocked != "security" {
+	if blocked := n.run("driftwood block --dir amina"); blocked != "" {
 		t.Errorf("she has blocked %q", blocked)
 	}
 }

@@ -97,12 +97,8 @@ func TestAPhoneCallsForHelpAndADispatchersPhoneTakesAndClosesTheCall(t *testing.
 		})
 		return call
 	}
-	var first *HelpCall
-	eventually(t, "her phone has its duty address", func() bool {
-		var err error
-		first, err = her.Call("two injured", &Location{Latitude: 33.5, Longitude: 36.25})
-		return err == nil
-	})
+	eventually(t, "her phone has its duty address", func() bool { return dt.Must(her.device.Status()).Duty != nil })
+	first := dt.Must(her.Call("two injured", &Location{Latitude: 33.5, Longitude: 36.25}))
 	rung := only(desk, "the desk rings", func(c *HelpCall) bool { return c.Ringing })
 	if rung.CallID != first.CallID || rung.From != "amina" || rung.FromDevice != "amina" || rung.Mine || !first.Mine ||
 		rung.Text != "two injured" || rung.Location.Longitude != 36.25 || rung.Since == 0 || rung.Alerts == 0 {
@@ -123,7 +119,7 @@ func TestAPhoneCallsForHelpAndADispatchersPhoneTakesAndClosesTheCall(t *testing.
 	})
 
 	dt.Must(her.Call("now three", nil))
-	added := only(desk, "the desk has her addition", func(c *HelpCall) bool { return c.Text == "now three" })
+	added := only(desk, "the desk has her addition", func(c *HelpCall) bool { return c.Text == "two injured\nnow three" })
 	if _, err := desk.CloseCall(rung.CallID, ""); err == nil {
 		t.Error("a call was closed under the id that it had before her addition")
 	}

@@ -14,7 +14,9 @@ type HelpCall struct {
 	Mine, Revoked    bool
 	Text             string
 	Location         *Location
-	Since            int64
+	Since, Updated   int64
+	Hindrance        string // no_duty, no_dispatcher, expired or revoked, if the user's call can reach no dispatcher
+	Withheld         bool   // some address gets her words and her place only once she calls again
 	State            string // not_sent, saved, delivered, taken or closed
 	Ringing          bool
 	Alerts           int64 // changes whenever a dispatcher should look again
@@ -29,6 +31,7 @@ func helpCall(c device.HelpCall, err error) (*HelpCall, error) {
 	}
 	return &HelpCall{
 		CallID: c.ID, From: c.From, FromDevice: c.Device, DeskName: c.DeskName, Mine: c.Mine, Revoked: c.Revoked, Text: c.Text, Location: (*Location)(c.Location),
+		Hindrance: string(c.Hindrance), Withheld: len(c.Withheld) > 0, Updated: millis(c.Updated),
 		Since: millis(c.Since), State: c.State.String(), Ringing: c.Ringing, Alerts: int64(c.Alerts), By: c.By, ByName: c.ByName, Reply: c.Reply,
 	}, nil
 }

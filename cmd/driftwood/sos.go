@@ -46,23 +46,23 @@ func (c *sosCommand) Run(ctx context.Context) error {
 	var last localapi.HelpCall
 	order, deadline := []string{"not_sent", "saved", "delivered", "taken", "closed"}, time.Now().Add(c.Timeout)
 	isFarEnough := func() bool { return slices.Index(order, last.State) >= slices.Index(order, c.Wait) }
+	hasNoDuty := func() bool { return last.Hindrance == string(device.HelpNoDuty) }
 	ctx = cli.UntilStopped(ctx)
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
 		if last.ID == "" {
 			if last, err = localapi.One[localapi.HelpCall](ctx, client, http.MethodPost, "/v1/help?"+query.Encode(), []byte(words)); err != nil {
 				return err
 			}
-			if s, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil); err == nil && s.Expired {
-				cli.Remarkf("The roster has expired, so the call cannot leave until there is a new one. USE THE RADIO.")
-			}
 			c.remark(last)
 		}
-		for !isFarEnough() && time.Now().Before(deadline) && err == nil {
+		for !isFarEnough() && !hasNoDuty() && time.Now().Before(deadline) && err == nil {
 			time.Sleep(helpPoll)
 			err = localapi.Each(ctx, client, http.MethodGet, "/v1/help", nil, func(now localapi.HelpCall) error {
-				if now.Device == last.Device && now.State != last.State {
+				if now.Device == last.Device {
+					if describeHelpState(now) != describeHelpState(last) {
+						c.remark(now)
+					}
 					last = now
-					c.remark(last)
 				}
 				return nil
 			})
@@ -74,6 +74,9 @@ func (c *sosCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	if hasNoDuty() {
+		return fmt.Errorf("%w: USE THE RADIO, and ask your operator for one. The call is stored, and leaves then", device.ErrNoDuty)
+	}
 	if err := c.printCall(last); err != nil || isFarEnough() {
 		return err
 	}
@@ -81,7 +84,7 @@ func (c *sosCommand) Run(ctx context.Context) error {
 }
 
 func (c *sosCommand) remark(call localapi.HelpCall) {
-	if !c.JSON && call.By == "" {
+	if call.Hindrance != string(device.HelpNoDuty) && (!c.JSON && call.By == "" || call.Hindrance != "") {
 		cli.Remarkf("%s.", describeHelpState(call))
 	}
 }
@@ -216,7 +219,16 @@ func (f format) printCall(c localapi.HelpCall) error {
 		line += " (from a revoked device)"
 	}
 	line += "  " + describeHelpState(c)
-	for _, detail := range []string{text.Safe(c.Text), geoLink(c.Location)} {
+	var updated, withheld string
+	if c.Updated.Sub(c.Since) >= time.Minute {
+		updated = "Last added to at " + c.Updated.Local().Format(time.DateTime)
+	}
+	if c.Withheld != nil && c.Mine {
+		withheld = "It also rings at " + strings.Join(c.Withheld, " and ") + ", without your words or place. To send those there too, call again."
+	} else if c.Withheld != nil {
+		withheld = "She was given this address after she called, so it gets her words and place only once she calls again."
+	}
+	for _, detail := range []string{text.Safe(c.Text), geoLink(c.Location), updated, withheld} {
 		if detail != "" {
 			line += "\n    " + strings.ReplaceAll(strings.TrimSpace(detail), "\n", "\n    ")
 		}
@@ -225,8 +237,17 @@ func (f format) printCall(c localapi.HelpCall) error {
 	return err
 }
 
+var helpHindrances = map[device.HelpHindrance]string{
+	device.HelpNoDuty:       "NOT SENT: this device has no duty address. USE THE RADIO",
+	device.HelpNoDispatcher: "NO DISPATCHER has a working device at your duty addresses. USE THE RADIO",
+	device.HelpExpired:      "The roster has expired, so the call cannot leave until there is a new one. USE THE RADIO",
+	device.HelpRevoked:      "This device is revoked, so it will hear no more of the call. USE THE RADIO",
+}
+
 func describeHelpState(c localapi.HelpCall) string {
 	switch {
+	case c.Hindrance != "":
+		return helpHindrances[device.HelpHindrance(c.Hindrance)]
 	case c.By != "":
 		said := map[string]string{"taken": "Taken by ", "closed": "Closed by "}[c.State] + c.By
 		if c.ByName != "" {
@@ -236,6 +257,8 @@ func describeHelpState(c localapi.HelpCall) string {
 			said += ": " + strings.ReplaceAll(text.Safe(c.Reply), "\n", " ")
 		}
 		return said
+	case c.State == "closed":
+		return "Ended"
 	case c.Ringing:
 		return "RINGING"
 	case !c.Mine:

@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -128,7 +129,7 @@ func TestARestoredCallerShowsNoOldWord(t *testing.T) {
 		w.ByCommand = true
 		w.a.Restore(backup)
 		w.Never("a word that no longer holds", 10*minute, func() bool { return callAt(w.a).State >= report.HelpTaken })
-		if c := callAt(w.first[0]); !c.Ringing || c.Text != "shots fired" {
+		if c := callAt(w.first[0]); !c.Ringing || !strings.HasSuffix(c.Text, "shots fired") {
 			t.Errorf("the desk has %+v", c)
 		}
 		if w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, false)); !closes {

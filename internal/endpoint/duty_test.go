@@ -82,7 +82,7 @@ func TestACallThatIsTakenRingsNowhereElseAndOnlyADispatcherClosesIt(t *testing.T
 	w.Never("a ring", 3*time.Hour, anyRings(w.seats()...))
 	w.Must(w.answer(w.second[0], callAt(w.second[0]).ID, true))
 	w.awaitCall(report.HelpClosed, 2*second, append(w.seats(), w.a)...)
-	w.expectConversation(w.first[1], w.a, "HELP: two injured")
+	w.expectConversation(w.first[1], w.a, "HELP: two injured", "on my way")
 	w.Skip(26 * time.Hour)
 	w.Await("the closed call to be erased", 2*minute, func() bool { return callAt(w.a).ID == "" && callAt(w.first[0]).ID == "" })
 }
@@ -207,6 +207,7 @@ func TestACallIsStoredUnderAnExpiredRosterAndHerLaptopShowsIt(t *testing.T) {
 	if _, err := laptop.Endpoint.Duty().Call("", nil); !errors.Is(err, duty.ErrNoDuty) {
 		t.Errorf("a device with no profile gave %v", err)
 	}
+	w.Must(w.answer(laptop, callAt(laptop).ID, true))
 	w.Skip(w.Bundle.Roster.Expires.Sub(w.Time()) + time.Hour)
 	w.Await("the expiry", 5*minute, func() bool { return w.a.Status().Expired })
 	w.press(w.a, "")
@@ -218,7 +219,7 @@ func TestACallIsStoredUnderAnExpiredRosterAndHerLaptopShowsIt(t *testing.T) {
 	w.awaitCall(report.HelpTaken, minute, w.a, laptop)
 }
 
-func TestAProfileCostsItsDutyAddressesNoMailAndEndsWithItsEnroller(t *testing.T) {
+func TestAProfileCostsItsDutyAddressesNoMailAndOutlastsItsEnroller(t *testing.T) {
 	w := startWatch(t)
 	w.Never("mail to a seat", 10*minute, func() bool {
 		return slices.ContainsFunc(w.a.Endpoint.Outbox(0, 1000), func(o report.Outgoing) bool { return o.To == "security" })
@@ -228,5 +229,5 @@ func TestAProfileCostsItsDutyAddressesNoMailAndEndsWithItsEnroller(t *testing.T)
 		t.Errorf("after a new display name she has %q", got)
 	}
 	w.disownAndAdopt()
-	w.Await("the profile to end", minute, func() bool { return w.a.Status().Duty == nil })
+	w.Never("the button to go", 5*minute, func() bool { return w.a.Status().Duty == nil })
 }

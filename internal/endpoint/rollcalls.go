@@ -64,7 +64,7 @@ func (e *Endpoint) mail() Mail {
 		WatchMail: func() func() (bool, bool) { return e.watchOwners(func() bool { return false }) },
 		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages, Unalarmed: e.teams.ReturnAcceptances,
 		DisplayName: func(name string) (string, string) {
-			return e.teams.Person(name).DisplayName, e.cards.Nameplate(name).Text
+			return e.teams.Person(name).DisplayName, e.cards.DeskName(name)
 		},
 		InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock, HomeDown: e.standIn.HomelessSince,
 	}

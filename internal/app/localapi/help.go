@@ -9,29 +9,34 @@ import (
 
 // HelpCall is one device's latest call for help.
 type HelpCall struct {
-	ID       string    `json:"id"`
-	From     string    `json:"from"`
-	Device   string    `json:"device"`
-	DeskName string    `json:"desk_name,omitempty"`
-	Mine     bool      `json:"mine"`
-	Revoked  bool      `json:"revoked,omitempty"`
-	To       []string  `json:"to"`
-	Text     string    `json:"text,omitempty"`
-	Location *Location `json:"location,omitempty"`
-	Since    time.Time `json:"since"`
-	State    string    `json:"state"`
-	Ringing  bool      `json:"ringing,omitempty"`
-	Alerts   int       `json:"alerts"`
-	By       string    `json:"by,omitempty"`
-	ByName   string    `json:"by_name,omitempty"`
-	Reply    string    `json:"reply,omitempty"`
-	At       time.Time `json:"at,omitzero"`
+	ID        string    `json:"id"`
+	From      string    `json:"from"`
+	Device    string    `json:"device"`
+	DeskName  string    `json:"desk_name,omitempty"`
+	Mine      bool      `json:"mine"`
+	Revoked   bool      `json:"revoked,omitempty"`
+	To        []string  `json:"to"`
+	Text      string    `json:"text,omitempty"`
+	Location  *Location `json:"location,omitempty"`
+	Since     time.Time `json:"since"`
+	Updated   time.Time `json:"updated"`
+	Withheld  []string  `json:"withheld,omitempty"`
+	Hindrance string    `json:"hindrance,omitempty"`
+	PutAway   bool      `json:"put_away,omitempty"`
+	State     string    `json:"state"`
+	Ringing   bool      `json:"ringing,omitempty"`
+	Alerts    int       `json:"alerts"`
+	By        string    `json:"by,omitempty"`
+	ByName    string    `json:"by_name,omitempty"`
+	Reply     string    `json:"reply,omitempty"`
+	At        time.Time `json:"at,omitzero"`
 }
 
 func helpCall(c device.HelpCall) HelpCall {
 	return HelpCall{
-		ID: c.ID, From: c.From, Device: c.Device, DeskName: c.DeskName, Mine: c.Mine, Revoked: c.Revoked, To: c.To,
+		ID: c.ID, From: c.From, Device: c.Device, DeskName: c.DeskName, Mine: c.Mine, Revoked: c.Revoked, To: append([]string{}, c.To...),
 		Text: c.Text, Location: (*Location)(c.Location), Since: c.Since.UTC(), State: c.State.String(), Ringing: c.Ringing, Alerts: c.Alerts,
+		Updated: c.Updated.UTC(), Withheld: c.Withheld, Hindrance: string(c.Hindrance), PutAway: c.PutAway,
 		By: c.By, ByName: c.ByName, Reply: c.Reply, At: c.At.UTC(),
 	}
 }
@@ -51,6 +56,9 @@ func (s *server) routeHelp(mux *http.ServeMux) {
 	}))
 	mux.Handle("POST /v1/help/{call}/close", oneHelpCall(func(c *call, text string) (device.HelpCall, error) {
 		return help.Close(c.lasting(), c.PathValue("call"), text)
+	}))
+	mux.Handle("POST /v1/help/{call}/put-away", oneHelpCall(func(c *call, _ string) (device.HelpCall, error) {
+		return help.PutAway(c.lasting(), c.PathValue("call"))
 	}))
 }
 

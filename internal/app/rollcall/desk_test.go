@@ -78,7 +78,7 @@ func TestAnOpenCallForHelpAnswersEveryRollCallUntilADispatcherClosesIt(t *testin
 	d.callForHelp(d.her, "two injured")
 	d.awaitRow(rollcall.Help, rollcall.NoDoubt)
 	d.callForHelp(d.her, "at the bridge")
-	if err := d.answerOn(d.her, rollcall.Safe); !errors.Is(err, rollcall.ErrCallOpen) || d.row().Answer.Text != "at the bridge" || d.at(d.her).Owed {
+	if err := d.answerOn(d.her, rollcall.Safe); !errors.Is(err, rollcall.ErrCallOpen) || d.row().Answer.Text != "two injured\nat the bridge" || d.at(d.her).Owed {
 		t.Errorf("her answer gives %v, and her row is %+v", err, d.row())
 	}
 

@@ -190,5 +190,5 @@ func TestARollCallThatSheDeletesDespiteHerCallStaysAwayUntilSheAddsToThat(t *tes
 	d.On(d.her, func() { d.Must(d.her.RollCalls.DeleteDespiteHelp(d.id)) })
 	d.Never("it comes back", 10*time.Minute, func() bool { return len(d.her.RollCalls.List()) > 0 })
 	d.callForHelp(d.her, "now three")
-	d.Await("her addition", time.Minute, func() bool { return d.row().Answer.Text == "now three" })
+	d.Await("her addition", time.Minute, func() bool { return d.row().Answer.Text == "two injured\nnow three" })
 }

@@ -1,9 +1,11 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/address"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/roster"
 )
 
@@ -47,4 +49,36 @@ func (d *Directory) Announce(name string) {
 func (d *Directory) IsSeat(name string) bool {
 	holder := d.Usable(name)
 	return holder != nil && holder.Terms().Role.Duty
+}
+
+// IsDutyAddress reports whether a name has been given out as one, whatever has become of its first device.
+func (d *Directory) IsDutyAddress(of string) bool {
+	return slices.ContainsFunc(d.View(of).Records(), func(c *card.Card) bool { return c.Terms().Role.Duty && address.Of(c) == of })
+}
+
+// Seats names the working devices of a duty address, as far as this device knows them.
+func (d *Directory) Seats(of string) (names []string) {
+	for _, name := range SlotNames(of) {
+		if d.IsSeat(name) && d.AddressOf(name) == of {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// SlotNames lists the names that an address's devices can have.
+func SlotNames(of string) (names []string) {
+	for n := 1; n <= address.Slots && (n == 1 || len(of) <= address.LongestWithSlots); n++ {
+		names = append(names, address.Name(of, n))
+	}
+	return names
+}
+
+// Seek is Lookup for a name that has no usable card here. It always waits for the relays' word: a card, or two denials.
+func (d *Directory) Seek(name string, done func(error)) {
+	s := d.searchFor(name)
+	s.waiters = append(s.waiters, done)
+	if s.step == resting {
+		d.askAfresh(s)
+	}
 }

@@ -63,7 +63,7 @@ func (d *Directory) Heard(name string, key roster.Key) (keyChanged bool) {
 // Contact describes a name, and reports whether the device has seen any card of it.
 func (d *Directory) Contact(name string) (report.Contact, bool) {
 	e := d.entry(name)
-	contact := report.Contact{Name: name, DeskName: d.Nameplate(name).Text, KeyChanged: e.changed}
+	contact := report.Contact{Name: name, DeskName: d.DeskName(name), KeyChanged: e.changed}
 	if e.view.Holder != nil {
 		contact.Key = card.FormatKeyID(e.view.Holder.KeyID())
 	}

@@ -54,6 +54,7 @@ type Directory struct {
 	finds []find // not yet in a job
 
 	metUnknownEnroller bool // since the roster's enrollers last changed
+	lacksOwnPlate      bool // the one that it holds under its own name is a further device's
 }
 
 // New opens the table. Own is the card that the device was enrolled with.
@@ -63,6 +64,7 @@ func New(env *env.Env, links *links.Set, own *card.Card, hooks Hooks) *Directory
 	d.plates = recent.New[string, heldPlate](4096)
 	record.Get(env.Store, epochKey, &d.epoch)
 	d.ReviewOwnCard()
+	d.reviewOwnPlate()
 	return d
 }
 
@@ -115,13 +117,14 @@ func (d *Directory) verified(c *card.Card) *card.Card {
 }
 
 // FollowEnrollers reconnects to the home relays if the device has rejected a card whose enroller the
-// new roster may list. They then send its own card and its mail again at once, not minutes later.
+// new roster may list, or if its nameplate has ceased to count. They then send its own card and its mail again at once, not minutes later.
 func (d *Directory) FollowEnrollers(old *roster.Roster) {
 	if old.SameEnrollers(d.env.Roster()) {
 		return
 	}
 	d.wakeAll()
-	if d.metUnknownEnroller {
+	d.env.Host.After(0, d.ProfileChanged) // the other parts have yet to follow the roster
+	if d.metUnknownEnroller || !d.namedUnder(old).Equal(d.Named()) {
 		d.metUnknownEnroller = false
 		d.links.ReconnectHome()
 	}

@@ -34,11 +34,7 @@ func (d *Directory) Lookup(name string, done func(error)) {
 		done(err)
 		return
 	}
-	s := d.searchFor(name)
-	s.waiters = append(s.waiters, done)
-	if s.step == resting {
-		d.askAfresh(s)
-	}
+	d.Seek(name, done)
 }
 
 // Exists is Known, but also counts a name whose card is void, since its device may only be waiting to be adopted.

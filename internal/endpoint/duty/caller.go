@@ -1,7 +1,7 @@
 package duty
 
 import (
-	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,48 +16,61 @@ const opening = "HELP"
 // addsFor is how long after her last word a text is still about the same trouble. A dispatcher may have forgotten to close the call.
 const addsFor = time.Hour
 
-// Call calls for help, even under an expired roster. While a call is open and recent, a text or a place adds to it. Any other
-// rings everywhere again.
+// Her device says an open call again, in case a seat has lost it.
+const repeatUntaken, repeatTaken = 5 * time.Minute, time.Hour
+
+// Call calls for help. While a call is open and recent, a text or a place adds to it. Any other rings everywhere again.
+// It is stored even under an expired roster, or with no duty address, and leaves when it can. ErrNoDuty says that none is in sight.
 func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) {
-	desks, text := s.Addresses(), strings.TrimSpace(text)
-	if len(desks) == 0 {
-		return report.HelpCall{}, ErrNoDuty
+	if s.IsSeat() {
+		return report.HelpCall{}, errSeatCalls
 	}
+	c, given := s.callOf(s.self()), s.Addresses()
+	text = strings.TrimSpace(text)
 	if err := checkText(text, place); err != nil {
 		return report.HelpCall{}, err
 	}
-	body, copies := []byte(opening), 0
-	if text != "" {
-		body = []byte(opening + ": " + text)
+	copies := 1
+	for _, of := range given {
+		copies += s.copiesFor(of)
 	}
-	for _, desk := range desks {
-		copies += len(s.persons.Devices(desk)) + len(s.persons.Siblings())
-	}
-	if err := s.outbox.MayKeep(len(body), copies); err != nil {
+	if err := s.outbox.MayKeep(len(opening)+len(text), copies); err != nil {
 		return report.HelpCall{}, err
 	}
-	c, n := s.callOf(s.self()), &note{desks: desks}
-	s.env.Host.Random(n.last[:])
-	if isOpen := s.isOpen(c); isOpen && (text != "" || place != nil) && s.since(c.calledMs) < addsFor {
-		n.press = c.press
+	var next version
+	s.env.Host.Random(next.last[:])
+	isOpen := s.isOpen(c)
+	if isOpen && (text != "" || place != nil) && s.since(c.calledMs) < addsFor {
+		next.press = c.press
 	} else {
-		n.press, n.overdue, c.repeatedMs = n.last, isOpen, s.nowMs()
+		next.press, c.overdue, c.repeatedMs = next.last, isOpen, s.nowMs()
 	}
-	c.sent, c.delivered, c.calledMs, n.calledMs = nil, false, s.nowMs(), s.nowMs()
+	c.advance(next, !isOpen, s.nowMs())
+	c.from, c.key, c.sent, c.calledMs, c.addedMs, c.spokeMs = s.persons.Own(), s.env.Identity.KeyID(), nil, s.nowMs(), s.nowMs(), 0
 	if agreed, isTimed := s.env.Keeper.Agreed(); isTimed {
-		n.spokeMs = agreed.UnixMilli()
+		c.spokeMs = agreed.UnixMilli()
 	}
-	c.spokeMs = n.spokeMs
-	if s.advance(c, n, place); text == "" {
-		n.text = c.text // a seat may have missed it
+	if c.text = joined(c.text, text); place != nil {
+		c.place = placeField(place)
 	}
-	c.text = cmp.Or(text, c.text)
-	c.key = s.env.Identity.KeyID()
-	for _, desk := range desks {
-		s.persons.Watch(desk, time.Minute, true)
-		c.sent = append(c.sent, s.outbox.SendAtAnyTime(desk, body, place, n.field()))
+	if len(c.desks) == 0 {
+		c.desks = given
 	}
+	// Her touch shows that she trusts the addresses which she has now. Those that lack her earlier words are left owing, and so get them all.
+	lacking := slices.Concat(c.include(given), c.withheld, c.owed)
+	c.withheld, c.owed = without(c.withheld, given...), nil
+	for _, of := range c.addresses() {
+		if slices.Contains(lacking, of) || !s.write(c, of, text, place) {
+			c.owed = append(c.owed, of)
+		}
+	}
+	s.sendOwed(c)
 	s.save(c)
+	s.checkedAt = 0
+	s.tendWithin(0)
+	if s.hindrance(c) == report.HelpNoDuty {
+		return s.describe(c), errNoDutyYet
+	}
 	return s.describe(c), nil
 }
 
@@ -67,9 +80,10 @@ func (s *Set) Ended(m *rows.Message) {
 	if c == nil || c.delivered || m.Cancelled || m.Superseded || m.Lost || m.IsOwnCopy() || !s.cards.IsSeat(m.Peer) {
 		return
 	}
-	if n, found := noteOf(m.Fields); found && !n.isWord && n.version == c.version {
+	if n, found := noteOf(m.Fields); found && !n.isWord && !n.withheld && n.version == c.version {
 		c.delivered = true
 		s.save(c)
+		s.env.Host.After(0, func() { s.repeatTo(c, s.persons.Siblings()...) }) // the outbox has yet to finish with the message
 	}
 }
 
@@ -81,9 +95,6 @@ func (s *Set) MailMoved() {
 }
 
 func (s *Set) progress(c *call) report.HelpState {
-	if c.delivered {
-		return report.HelpDelivered
-	}
 	for _, pos := range c.sent {
 		sent, _ := s.outbox.Find(pos)
 		isSaved := sent.State == report.Saved && s.cards.IsSeat(sent.To)
@@ -99,35 +110,40 @@ func (s *Set) progress(c *call) report.HelpState {
 
 // repeat says an open call again, in case a seat has lost it.
 func (s *Set) repeat(c *call) {
-	const untaken, taken = 5 * time.Minute, time.Hour
 	w := s.standing(c)
-	if since := s.since(c.repeatedMs); !s.isOpen(c) || since < untaken || (w != nil && c.delivered && since < taken) {
+	if since := s.since(c.repeatedMs); since < repeatUntaken || (w != nil && c.delivered && since < repeatTaken) {
 		return
 	}
 	if s.outbox.MayKeep(len(c.text), 1) != nil {
 		return
 	}
-	s.repeatTo(c, s.seats(c.desks)...)
-	for _, desk := range c.desks {
-		s.persons.Watch(desk, untaken, w == nil)
+	s.repeatTo(c, s.seats(c.addresses())...)
+	for _, desk := range c.addresses() {
+		s.persons.Watch(desk, repeatUntaken, w == nil)
 	}
 	c.repeatedMs = s.nowMs()
 	s.save(c)
 }
 
-// repeatTo passes over a device for which this version is still waiting.
+// repeatTo passes over a device for which the same is still waiting.
 func (s *Set) repeatTo(c *call, names ...string) {
-	if c.device != s.self() || !s.isOpen(c) {
+	if c.device != s.self() || !s.isOpen(c) || len(c.desks) == 0 {
 		return
 	}
-	n := note{version: c.version, text: c.text, desks: c.desks, calledMs: c.calledMs, spokeMs: c.spokeMs, overdue: s.standing(c) == nil && s.since(c.sinceMs) >= secondRings}
-	isSame := func(f label.Fields) bool {
-		held, found := noteOf(f)
-		return found && held.version == c.version
-	}
 	for _, name := range names {
+		of := s.cards.AddressOf(name)
+		n, place := s.noteFor(c, of), c.place
+		if n.withheld {
+			place = nil
+		}
+		isSame := func(f label.Fields) bool {
+			held, found := noteOf(f)
+			return found && held.version == c.version && held.withheld == n.withheld && slices.Equal(held.others, n.others) &&
+				(f.Automatic() || held.text == n.text || len(c.earlier) == 0) && (held.delivered == n.delivered || of != c.from)
+		}
 		if !s.outbox.Holds(name, isSame) && s.outbox.MayKeep(len(c.text), 1) == nil {
-			s.outbox.SendNotice(name, append(label.Fields{n.field()}, c.place...)...)
+			s.cards.ShowAgain(name)
+			s.outbox.SendNotice(name, append(label.Fields{n.field()}, place...)...)
 		}
 	}
 }
@@ -146,10 +162,26 @@ func (s *Set) Calling() (open report.HelpCall, isCalling bool) {
 	return open, false
 }
 
-// EndWithoutDesk ends this device's call if the operator has since left it with no duty address, so that nobody may ever close it.
+// EndWithoutDesk ends this device's call if it has never had a duty address, or a listed enroller has since taken them away,
+// so that nobody may ever close it.
 func (s *Set) EndWithoutDesk() {
 	if c := s.callOf(s.self()); s.isOpen(c) && len(s.Addresses()) == 0 {
 		s.tellEnd(c.version, s.persons.Siblings()...)
 		s.erase(c)
 	}
+}
+
+// IsHers reports whether her calls go to an address, or her open call does.
+func (s *Set) IsHers(of string) bool {
+	if slices.Contains(s.Addresses(), of) {
+		return true
+	}
+	open, isCalling := s.Calling()
+	return isCalling && slices.Contains(open.To, of)
+}
+
+// Needs reports whether a message is part of this device's open call.
+func (s *Set) Needs(fields label.Fields) bool {
+	n, found := noteOf(fields)
+	return found && (n.isWord || s.isOpen(s.callOf(s.self())))
 }

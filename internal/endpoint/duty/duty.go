@@ -2,7 +2,8 @@
 //
 // A call is an ordinary text to both addresses, with a note beside it (note.go). Each device that has the call keeps a row for it,
 // with each seat's last word on it, and works out from those how it stands (call.go). So no device depends on another to ring.
-// People call (caller.go), dispatchers take and close (seat.go), and a timer repeats what may have been lost (tend.go).
+// People call (caller.go), and their calls follow their addresses (reach.go). Dispatchers take and close (seat.go), and pass calls
+// among themselves (handover.go). A timer repeats what may have been lost (tend.go).
 package duty
 
 import (
@@ -29,13 +30,22 @@ import (
 // MaxText is in bytes, so that every message fits in one letter.
 const MaxText = 2000
 
+// ErrNoDuty is for a call that has nowhere to go.
+var ErrNoDuty = errors.New("this device has no duty address to call")
+
+var (
+	errNoDutyYet = fmt.Errorf("%w: USE THE RADIO, and ask your operator for one. The call is stored, and leaves then", ErrNoDuty)
+	errSeatCalls = fmt.Errorf("%w, since it is a dispatcher's: use the radio, or your own device", ErrNoDuty)
+)
+
 // Errors for which nothing is stored.
 var (
-	ErrNoDuty   = errors.New("this device has no duty address to call: use the radio, and ask your operator for one")
 	ErrNotSeat  = errors.New("only a device of a duty address can take or close a call for help")
 	ErrNotFound = errors.New("this device has no call for help with that id")
 	ErrChanged  = errors.New("she has called again since then: read that first")
 	ErrBadText  = fmt.Errorf("the text must be UTF-8, and of at most %d bytes", MaxText)
+
+	errAmbiguous = fmt.Errorf("%w, but several whose ids start so: give more of it", ErrNotFound)
 )
 
 // A Set is the calls for help that a device knows of.
@@ -51,6 +61,9 @@ type Set struct {
 
 	calls     map[string]*call // by the device that has called
 	answerers map[string]bool  // the seats that have had a word on one
+	unstaffed map[string]bool  // the addresses in which relays have lately shown no working device
+	seeking   map[string]bool  // those that they are being asked about
+	doubted   map[string]bool  // the seats whose void cards they are being asked about
 	started   bool
 	tending   host.Alarm
 	ringing   host.Alarm
@@ -61,12 +74,28 @@ type Set struct {
 // Open loads the calls.
 func Open(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, persons *people.Set) *Set {
 	s := &Set{Changed: func() {}, env: env, cards: cards, outbox: outbox, persons: persons, calls: make(map[string]*call), answerers: make(map[string]bool)}
+	s.unstaffed, s.seeking, s.doubted = make(map[string]bool), make(map[string]bool), make(map[string]bool)
 	s.Needed = func(Trouble) bool { return false }
 	for key, c := range record.Values[call](env.Store, []byte{rows.HelpTable}, nil) {
 		c.device = string(key[1:])
+		s.fillAddresses(c)
 		s.hold(c)
 	}
 	return s
+}
+
+// fillAddresses is for a row of release 5.0.0, which has only the names of devices.
+func (s *Set) fillAddresses(c *call) {
+	if c.from != "" {
+		return
+	}
+	c.from, c.heardMs = s.cards.AddressOf(c.device), s.nowMs()
+	if s.cards.Usable(c.device) == nil && s.cards.Exists(c.device) && c.from == c.device { // its card is void
+		c.from, _ = address.Split(c.device)
+	}
+	for i := range c.words {
+		c.words[i].of, _ = address.Split(c.words[i].seat)
+	}
 }
 
 // IsSeat reports whether this device is one of a duty address.
@@ -77,7 +106,8 @@ func (s *Set) Addresses() []string {
 	if s.IsSeat() {
 		return nil
 	}
-	return s.cards.Profile().Duty
+	addresses, _ := s.cards.Duty()
+	return addresses
 }
 
 func (s *Set) self() string { return s.env.Identity.Name }
@@ -126,7 +156,7 @@ func (s *Set) retire(c *call) {
 	case !s.IsSeat() || c.sinceMs == 0 || !s.Needed(s.trouble(c)):
 		s.erase(c)
 	case c.press != id{} || len(c.words) > 0:
-		s.save(&call{device: c.device, sinceMs: c.sinceMs, spokeMs: c.spokeMs})
+		s.save(&call{device: c.device, from: c.from, sinceMs: c.sinceMs, spokeMs: c.spokeMs})
 	}
 }
 
@@ -145,14 +175,10 @@ func (s *Set) announce() {
 	})
 }
 
-// seats names the working devices of some addresses, as far as those are duty addresses.
+// seats names the other working devices of some duty addresses.
 func (s *Set) seats(addresses []string) (names []string) {
 	for _, of := range addresses {
-		for n := 1; n <= address.Slots && (n == 1 || len(of) <= address.LongestWithSlots); n++ {
-			if name := address.Name(of, n); name != s.self() && s.cards.IsSeat(name) && s.cards.AddressOf(name) == of {
-				names = append(names, name)
-			}
-		}
+		names = append(names, without(s.cards.Seats(of), s.self())...)
 	}
 	return names
 }
@@ -161,7 +187,11 @@ func (s *Set) seats(addresses []string) (names []string) {
 func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	n, found := noteOf(m.Fields)
 	switch {
-	case !found || m.Peer == s.self():
+	case m.Peer == s.self():
+	case !found:
+		if h, found := handoverOf(m.Fields); found {
+			s.takeHandover(m, h, by)
+		}
 	case n.isWord && !s.IsSeat() && m.Person() == s.persons.Own():
 		s.takeFromSibling(m.Peer, n, by)
 	case n.isWord:
@@ -173,29 +203,42 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 
 // CardChanged follows any change to a name's card.
 func (s *Set) CardChanged(name string) {
+	of, isSeat := s.cards.AddressOf(name), s.cards.IsSeat(name)
+	if isSeat {
+		delete(s.unstaffed, of)
+	}
 	if len(s.calls) == 0 {
 		return
 	}
-	view, isSeat := s.cards.View(name), s.cards.IsSeat(name)
+	view := s.cards.View(name)
 	if c := s.calls[name]; c != nil && view.Excludes(c.key) {
 		s.announce()
 	}
-	if !isSeat && !s.answerers[name] {
+	if !isSeat && !s.answerers[name] && !s.cards.IsDutyAddress(of) {
 		return
 	}
+	s.dropWords(name, view.Excludes)
 	for _, c := range s.all() {
-		// Whoever has stolen a seat may have taken or closed calls that nobody attends to.
-		isSuspect := func(w word) bool { return w.seat == name && view.Excludes(w.key) && s.since(w.atMs) < suspectFor }
-		if slices.ContainsFunc(c.words, isSuspect) {
-			c.words, c.alerts = slices.DeleteFunc(c.words, isSuspect), c.alerts+1
-			s.save(c)
-			s.env.Host.After(0, func() { s.repeatTo(c, s.persons.Siblings()...) }) // they may have been told that it is over
+		if isSeat && name != s.self() && slices.Contains(c.addresses(), of) {
+			s.env.Host.After(0, func() { s.restateTo(c, name) }) // the outbox has yet to follow the card
 		}
-		if isSeat && name != s.self() && slices.Contains(c.desks, s.cards.AddressOf(name)) {
-			s.env.Host.After(0, func() { // the outbox has yet to follow the card
-				s.tell(c, name)
-				s.repeatTo(c, name)
-			})
+	}
+	s.Review()
+}
+
+// dropWords follows the end of some keys of a seat. Whoever has stolen it may have taken or closed calls that nobody attends to.
+func (s *Set) dropWords(seat string, hasEnded func(wire.KeyID) bool) {
+	isSuspect := func(w word) bool {
+		return w.seat == seat && hasEnded(w.key) && (!w.closed || s.since(w.atMs) < suspectFor)
+	}
+	for _, c := range s.all() {
+		if slices.ContainsFunc(c.words, isSuspect) {
+			c.words, c.alerts, c.putAway = slices.DeleteFunc(c.words, isSuspect), c.alerts+1, false
+			if c.device == s.self() {
+				c.repeatedMs = 0 // the seat may only have been waiting to be adopted, and will then say it again
+			}
+			s.save(c)
+			s.tendWithin(0)
 		}
 	}
 }

@@ -26,12 +26,19 @@ func (s *Set) Restate(name string) {
 		return
 	}
 	for _, c := range s.all() {
-		if (isSeat && slices.Contains(c.desks, of)) || of == s.cards.AddressOf(c.device) {
-			s.tell(c, name)
-			s.repeatTo(c, name)
+		if (isSeat && slices.Contains(c.addresses(), of)) || of == c.from {
+			s.restateTo(c, name)
 		}
 		if c.device == s.self() && of == s.persons.Own() && c.press != (id{}) && !s.isOpen(c) {
 			s.tellEnd(c.version, name)
 		}
+	}
+}
+
+func (s *Set) restateTo(c *call, name string) {
+	s.tell(c, name)
+	s.repeatTo(c, name)
+	if s.isOpen(c) && s.cards.IsSeat(name) {
+		s.handOver(c, name)
 	}
 }

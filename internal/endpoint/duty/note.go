@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -26,40 +27,69 @@ type version struct {
 func (v *version) Code(c *wire.Coder) { v.press.Code(c); v.last.Code(c) }
 
 // A note is the field of kind Duty. It is a call, a seat's word on one, or a word on its end between her own devices (siblings.go).
+// Notes may come twice, and in any order, so each says where it belongs.
 type note struct {
 	isWord bool
 	version
-	text string // of a word, or of a call whose body lacks it
+	text string // of a word, or all that she has said in a call whose body lacks it
 
-	desks    []string
-	overdue  bool  // it rings everywhere at once; in a word, it is over a day old
-	calledMs int64 // when she gave this version, by her own clock
-	spokeMs  int64 // the same by the relays' time, or zero if her device lacked that
+	desks     []string // the pair that its reader's address belongs to
+	others    []string // the call's further addresses
+	earlier   []id     // the versions that she gave before this one
+	ongoing   int      // how many of the last of those are about this trouble; the others were closed
+	overdue   bool     // it rings everywhere at once; in a word, it is over a day old
+	withheld  bool     // its reader's address is given neither her words nor her place
+	delivered bool     // a seat has this version
+	calledMs  int64    // when she gave this version, by her own clock
+	spokeMs   int64    // the same by the relays' time, or zero if her device lacked that
+	ageMs     int64    // how long the call had been open when this was written
 
 	caller string // a device
 	closed bool
+	rank   int64 // above that of every word on the call that its seat had
 }
 
 func (n *note) Code(c *wire.Coder) {
-	c.Flags(&n.isWord, &n.overdue, &n.closed)
+	c.Flags(&n.isWord, &n.overdue, &n.closed, &n.withheld, &n.delivered)
 	n.version.Code(c)
 	c.String(&n.text, MaxText)
 	if n.isWord {
-		c.Name(&n.caller)
-	} else {
-		codeDesks(c, &n.desks)
+		if c.Name(&n.caller); c.More() {
+			wire.Int(c, &n.rank, highestRank)
+		}
+		return
 	}
-	if !n.isWord && c.More() {
+	if codeNames(c, &n.desks, nameplate.MostDuty); c.More() {
 		c.Count(&n.calledMs)
 	}
-	if !n.isWord && c.More() {
+	if c.More() {
 		c.Count(&n.spokeMs)
+	}
+	if c.More() {
+		wire.Int(c, &n.ageMs, oldestMs)
+		codeNames(c, &n.others, mostAddresses)
+		wire.List(c, &n.earlier, mostEarlier, (*id).Code)
+		wire.Int(c, &n.ongoing, len(n.earlier))
 	}
 }
 
-func codeDesks(c *wire.Coder, desks *[]string) {
-	wire.List(c, desks, 2, func(name *string, c *wire.Coder) { c.Name(name) })
+// These keep sums with a stranger's numbers in range.
+const (
+	highestRank = 1 << 40
+	oldestMs    = 1 << 40
+)
+
+func codeNames(c *wire.Coder, names *[]string, most int) {
+	wire.List(c, names, most, func(name *string, c *wire.Coder) { c.Name(name) })
 }
+
+// isAbout reports whether an earlier version is known to be about the same trouble, and whether its caller remembers it at all.
+func (n *note) isAbout(i id) (isSame, isNamed bool) {
+	at := slices.Index(n.earlier, i)
+	return at >= len(n.earlier)-n.ongoing, at >= 0
+}
+
+func (n *note) addresses() []string { return slices.Concat(n.desks, n.others) }
 
 func (n *note) field() label.Field { return label.Field{Kind: label.Duty, Value: wire.Marshal(nil, n)} }
 
@@ -71,10 +101,14 @@ func noteOf(fields label.Fields) (n *note, found bool) {
 	if n = new(note); wire.Unmarshal(value, n) != nil {
 		return nil, false
 	}
-	names := n.desks
+	return n, n.isSound()
+}
+
+func (n *note) isSound() bool {
+	names := n.addresses()
 	if n.isWord {
 		names = []string{n.caller}
 	}
 	isBad := func(name string) bool { return roster.CheckName(name) != nil }
-	return n, n.press != id{} && n.last != id{} && utf8.ValidString(n.text) && len(names) > 0 && !slices.ContainsFunc(names, isBad)
+	return n.press != id{} && n.last != id{} && utf8.ValidString(n.text) && (n.isWord || len(n.desks) > 0) && !slices.ContainsFunc(names, isBad)
 }

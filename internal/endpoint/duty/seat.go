@@ -18,104 +18,218 @@ const (
 	secondRings = 3 * time.Minute
 	// leastGrace lets the word on a call catch up with it, at a second address that has just connected.
 	leastGrace = 5 * time.Second
-	// suspectFor is how far back a revocation undoes a seat's work.
+	// suspectFor is how far back a revocation undoes a seat's closes.
 	suspectFor = 24 * time.Hour
+	// sameMoment allows for the error in the time at which a note was written.
+	sameMoment = time.Second
 )
+
+// A telling is what some message says of a call.
+type telling struct {
+	*note
+	from      string
+	key       wire.KeyID
+	place     *label.Location
+	whole     bool // its text is all that she has said, and not only the last of it
+	writtenMs int64
+	began     int64 // by this device's clock
+}
+
+// beganMs is when a call was made, by this device's clock. The note may have waited for hours.
+func (s *Set) beganMs(m *rows.Message, n *note) int64 {
+	return max(s.nowMs()-s.waited(m).Milliseconds()-n.ageMs, 1)
+}
+
+// waited is zero for a message whose sender lacked the time.
+func (s *Set) waited(m *rows.Message) time.Duration {
+	if m.WrittenAt == 0 {
+		return 0
+	}
+	return max(s.env.Keeper.Now().Sub(m.WrittenAt.Time()), 0)
+}
 
 // takeCall is for a seat, or for another of the caller's devices.
 func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
-	c, now := s.callOf(m.Peer), s.nowMs()
+	c, isRepeat := s.callOf(m.Peer), m.Fields.Automatic()
+	told := telling{note: n, from: m.Person(), key: by, place: m.Fields.Location(), whole: isRepeat || n.text != "", writtenMs: m.SentMs, began: s.beganMs(m, n)}
+	if m.WrittenAt != 0 {
+		told.writtenMs = m.WrittenAt.Time().UnixMilli()
+	}
+	if !told.whole {
+		text := strings.TrimPrefix(strings.TrimPrefix(string(m.Body), opening), ": ")
+		n.text = strings.ToValidUTF8(text[:min(len(text), MaxText)], "")
+	}
 	// A repeat says which version stands at her device, and a word on any other would never reach her. That may be one that came
-	// before: she may have been restored, or a new seat may have been sent older ones since.
-	isRepeat := m.Fields.Automatic()
-	standsAgain := n.last != c.last && !m.Late && (isRepeat || (s.isOpen(c) && n.calledMs > c.calledMs))
-	keepsText := isRepeat && s.isOpen(c) && n.calledMs < c.calledMs // a restored device has forgotten what she said last
-	if c.has(n.last) && !standsAgain {                              // she has not heard that it is closed, and some seat may not have either
-		if n.last == c.last && isRepeat {
-			if !keepsText {
-				c.text, c.place = n.text, placeField(m.Fields.Location())
-			}
-			if n.overdue {
-				c.ringMs = min(c.ringMs, now)
-			}
-			s.save(c)
-		}
-		s.tell(c, s.audience(c)...)
+	// before, since she may have been restored. But a repeat that a later version has overtaken says nothing.
+	isOvertaken := m.Late || told.writtenMs < c.writtenMs+sameMoment.Milliseconds()
+	standsAgain := isRepeat && !isOvertaken || !m.Late && s.isOpen(c) && n.calledMs > c.calledMs && told.writtenMs >= c.writtenMs
+	switch {
+	case n.last != c.last && (!c.has(n.last) || standsAgain):
+		c.heardMs = s.nowMs()
+		s.takeVersion(c, told)
 		return
+	case n.last == c.last:
+		c.heardMs = s.nowMs()
+		s.takeAgain(c, told)
+	case n.press == c.press: // it has been overtaken by an addition
+		c.text = joined(strings.Join(linesBeyond(n.text, c.text), "\n"), c.text)
+		if c.place == nil {
+			c.place = placeField(told.place)
+		}
+		s.save(c)
 	}
-	text := n.text
-	if text == "" {
-		text = strings.TrimPrefix(strings.TrimPrefix(string(m.Body), opening), ": ")
-		text = strings.ToValidUTF8(text[:min(len(text), MaxText)], "")
-	}
-	ringMs := now
-	if slices.Index(n.desks, s.persons.Own()) > 0 && !n.overdue {
-		age := s.env.Keeper.Now().Sub(m.WrittenAt.Time())
-		ringMs += min(max(secondRings-age, leastGrace), secondRings).Milliseconds()
+	s.tell(c, s.audience(c)...) // she may not have heard the word, and some seat may not have either
+}
+
+// takeVersion moves a call to another version.
+func (s *Set) takeVersion(c *call, told telling) {
+	ringMs := s.nowMs()
+	if slices.Index(told.desks, s.persons.Own()) > 0 && !told.overdue {
+		ringMs = min(max(told.began+secondRings.Milliseconds(), ringMs+leastGrace.Milliseconds()), ringMs+secondRings.Milliseconds())
 	}
 	if s.isOpen(c) && s.standing(c) == nil {
 		ringMs = min(ringMs, c.ringMs)
 	}
-	if keepsText {
-		s.advance(c, n, nil)
-		c.text = cmp.Or(c.text, text)
+	hasForgotten := told.whole && s.isOpen(c) && told.calledMs < c.calledMs // a restored device lacks what she said last
+	isSame, isNamed := told.isAbout(c.last)
+	if !isNamed {
+		isSame = s.isOpen(c) || told.press == c.press
+	}
+	c.advance(told.version, !isSame, told.began)
+	if !isSame && told.ongoing > 0 {
+		c.opener = told.earlier[len(told.earlier)-told.ongoing]
+	}
+	if c.followOrder(told.earlier); told.whole {
+		c.text = merged(c.text, told.text)
 	} else {
-		s.advance(c, n, m.Fields.Location())
-		c.text, c.calledMs = text, n.calledMs
+		c.text = joined(c.text, told.text)
+	}
+	if told.place != nil && (!hasForgotten || c.place == nil) {
+		c.place = placeField(told.place)
+	}
+	if !hasForgotten {
+		c.calledMs, c.addedMs = told.calledMs, min(told.began+told.ageMs, s.nowMs())
 	}
 	cameAt, isTimed := s.env.Keeper.Agreed()
 	if !isTimed {
 		cameAt = s.env.Keeper.Latest()
 	}
-	c.key, c.ringMs, c.spokeMs = by, ringMs, max(c.spokeMs, min(cmp.Or(n.spokeMs, cameAt.UnixMilli()), cameAt.UnixMilli()))
-	s.save(c)
-	for _, desk := range n.desks {
+	if told.spokeMs != 0 && !hasForgotten {
+		c.addedMs = min(s.nowMs()-(cameAt.UnixMilli()-told.spokeMs), c.addedMs)
+	}
+	c.from, c.key, c.ringMs, c.writtenMs = told.from, told.key, ringMs, told.writtenMs
+	c.spokeMs = max(c.spokeMs, min(cmp.Or(told.spokeMs, cameAt.UnixMilli()), cameAt.UnixMilli()))
+	c.desks, c.others, c.withheld, c.delivered, c.addedMs = told.desks, told.others, nil, told.delivered, max(c.addedMs, 0)
+	if told.withheld && s.IsSeat() {
+		c.withheld = []string{s.persons.Own()}
+	}
+	if s.save(c); s.ringsIn(c) > 0 {
+		s.tendWithin(leastGrace) // the first address may have no dispatcher
+	}
+	for _, desk := range c.addresses() {
 		if s.IsSeat() {
 			s.persons.Watch(desk, time.Minute, true)
 		}
 	}
 }
 
-// takeWord may come ahead of the call.
+// takeAgain takes whatever is new in another note on the version that stands.
+func (s *Set) takeAgain(c *call, told telling) {
+	c.include(told.addresses())
+	c.followOrder(told.earlier)
+	c.delivered, c.writtenMs = c.delivered || told.delivered, max(c.writtenMs, told.writtenMs)
+	if told.overdue {
+		c.ringMs = min(c.ringMs, s.nowMs())
+	}
+	if !told.withheld {
+		if told.whole {
+			c.text = merged(c.text, told.text)
+		} else if c.withheld != nil {
+			c.text = joined(c.text, told.text)
+		}
+		if told.place != nil && (c.place == nil || told.calledMs >= c.calledMs) {
+			c.place = placeField(told.place)
+		}
+		if c.withheld != nil {
+			c.withheld, c.alerts = nil, c.alerts+1
+		}
+	}
+	s.save(c)
+}
+
+func (s *Set) speaksAsSeat(m *rows.Message, by wire.KeyID) bool {
+	return s.cards.IsSeat(m.Peer) && s.cards.View(m.Peer).Holds(by)
+}
+
+// takeWord may come ahead of the call, or behind a later word of the same seat.
 func (s *Set) takeWord(m *rows.Message, n *note, by wire.KeyID) {
 	isConcerned := s.IsSeat() || n.caller == s.self() || slices.Contains(s.persons.Siblings(), n.caller)
-	if !isConcerned || !s.cards.IsSeat(m.Peer) || !s.cards.View(m.Peer).Holds(by) {
+	if !isConcerned || !s.speaksAsSeat(m, by) {
 		return
 	}
-	c, w := s.callOf(n.caller), word{seat: m.Peer, key: by, version: n.version, closed: n.closed, text: n.text, atMs: s.nowMs()}
-	isKnown := func(held word) bool {
-		return held.seat == w.seat && held.key == by && held.version == w.version && held.closed == w.closed && held.text == w.text
-	}
-	if !slices.ContainsFunc(c.words, isKnown) {
-		wasOpen := s.isOpen(c)
-		c.putWord(w)
-		if s.save(c); c.device == s.self() && wasOpen && !s.isOpen(c) {
-			s.tellEnd(c.version, s.persons.Siblings()...)
+	c := s.callOf(n.caller)
+	w := word{seat: m.Peer, of: m.Person(), key: by, version: n.version, closed: n.closed, text: n.text, rank: n.rank, atMs: s.nowMs(), sentMs: m.SentMs}
+	if held := c.wordOf(w.seat); held != nil && held.key == by {
+		isSame := held.version == w.version && held.closed == w.closed && held.text == w.text && held.rank == w.rank
+		if isSame || w.sentMs <= held.sentMs && w.rank < held.rank || w.sentMs < held.sentMs && w.press != c.press {
+			return
 		}
+	}
+	c.putWord(w)
+	s.save(c)
+	s.followEnd(c)
+	if standing := s.standing(c); standing != nil && standing.seat == s.self() && w.press == c.press {
+		s.tell(c, w.seat) // that seat may have been restored, and so never hear that its word does not stand
 	}
 }
 
 // Answer takes a call, or closes it. Only a person's touch may lead here. The id may be cut short.
+// Its caller can close only a call that has had no address to go to.
 func (s *Set) Answer(typed string, closes bool, text string) (report.HelpCall, error) {
-	if !s.IsSeat() {
-		return report.HelpCall{}, ErrNotSeat
-	}
 	c, err := s.find(typed, closes)
+	if !s.IsSeat() {
+		if err != nil || !closes || c.device != s.self() || len(c.desks) > 0 {
+			return report.HelpCall{}, ErrNotSeat
+		}
+		shown := s.describe(c)
+		shown.State, shown.Hindrance = report.HelpClosed, ""
+		s.erase(c)
+		return shown, nil
+	}
 	if text = strings.TrimSpace(text); err == nil {
 		err = checkText(text, nil)
 	}
 	if err == nil {
-		err = s.outbox.MayKeep(len(text), len(s.audience(c)))
+		err = s.outbox.MayKeep(len(text), len(s.audience(c))+s.copiesFor(c.from))
 	}
 	if err != nil {
 		return report.HelpCall{}, err
 	}
 	if s.isOpen(c) {
-		c.putWord(word{seat: s.self(), key: s.env.Identity.KeyID(), version: c.version, closed: closes, text: text, atMs: s.nowMs()})
+		w := word{seat: s.self(), of: s.persons.Own(), key: s.env.Identity.KeyID(), version: c.version, closed: closes, text: text, atMs: s.nowMs()}
+		for _, heard := range c.words {
+			w.rank = max(w.rank, heard.rank)
+		}
+		w.rank = min(w.rank+1, highestRank)
+		c.putWord(w)
+		c.putAway = closes
 		s.save(c)
 		s.tell(c, s.audience(c)...)
 	}
+	// The call's row goes after a day, and another dispatcher may have closed it first. So what she should know is also written to her.
+	if text != "" {
+		s.outbox.SendAtAnyTime(c.from, []byte(text), nil, wordNote(c, s.self()).field())
+	}
 	return s.describe(c), nil
+}
+
+// wordNote is on no version if a seat has had no word on the call as it stands.
+func wordNote(c *call, seat string) *note {
+	n := &note{isWord: true, caller: c.device}
+	if w := c.wordOf(seat); w != nil && w.press == c.press {
+		n.version, n.text, n.closed, n.rank = w.version, w.text, w.closed, w.rank
+	}
+	return n
 }
 
 func (s *Set) find(typed string, mustBeLast bool) (found *call, err error) {
@@ -127,7 +241,7 @@ func (s *Set) find(typed string, mustBeLast bool) (found *call, err error) {
 			continue
 		}
 		if found != nil {
-			return nil, ErrNotFound
+			return nil, errAmbiguous
 		}
 		found = c
 	}
@@ -142,16 +256,13 @@ func (s *Set) find(typed string, mustBeLast bool) (found *call, err error) {
 
 // audience is the devices that should hear a word on a call.
 func (s *Set) audience(c *call) []string {
-	others := slices.DeleteFunc(s.persons.Devices(s.cards.AddressOf(c.device)), func(name string) bool { return name == c.device })
-	return slices.Concat([]string{c.device}, s.seats(c.desks), others)
+	return slices.Concat([]string{c.device}, s.seats(c.addresses()), without(s.persons.Devices(c.from), c.device))
 }
 
 // tell sends some devices this seat's word on a call, if it has one.
 func (s *Set) tell(c *call, names ...string) {
-	at := slices.IndexFunc(c.words, func(w word) bool { return w.seat == s.self() && w.press == c.press })
-	if at >= 0 {
-		w := c.words[at]
-		s.sendOnce(&note{isWord: true, version: w.version, text: w.text, caller: c.device, closed: w.closed}, names)
+	if n := wordNote(c, s.self()); n.press != (id{}) {
+		s.sendOnce(n, names)
 	}
 }
 
@@ -167,6 +278,7 @@ func (s *Set) sendOnce(n *note, names []string) {
 	}
 	for _, name := range names {
 		if !s.outbox.Holds(name, isSame) {
+			s.cards.ShowAgain(name)
 			s.outbox.SendNotice(name, field)
 		}
 	}
@@ -197,5 +309,5 @@ func (s *Set) Troubles() (all []Trouble) {
 }
 
 func (s *Set) trouble(c *call) Trouble {
-	return Trouble{s.cards.AddressOf(c.device), c.device, time.UnixMilli(c.sinceMs), time.UnixMilli(cmp.Or(c.spokeMs, c.sinceMs)), s.isOpen(c), c.text, c.place.Location()}
+	return Trouble{c.from, c.device, time.UnixMilli(c.sinceMs), time.UnixMilli(cmp.Or(c.spokeMs, c.sinceMs)), s.isOpen(c), c.text, c.place.Location()}
 }

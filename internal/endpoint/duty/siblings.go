@@ -14,6 +14,19 @@ func (s *Set) tellEnd(v version, siblings ...string) {
 	s.sendOnce(&note{isWord: true, version: v, caller: s.self(), closed: true}, siblings)
 }
 
+// followEnd tells them that this device's call is over, or is open again.
+func (s *Set) followEnd(c *call) {
+	if c.device != s.self() || c.press == (id{}) || c.ended != s.isOpen(c) {
+		return
+	}
+	if c.ended = !c.ended; c.ended {
+		s.tellEnd(c.version, s.persons.Siblings()...)
+	} else {
+		s.repeatTo(c, s.persons.Siblings()...)
+	}
+	s.save(c)
+}
+
 // askForEnd asks once an hour whether another device's call is over.
 func (s *Set) askForEnd(c *call) {
 	if s.IsSeat() || c.device == s.self() || !s.isOpen(c) || s.since(c.repeatedMs) < time.Hour || s.cards.View(c.device).Excludes(c.key) {

@@ -1,8 +1,11 @@
 package duty
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 const (
@@ -23,8 +26,9 @@ func (s *Set) Start() {
 	}
 }
 
-// Review follows a new profile, or a link after a time without one.
+// Review follows a new profile or roster, or a link after a time without one.
 func (s *Set) Review() {
+	s.checkedAt = 0
 	if len(s.calls) > 0 || len(s.Addresses()) > 0 {
 		s.tendWithin(0)
 	}
@@ -41,23 +45,33 @@ func (s *Set) tend() {
 		s.persons.Watch(desk, seatsLast, false)
 	}
 	if c := s.calls[s.self()]; c != nil {
-		s.repeat(c)
+		if s.followEnd(c); s.isOpen(c) {
+			s.followAddresses(c)
+			s.repeat(c)
+		}
 	}
-	var trusted []string // the seats whose words a revocation would undo
+	seats, addresses := make(map[string]bool), make(map[string]bool) // that a revocation would change some call by
 	for _, c := range s.all() {
 		s.askForEnd(c)
-		isRecent := false
+		s.repeatForHer(c)
+		isRecent, isOpen := false, s.isOpen(c)
 		for _, w := range c.words {
 			isRecent = isRecent || s.since(w.atMs) < keepClosed
-			if s.since(w.atMs) < suspectFor && w.seat != s.self() && !slices.Contains(trusted, w.seat) {
-				trusted = append(trusted, w.seat)
+			if (isOpen || s.since(w.atMs) < suspectFor) && w.seat != s.self() {
+				seats[w.seat] = true
 			}
 		}
-		if !isRecent && !s.isOpen(c) {
+		if isOpen && (s.IsSeat() || c.device == s.self()) {
+			for _, of := range c.addresses() {
+				addresses[of] = true
+			}
+			s.ringIfAlone(c)
+		}
+		if !isRecent && !isOpen {
 			s.retire(c)
 		}
 	}
-	s.check(trusted)
+	s.check(seats, addresses)
 	if len(s.calls) > 0 {
 		s.tendWithin(tendEvery)
 	} else if len(s.Addresses()) > 0 {
@@ -65,16 +79,64 @@ func (s *Set) tend() {
 	}
 }
 
-// check asks whether some seats have been revoked. A caller's link may be thin, so it asks more rarely than a seat.
-func (s *Set) check(seats []string) {
+// ringIfAlone spares a call its wait for a first address that has no dispatcher.
+func (s *Set) ringIfAlone(c *call) {
+	if s.IsSeat() && s.ringsIn(c) > 0 && s.areUnstaffed(c.desks[:1]) {
+		c.ringMs = s.nowMs()
+		s.save(c)
+	}
+}
+
+// check asks whether some seats still work, and whether some addresses have any. A caller's link may be thin, so it asks more
+// rarely than a seat.
+func (s *Set) check(seats, addresses map[string]bool) {
 	const callersGap = 5 * time.Minute
-	if len(seats) == 0 || (!s.IsSeat() && s.checkedAt != 0 && s.env.Now()-s.checkedAt < callersGap) {
+	if len(seats)+len(addresses) == 0 || (!s.IsSeat() && s.checkedAt != 0 && s.env.Now()-s.checkedAt < callersGap) {
 		return
 	}
 	s.checkedAt = s.env.Now()
-	for _, seat := range seats {
-		s.cards.RefreshRoutinely(seat, func(bool) {})
+	if _, isVouched := s.cards.Duty(); !isVouched && len(addresses) > 0 { // an earlier profile may be the true one
+		for _, of := range slices.Concat(s.cards.EveryDuty()...) {
+			addresses[of] = true
+		}
 	}
+	for _, of := range slices.Sorted(maps.Keys(addresses)) {
+		s.survey(of)
+		if s.IsSeat() {
+			s.persons.Watch(of, repeatUntaken, false)
+		}
+		for _, seat := range s.seatsToCheck(of) {
+			seats[seat] = true
+		}
+	}
+	for _, seat := range slices.Sorted(maps.Keys(seats)) {
+		if s.cards.Usable(seat) != nil {
+			s.cards.RefreshRoutinely(seat, func(bool) {})
+		} else if !s.doubted[seat] {
+			s.doubt(seat)
+		}
+	}
+}
+
+// seatsToCheck has one working seat of an address, since one is enough to show that it has a dispatcher. A caller that is about to
+// write to them all will hear of any revocation that way.
+func (s *Set) seatsToCheck(of string) []string {
+	seats := s.seats([]string{of})
+	if own := s.calls[s.self()]; own != nil && !own.delivered && s.since(own.calledMs) < tendEvery {
+		return nil
+	}
+	return seats[:min(len(seats), 1)]
+}
+
+// doubt follows a seat whose card is void. Its words stand if another enroller has signed for its key since, and otherwise they may be a thief's.
+func (s *Set) doubt(seat string) {
+	s.doubted[seat] = true
+	s.cards.Seek(seat, func(error) {
+		s.env.Host.After(0, func() {
+			delete(s.doubted, seat)
+			s.dropWords(seat, func(key wire.KeyID) bool { return !s.cards.View(seat).Holds(key) })
+		})
+	})
 }
 
 // awaitRing tells the user when a call starts to ring.

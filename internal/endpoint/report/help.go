@@ -21,6 +21,16 @@ func (s HelpState) String() string {
 	return [...]string{"not_sent", "saved", "delivered", "taken", "closed"}[s]
 }
 
+// A HelpHindrance is something known that keeps the user's call from every dispatcher. It is empty if there is none.
+type HelpHindrance string
+
+const (
+	HelpNoDuty       HelpHindrance = "no_duty"       // the device has no duty address
+	HelpNoDispatcher HelpHindrance = "no_dispatcher" // none of the call's addresses has a working device
+	HelpExpired      HelpHindrance = "expired"       // the roster has
+	HelpRevoked      HelpHindrance = "revoked"       // this device is
+)
+
 // A HelpCall is one device's latest call for help. Its times are by this device's clock.
 type HelpCall struct {
 	ID       string // changes whenever she adds to it, or calls again
@@ -30,9 +40,14 @@ type HelpCall struct {
 	Mine     bool // the user has called, on this device or another
 	Revoked  bool // the device that has called is
 	To       []string
-	Text     string
+	Withheld []string // those of To that get her words and her place only once she calls again
+	Text     string   // all that she has said, line after line
 	Location *label.Location
-	Since    time.Time
+	Since    time.Time // when she called
+	Updated  time.Time // when she last added to it, or called again
+
+	Hindrance HelpHindrance // at the device that has called
+	PutAway   bool          // it is closed, and this device's user has read that
 
 	State   HelpState
 	Ringing bool // at this device, which is a dispatcher's

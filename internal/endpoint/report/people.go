@@ -25,5 +25,5 @@ type PersonsDevice struct {
 	New    bool      // the user has not confirmed this key
 }
 
-// ErrNotBlockable is for a team, or the user's own address.
-var ErrNotBlockable = errors.New("only another person can be blocked or accepted so; a team is left, or accepted, as a team")
+// ErrNotBlockable is for a team, the user's own address, or one of her duty addresses.
+var ErrNotBlockable = errors.New("only another person can be blocked: not your duty desk, and not a team, which is left or accepted as a team")

@@ -46,15 +46,16 @@ const (
 )
 
 func (s *Screen) choiceOn(address string) choice {
-	if row := s.Env.Store.Get(record.Key(rows.ChoiceTable, address)); len(row) > 0 {
-		return choice(row[0])
+	row := s.Env.Store.Get(record.Key(rows.ChoiceTable, address))
+	if len(row) == 0 || choice(row[0]) == blocked && s.Duty.IsHers(address) { // she may have blocked it before it became hers
+		return undecided
 	}
-	return undecided
+	return choice(row[0])
 }
 
 // Choose blocks a person, or else accepts her mail.
 func (s *Screen) Choose(address string, blocks bool) error {
-	if roster.CheckName(address) != nil || address == s.Persons.Own() {
+	if roster.CheckName(address) != nil || address == s.Persons.Own() || blocks && s.Duty.IsHers(address) {
 		return report.ErrNotBlockable
 	}
 	chosen := accepted
@@ -76,7 +77,7 @@ func (s *Screen) IsBlocked(address string) bool { return s.choiceOn(address) == 
 // Blocked lists those addresses, in order.
 func (s *Screen) Blocked() (addresses []string) {
 	for key, row := range record.Rows(s.Env.Store, []byte{rows.ChoiceTable}, nil) {
-		if len(row) > 0 && choice(row[0]) == blocked {
+		if len(row) > 0 && choice(row[0]) == blocked && !s.Duty.IsHers(string(key[1:])) {
 			addresses = append(addresses, string(key[1:]))
 		}
 	}

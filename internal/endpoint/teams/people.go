@@ -77,7 +77,7 @@ func (s *Set) everyone() *people {
 // Person has no teams for a name that is in no accepted one. The desk's display name comes before any manager's.
 func (s *Set) Person(name string) Person {
 	person := s.everyone().byName[name]
-	person.DisplayName = cmp.Or(s.cards.Nameplate(name).Text, person.DisplayName)
+	person.DisplayName = cmp.Or(s.cards.DeskName(name), person.DisplayName)
 	return person
 }
 

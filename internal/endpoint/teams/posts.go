@@ -1,6 +1,7 @@
 package teams
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -45,7 +46,8 @@ func (h *held) suspect(after, last uint64) {
 
 // Annotate adds what the teams say of a message's sender, and of the team that it was posted to.
 func (s *Set) Annotate(in *report.Incoming) {
-	in.DisplayName, in.DeskName = s.Person(in.From).DisplayName, s.cards.Nameplate(in.From).Text
+	in.DeskName = s.cards.WritersName(in.From, cmp.Or(in.Device, in.From))
+	in.DisplayName = cmp.Or(in.DeskName, s.Person(in.From).DisplayName)
 	if id, isPost := team.ParseID(in.Team); isPost {
 		h := s.get(id)
 		isSuspect := slices.ContainsFunc(h.suspects, func(p span) bool { return p.after < in.Pos && in.Pos <= p.last })

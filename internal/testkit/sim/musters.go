@@ -83,20 +83,6 @@ func (m *musters) reportSafe() {
 	})
 }
 
-func (m *musters) restoreCaller() {
-	if d := m.pick(func(d *Device) bool { return !m.isSeat(d) && m.backups[d].Disk != nil }); d != nil {
-		for _, text := range m.wrote {
-			text.forgotten = text.forgotten || (text.by == d && text.at >= m.backups[d].at)
-		}
-		for _, u := range m.said {
-			u.forgotten = u.forgotten || (u.by == d && u.at >= m.backups[d].at)
-		}
-		d.Restore(m.backups[d].Backup)
-		delete(m.backups, d)
-		delete(m.latest, d)
-	}
-}
-
 func (m *musters) backUpStarter() {
 	if m.caller.Up() && m.backups[m.caller].Disk == nil {
 		m.Run(time.Second)

@@ -24,7 +24,9 @@ type utterance struct {
 
 func (w *watches) noteSaid(d *Device, help, press bool) {
 	u := &utterance{by: d, help: help, press: press, at: w.Elapsed()}
-	w.said = append(w.said, u)
+	if w.said = append(w.said, u); help {
+		w.noteTouch(d)
+	}
 	d.Endpoint.Sync(func() { u.stored = true })
 }
 

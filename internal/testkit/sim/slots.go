@@ -66,8 +66,11 @@ func (n *Network) AddDuty(of string, count int) (seats []*Device) {
 }
 
 // GiveDuty publishes a device's profile, as a desk would.
-func (n *Network) GiveDuty(d *Device, addresses ...string) {
-	plate := nameplate.Sign(NetworkName, n.Enroller, d.Identity.Name, "", n.Time().Truncate(time.Second))
+func (n *Network) GiveDuty(d *Device, addresses ...string) { n.GiveDutyAt(n.Time(), d, addresses...) }
+
+// GiveDutyAt is GiveDuty by a desk whose clock shows some time.
+func (n *Network) GiveDutyAt(at time.Time, d *Device, addresses ...string) {
+	plate := nameplate.Sign(NetworkName, n.Enroller, d.Identity.Name, "", at.Truncate(time.Second))
 	contents := nameplate.Contents{Plate: plate, Profile: nameplate.Profile{Duty: addresses}, HasProfile: true}
 	draft, err := contents.Record(d.Card, [32]byte(plate.Sig[:]))
 	n.Must(err)

@@ -10,13 +10,18 @@ import (
 	"tideline.example/driftwood/internal/endpoint/duty"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/address"
+	"tideline.example/driftwood/internal/protocol/label"
 )
 
 // Watches is a storm of calls for help, among seats that are added, revoked, restored and switched off, with a liar and a burn.
-// No call may look attended to unless a dispatcher has touched it, and every open one must reach every seat.
+// Dispatchers take calls at the same moment. People block, and their phones are restored and lost. The operator changes their duty
+// addresses and the enroller, and a thief has the root for a while (watches_office.go). The checks are in watches_checks.go.
 func Watches(t *testing.T, config Config) *Network {
 	w := newWatches(t, config)
-	w.storm(func() {})
+	w.addLaptop()
+	w.AddDuty(spareDesk, 1+w.IntN(2))
+	w.storm(func() {}, w.press, w.press, w.crossTakes, w.crossTakes, w.block, w.restoreCaller, w.loseCaller,
+		w.readdress, w.readdress, w.closeDesk, w.changeEnroller, w.stealRoot, w.succeed)
 	return w.Network
 }
 
@@ -24,7 +29,8 @@ func newWatches(t *testing.T, config Config) *watches {
 	config.Cells, config.Devices, config.Life = 3, 3, 30*24*time.Hour
 	w := &watches{households: &households{Network: New(t, config), backups: make(map[*Device]keptBackup)}, desks: []string{"security", "hq"}}
 	w.callers, w.latest, w.wrote = slices.Clone(w.Devices), make(map[*Device]string), make(map[string]*helpText)
-	w.desksOf = make(map[string][]string)
+	w.desksOf, w.touchedUnder, w.firstDesks = make(map[string][]string), make(map[*Device][][]string), make(map[*Device][]string)
+	w.orphaned, w.forgetful = make(map[string]bool), make(map[*Device]bool)
 	for _, of := range w.desks {
 		w.AddDuty(of, 1+w.IntN(3))
 	}
@@ -48,14 +54,15 @@ func (w *watches) storm(check func(), further ...func()) {
 	for range 20 + w.IntN(40) + 3*len(further) {
 		acts[w.IntN(len(acts))]()
 		w.Run([]time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second, time.Minute}[w.IntN(4)])
-		w.checkOnlyPeopleAnswer()
+		w.checkCalls()
 		check()
 	}
+	w.succeed()
 	w.Heal()
-	if !w.Within(75*time.Minute, func() bool { w.Run(30 * time.Second); return w.unheard() == nil }) {
+	if !w.Within(w.patience(), func() bool { w.Run(30 * time.Second); return w.unheard() == nil }) {
 		w.Failf("%v\n%s", w.unheard(), w.describe())
 	}
-	w.checkOnlyPeopleAnswer()
+	w.checkCalls()
 	check()
 }
 
@@ -68,6 +75,12 @@ type watches struct {
 	touches []touch
 	wrote   map[string]*helpText
 	said    []*utterance
+
+	touchedUnder map[*Device][][]string // the addresses that each caller had at each of her touches
+	firstDesks   map[*Device][]string   // those of her open call, when the storm first saw it
+	orphaned     map[string]bool        // the addresses that have been left with no working device, if only for a while
+	forgetful    map[*Device]bool       // it has been restored
+	theft        *theft
 }
 
 // A helpText is what the storm knows of one text of a call.
@@ -75,12 +88,6 @@ type helpText struct {
 	by        *Device
 	at        time.Duration
 	forgotten bool // her device has been restored from before it
-}
-
-// isKept reports whether a seat may show one text while her device shows another: she wrote it later, and a restore has taken it from her.
-func (w *watches) isKept(d *Device, shown, hers string) bool {
-	kept, own := w.wrote[shown], w.wrote[hers]
-	return kept != nil && kept.by == d && kept.forgotten && (own == nil || kept.at > own.at)
 }
 
 // A touch is a dispatcher's.
@@ -92,8 +99,18 @@ type touch struct {
 
 func (w *watches) isSeat(d *Device) bool { return !slices.Contains(w.callers, d) }
 
+func (w *watches) addLaptop() {
+	w.Run(time.Second)
+	laptop := w.AddDevice(w.callers[0].Address())
+	w.callers = append(w.callers, laptop)
+	w.giveDesks(laptop, w.desks)
+	w.Run(3 * time.Second)
+	laptop.Start()
+}
+
+// press does not wait for a device to have heard of its duty addresses.
 func (w *watches) press() {
-	d, text := w.pick(func(d *Device) bool { return d.Up() && !w.isSeat(d) && d.Status().Duty != nil }), ""
+	d, text := w.pick(func(d *Device) bool { return d.Up() && len(w.desksOf[d.Identity.Name]) > 0 }), ""
 	if d == nil {
 		return
 	}
@@ -101,13 +118,29 @@ func (w *watches) press() {
 		text = fmt.Sprint("at ", w.Elapsed())
 		w.wrote[text] = &helpText{by: d, at: w.Elapsed()}
 	}
+	var place *label.Location
+	if text != "" && len(w.wrote)%2 == 0 {
+		place = &label.Location{Latitude: 1}
+	}
 	w.On(d, func() {
-		call, err := d.Endpoint.Duty().Call(text, nil)
+		if !isOpen(callFrom(d, d)) {
+			delete(w.firstDesks, d)
+		}
+		call, err := d.Endpoint.Duty().Call(text, place)
 		w.Must(err)
-		w.Logf("%s calls for help: %s %q", d, call.ID, text)
+		w.Logf("%s calls for help: %s %q, to %v", d, call.ID, text, call.To)
 		d.Endpoint.Sync(func() { w.latest[d] = call.ID })
 		w.noteSaid(d, true, true)
 	})
+}
+
+// noteTouch follows a press of the button, or an answer "help".
+func (w *watches) noteTouch(d *Device) {
+	given := d.Status().Duty
+	if given == nil { // the first that it hears of
+		given = w.desksOf[d.Identity.Name]
+	}
+	w.touchedUnder[d] = append(w.touchedUnder[d], given)
 }
 
 func (w *watches) answer() {
@@ -115,9 +148,22 @@ func (w *watches) answer() {
 	if seat == nil {
 		return
 	}
-	w.On(seat, func() {
-		calls := seat.Endpoint.Duty().List()
-		call := calls[w.IntN(len(calls))]
+	calls := seat.Endpoint.Duty().List()
+	w.touch(seat, calls[w.IntN(len(calls))], closes)
+}
+
+// crossTakes has every dispatcher who sees somebody's call take it, before any has heard of another's take.
+func (w *watches) crossTakes() {
+	caller := w.callers[w.IntN(len(w.callers))]
+	for _, seat := range w.living() {
+		if seat.Up() && w.isSeat(seat) && isOpen(callFrom(seat, caller)) {
+			w.touch(seat, callFrom(seat, caller), false)
+		}
+	}
+}
+
+func (w *watches) touch(seat *Device, call report.HelpCall, closes bool) {
+	seat.Do(func() {
 		w.Logf("%s answers %s, closes=%v", seat, call.ID, closes)
 		w.touches = append(w.touches, touch{seat, call, closes})
 		if _, err := seat.Endpoint.Duty().Answer(call.ID, closes, ""); !errors.Is(err, duty.ErrChanged) {
@@ -128,7 +174,7 @@ func (w *watches) answer() {
 }
 
 func (w *watches) addSeat() {
-	if of := w.desks[w.IntN(2)]; len(w.DevicesOf(of)) < address.Slots && len(w.Devices) < 12 {
+	if of := w.desks[w.IntN(2)]; len(w.DevicesOf(of)) < address.Slots && len(w.Devices) < 15 {
 		w.Run(time.Second)
 		d := w.AddDevice(of)
 		w.Run(3 * time.Second)
@@ -137,7 +183,9 @@ func (w *watches) addSeat() {
 }
 
 func (w *watches) revokeSeat() {
-	if d := w.pick(func(d *Device) bool { return w.isSeat(d) && len(w.DevicesOf(d.Address())) > 1 }); d != nil {
+	if d := w.pick(func(d *Device) bool {
+		return w.isSeat(d) && d.Address() != thiefsDesk && len(w.DevicesOf(d.Address())) > 1
+	}); d != nil {
 		w.PublishCards(d.Revoke())
 		d.Destroy()
 	}
@@ -145,55 +193,48 @@ func (w *watches) revokeSeat() {
 
 func (w *watches) restoreSeat() {
 	if d := w.pick(func(d *Device) bool { return w.isSeat(d) && w.backups[d].Disk != nil }); d != nil {
-		d.Restore(w.backups[d].Backup)
-		delete(w.backups, d)
+		w.putBack(d)
 	}
 }
 
-func (w *watches) checkOnlyPeopleAnswer() {
-	for _, d := range w.living() {
-		if !d.Up() {
-			continue
+func (w *watches) putBack(d *Device) {
+	d.Restore(w.backups[d].Backup)
+	delete(w.backups, d)
+	w.forgetful[d] = true
+}
+
+func (w *watches) restoreCaller() {
+	if d := w.pick(func(d *Device) bool { return !w.isSeat(d) && w.backups[d].Disk != nil }); d != nil {
+		for _, text := range w.wrote {
+			text.forgotten = text.forgotten || (text.by == d && text.at >= w.backups[d].at)
 		}
-		for _, c := range d.Endpoint.Duty().List() {
-			isBy := func(t touch) bool {
-				return t.seat.Identity.Name == c.By && t.call.Device == c.Device && t.closes == (c.State == report.HelpClosed) && (!t.closes || t.call.ID == c.ID)
-			}
-			if c.State >= report.HelpTaken && !slices.ContainsFunc(w.touches, isBy) {
-				w.Failf("%s shows %+v, which no dispatcher has done", d, c)
-			}
+		for _, u := range w.said {
+			u.forgotten = u.forgotten || (u.by == d && u.at >= w.backups[d].at)
 		}
+		w.putBack(d)
+		delete(w.latest, d)
+		delete(w.firstDesks, d)
 	}
 }
 
-func callFrom(at, caller *Device) report.HelpCall {
-	calls := append(at.Endpoint.Duty().List(), report.HelpCall{Device: caller.Identity.Name})
-	return calls[slices.IndexFunc(calls, func(c report.HelpCall) bool { return c.Device == caller.Identity.Name })]
+// loseCaller takes a phone whose call is open.
+func (w *watches) loseCaller() {
+	if d := w.pick(func(d *Device) bool { return d.Up() && !w.isSeat(d) && isOpen(callFrom(d, d)) }); d != nil {
+		d.Destroy()
+	}
 }
 
-// unheard says what is still wrong with some call.
-func (w *watches) unheard() error {
-	isRevoked := func(c report.HelpCall) bool {
-		return c.By != "" && !slices.ContainsFunc(w.touches, func(t touch) bool { return t.seat.Identity.Name == c.By && !t.seat.Revoked })
+// block is tried on any duty address, which may be hers now or become so.
+func (w *watches) block() {
+	d, of := w.pick(func(d *Device) bool { return d.Up() && !w.isSeat(d) }), w.anyDesks()[0]
+	if d == nil {
+		return
 	}
-	for _, d := range slices.DeleteFunc(slices.Clone(w.callers), func(d *Device) bool { return d.Destroyed }) {
-		hers, rings := callFrom(d, d), false
-		if hers.ID == "" && w.latest[d] != "" || isRevoked(hers) {
-			return fmt.Errorf("%s shows %+v", d, hers)
+	w.On(d, func() {
+		isHers := slices.Contains(d.Status().Duty, of)
+		if err := d.Endpoint.Screen().Choose(of, true); isHers && err == nil {
+			w.Failf("%s has blocked her duty address %s", d, of)
 		}
-		if hers.ID == "" || hers.State == report.HelpClosed {
-			continue
-		}
-		for _, seat := range slices.DeleteFunc(w.living(), func(d *Device) bool { return !slices.Contains(w.desksOf[hers.Device], d.Address()) }) {
-			c := callFrom(seat, d)
-			hasText := c.Text == hers.Text || w.isKept(d, c.Text, hers.Text)
-			if rings = rings || c.Ringing; c.ID != hers.ID || !hasText || isRevoked(c) || (c.By == "" && !c.Ringing) {
-				return fmt.Errorf("%s shows %+v, and %s shows %+v", d, hers, seat, c)
-			}
-		}
-		if hers.State != report.HelpTaken && (!rings || hers.State != report.HelpDelivered) {
-			return fmt.Errorf("%s shows %+v, and some seat rings: %v", d, hers, rings)
-		}
-	}
-	return nil
+		d.Endpoint.Sync(func() {})
+	})
 }

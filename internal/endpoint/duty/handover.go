@@ -1,0 +1,110 @@
+package duty
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// Her phone may be dead by the time that a dispatcher's device is replaced or restored. So seats hand an open call to a new seat,
+// and repeat it to each other once she has stopped doing so.
+
+// A handover is a field of kind Duty in which a seat tells another of a call.
+type handover struct {
+	caller, from string
+	key          wire.KeyID
+	plate        []byte // her nameplate, which proves itself
+	call         note
+}
+
+// Code starts as a word on no version, which release 5.0.0 passes over.
+func (h *handover) Code(c *wire.Coder) {
+	start := note{isWord: true, caller: h.caller}
+	start.Code(c)
+	c.Require(start.isWord && start.version == version{})
+	h.caller = start.caller
+	c.Name(&h.from)
+	c.Fixed(h.key[:])
+	c.Bytes(&h.plate)
+	h.call.Code(c)
+}
+
+func handoverOf(fields label.Fields) (h *handover, found bool) {
+	value, found := fields.Get(label.Duty)
+	if h = new(handover); !found || wire.Unmarshal(value, h) != nil {
+		return nil, false
+	}
+	return h, !h.call.isWord && h.call.isSound() && roster.CheckName(h.caller) == nil && roster.CheckName(h.from) == nil
+}
+
+// handOver gives her words and her place only to the addresses that she has given them to together with this one.
+func (s *Set) handOver(c *call, seats ...string) {
+	if !s.IsSeat() || c.press == (id{}) {
+		return
+	}
+	isSame := func(f label.Fields) bool {
+		held, found := handoverOf(f)
+		return found && held.call.version == c.version
+	}
+	plate := s.cards.Nameplate(c.device)
+	for _, name := range seats {
+		of := s.cards.AddressOf(name)
+		h, place := handover{c.device, c.from, c.key, wire.Marshal(nil, &plate), *s.noteFor(c, of)}, c.place
+		if !slices.Contains(c.desks, of) || len(c.withheld) > 0 {
+			h.call.text, h.call.withheld, place = "", true, nil
+		}
+		if !s.outbox.Holds(name, isSame) && s.outbox.MayKeep(len(c.text), 1) == nil {
+			s.outbox.SendNotice(name, append(label.Fields{{Kind: label.Duty, Value: wire.Marshal(nil, &h)}}, place...)...)
+		}
+	}
+}
+
+// silence is how long a seat has been told nothing of an open call before it speaks for her: two of her own repeats.
+func (s *Set) silence(c *call) time.Duration {
+	if s.standing(c) == nil {
+		return 2 * repeatUntaken
+	}
+	return 2 * repeatTaken
+}
+
+// repeatForHer has the seats wait for different times, so that mostly one speaks and the others hear it.
+func (s *Set) repeatForHer(c *call) {
+	if !s.IsSeat() || !s.isOpen(c) {
+		return
+	}
+	seats := s.seats(c.addresses())
+	ahead := len(slices.DeleteFunc(slices.Clone(seats), func(name string) bool { return name > s.self() }))
+	if s.since(max(c.heardMs, c.repeatedMs)) >= s.silence(c)+time.Duration(ahead)*2*tendEvery {
+		s.tell(c, seats...)
+		s.handOver(c, seats...)
+		c.repeatedMs = s.nowMs()
+		s.save(c)
+	}
+}
+
+// takeHandover never overrules what her own device has lately said.
+func (s *Set) takeHandover(m *rows.Message, h *handover, by wire.KeyID) {
+	n := &h.call
+	if !s.IsSeat() || !s.speaksAsSeat(m, by) || !slices.Contains(n.addresses(), m.Person()) || !slices.Contains(n.desks, s.persons.Own()) {
+		return
+	}
+	s.cards.TakeNameplate(h.caller, h.plate)
+	c := s.callOf(h.caller)
+	told := telling{note: n, from: h.from, key: h.key, place: m.Fields.Location(), whole: true, writtenMs: c.writtenMs, began: s.beganMs(m, n)}
+	switch isNewer := c.press == (id{}) || slices.Contains(n.earlier, c.last) || n.calledMs > c.calledMs; {
+	case n.last == c.last:
+		c.repeatedMs = s.nowMs()
+		s.takeAgain(c, told)
+		s.tell(c, m.Peer)
+	case c.has(n.last) && c.calledMs > n.calledMs && slices.Contains(c.addresses(), m.Person()):
+		s.tell(c, m.Peer)
+		s.handOver(c, m.Peer)
+	case isNewer && (!s.isOpen(c) || s.since(c.heardMs) >= repeatUntaken):
+		c.repeatedMs = s.nowMs()
+		s.takeVersion(c, told)
+	}
+}
