@@ -127,3 +127,37 @@ func TestADutyAddressDoesNotBearTheNameOfItsFirstDispatcher(t *testing.T) {
 		t.Errorf("the conversation is called %q", c.DisplayName)
 	}
 }
+
+func TestACallThatComesBeforeSheHasReadTheLastOnesCloseHasNeitherItsWordsNorItsPlace(t *testing.T) {
+	w := startWatch(t)
+	w.pressAt(w.a, "flat tyre, no hurry", hideout)
+	w.awaitCall(report.HelpDelivered, sim.Soon, w.a)
+	w.a.Kill()
+	w.Must(w.answer(w.first[0], callAt(w.first[0]).ID, true))
+	w.Run(20 * minute)
+	w.a.Start()
+	w.a.Do(func() {
+		_, err := w.a.Endpoint.Duty().Call("", nil)
+		w.Must(err)
+	})
+	w.Never("the old words or place", 11*minute, func() bool {
+		isOld := func(c report.HelpCall) bool {
+			return c.State != report.HelpClosed && (c.Text != "" || c.Location != nil)
+		}
+		return isOld(callAt(w.a)) || isOld(callAt(w.first[1]))
+	})
+	if !ring(w.first...)() {
+		t.Errorf("the desk has %+v", callAt(w.first[0]))
+	}
+}
+
+func TestATakeDoesNotStandAgainWhenTheCloseThatEndedItProvesAThiefs(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("two injured")
+	w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, true))
+	w.awaitCall(report.HelpClosed, sim.Soon, append(w.seats(), w.a)...)
+	w.revoke(w.first[1])
+	w.Await("a ring", minute, ring(w.first[0], w.first[2]))
+	w.awaitCall(report.HelpDelivered, 6*minute, w.a)
+	w.Never("silence", 11*minute, func() bool { return !ring(w.first[0], w.first[2])() })
+}

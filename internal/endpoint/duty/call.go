@@ -18,9 +18,7 @@ type call struct {
 	opener  id     // the first version of this trouble, or one before all the earlier ones
 	from    string // her address
 	key     wire.KeyID
-	text    string
-	place   label.Fields
-	sinceMs int64
+	story
 	addedMs int64 // when she gave this version
 	ringMs  int64
 	alerts  int64
@@ -42,6 +40,7 @@ type call struct {
 	owed    []string // the addresses that have yet to be sent that
 	overdue bool     // she has called again, so it rings everywhere at once
 	ended   bool     // her other devices have been told that it is over
+	prior   prior
 
 	// Elsewhere:
 	heardMs   int64 // when that device last spoke of it
@@ -100,6 +99,7 @@ func (v *call) Code(c *wire.Coder) {
 		return
 	}
 	v.opener.Code(c)
+	v.prior.Code(c)
 	c.Name(&v.from)
 	for _, names := range []*[]string{&v.others, &v.withheld, &v.owed} {
 		codeNames(c, names, 2*mostAddresses)
@@ -168,7 +168,7 @@ func (s *Set) isOpen(c *call) bool {
 func (v *call) advance(next version, isAfresh bool, beganMs int64) {
 	if isAfresh {
 		v.opener = next.last
-		v.sinceMs, v.text, v.place, v.desks, v.others, v.withheld, v.owed = beganMs, "", nil, nil, nil, nil, nil
+		v.story, v.prior, v.desks, v.others, v.withheld, v.owed = story{sinceMs: beganMs}, prior{}, nil, nil, nil, nil
 	}
 	if v.earlier = slices.DeleteFunc(v.earlier, func(i id) bool { return i == next.last }); v.last != (id{}) {
 		v.earlier = append(v.earlier[max(len(v.earlier)-mostEarlier+1, 0):], v.last)
@@ -197,6 +197,18 @@ func placeField(place *label.Location) label.Fields {
 func (v *call) putWord(w word) {
 	v.words = slices.DeleteFunc(v.words, func(other word) bool { return other.seat == w.seat })
 	v.words = append(v.words[max(len(v.words)-mostWords+1, 0):], w)
+}
+
+// dropTakesBefore forgets the takes that a close has ended. Their dispatchers have been told that the call is over, so they
+// must not stand again if the close proves to be a thief's.
+func (v *call) dropTakesBefore(closing word) {
+	if !closing.closed || closing.press != v.press || !slices.Contains(v.addresses(), closing.of) {
+		return
+	}
+	later := v.after(closing.last)
+	v.words = slices.DeleteFunc(v.words, func(w word) bool {
+		return !w.closed && w.press == v.press && (closing.last == v.last || v.has(w.last) && !slices.Contains(later, w.last))
+	})
 }
 
 // wordOf is nil if a seat has had none on this call.

@@ -44,14 +44,17 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 		next.press = c.press
 	} else {
 		next.press, c.overdue, c.repeatedMs = next.last, isOpen, s.nowMs()
+		if isOpen {
+			s.setAside(c, next)
+		}
 	}
 	c.advance(next, !isOpen, s.nowMs())
 	c.from, c.key, c.sent, c.calledMs, c.addedMs, c.spokeMs = s.persons.Own(), s.env.Identity.KeyID(), nil, s.nowMs(), s.nowMs(), 0
 	if agreed, isTimed := s.env.Keeper.Agreed(); isTimed {
 		c.spokeMs = agreed.UnixMilli()
 	}
-	if c.text = joined(c.text, text); place != nil {
-		c.place = placeField(place)
+	if c.add(text, placeField(place)); c.prior.version != (version{}) {
+		c.prior.recent.add(text, placeField(place))
 	}
 	if len(c.desks) == 0 {
 		c.desks = given
@@ -82,6 +85,7 @@ func (s *Set) Ended(m *rows.Message) {
 	}
 	if n, found := noteOf(m.Fields); found && !n.isWord && !n.withheld && n.version == c.version {
 		c.delivered = true
+		c.includePrior()
 		s.save(c)
 		s.env.Host.After(0, func() { s.repeatTo(c, s.persons.Siblings()...) }) // the outbox has yet to finish with the message
 	}
@@ -114,7 +118,8 @@ func (s *Set) repeat(c *call) {
 	if since := s.since(c.repeatedMs); since < repeatUntaken || (w != nil && c.delivered && since < repeatTaken) {
 		return
 	}
-	if s.outbox.MayKeep(len(c.text), 1) != nil {
+	// A close may be waiting for a device that has just started, and seats that have forgotten the call would ring for it anew.
+	if s.outbox.MayKeep(len(c.text), 1) != nil || c.repeatedMs != 0 && s.env.Now()-s.startedAt < leastGrace {
 		return
 	}
 	s.repeatTo(c, s.seats(c.addresses())...)

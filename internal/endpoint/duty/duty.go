@@ -65,6 +65,7 @@ type Set struct {
 	seeking   map[string]bool  // those that they are being asked about
 	doubted   map[string]bool  // the seats whose void cards they are being asked about
 	started   bool
+	startedAt time.Duration
 	tending   host.Alarm
 	ringing   host.Alarm
 	telling   host.Alarm
@@ -156,7 +157,7 @@ func (s *Set) retire(c *call) {
 	case !s.IsSeat() || c.sinceMs == 0 || !s.Needed(s.trouble(c)):
 		s.erase(c)
 	case c.press != id{} || len(c.words) > 0:
-		s.save(&call{device: c.device, from: c.from, sinceMs: c.sinceMs, spokeMs: c.spokeMs})
+		s.save(&call{device: c.device, from: c.from, story: story{sinceMs: c.sinceMs}, spokeMs: c.spokeMs})
 	}
 }
 
@@ -232,7 +233,8 @@ func (s *Set) dropWords(seat string, hasEnded func(wire.KeyID) bool) {
 		return w.seat == seat && hasEnded(w.key) && (!w.closed || s.since(w.atMs) < suspectFor)
 	}
 	for _, c := range s.all() {
-		if slices.ContainsFunc(c.words, isSuspect) {
+		if at := slices.IndexFunc(c.words, isSuspect); at >= 0 {
+			c.dropTakesBefore(c.words[at])
 			c.words, c.alerts, c.putAway = slices.DeleteFunc(c.words, isSuspect), c.alerts+1, false
 			if c.device == s.self() {
 				c.repeatedMs = 0 // the seat may only have been waiting to be adopted, and will then say it again

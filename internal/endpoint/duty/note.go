@@ -89,6 +89,14 @@ func (n *note) isAbout(i id) (isSame, isNamed bool) {
 	return at >= len(n.earlier)-n.ongoing, at >= 0
 }
 
+// opener is the first version that the note names of this trouble.
+func (n *note) opener() id {
+	if n.ongoing == 0 {
+		return n.last
+	}
+	return n.earlier[len(n.earlier)-n.ongoing]
+}
+
 func (n *note) addresses() []string { return slices.Concat(n.desks, n.others) }
 
 func (n *note) field() label.Field { return label.Field{Kind: label.Duty, Value: wire.Marshal(nil, n)} }

@@ -92,12 +92,10 @@ func (s *Set) takeVersion(c *call, told telling) {
 	}
 	hasForgotten := told.whole && s.isOpen(c) && told.calledMs < c.calledMs // a restored device lacks what she said last
 	isSame, isNamed := told.isAbout(c.last)
-	if !isNamed {
-		isSame = s.isOpen(c) || told.press == c.press
-	}
+	isSame = (isSame || !isNamed) && (s.isOpen(c) || told.press == c.press)
 	c.advance(told.version, !isSame, told.began)
-	if !isSame && told.ongoing > 0 {
-		c.opener = told.earlier[len(told.earlier)-told.ongoing]
+	if !isSame {
+		c.opener = told.opener()
 	}
 	if c.followOrder(told.earlier); told.whole {
 		c.text = merged(c.text, told.text)
@@ -141,6 +139,11 @@ func (s *Set) takeAgain(c *call, told telling) {
 	if told.overdue {
 		c.ringMs = min(c.ringMs, s.nowMs())
 	}
+	if isSame, isNamed := told.isAbout(c.opener); isNamed && !isSame && told.whole && told.withheld == (c.withheld != nil) { // she has heard of a close that this device had missed
+		c.story, c.opener = story{sinceMs: told.began}, told.opener()
+	} else if told.whole && told.opener() == c.opener && told.began < c.sinceMs-2*sameMoment.Milliseconds() {
+		c.sinceMs = told.began
+	}
 	if !told.withheld {
 		if told.whole {
 			c.text = merged(c.text, told.text)
@@ -176,6 +179,8 @@ func (s *Set) takeWord(m *rows.Message, n *note, by wire.KeyID) {
 		}
 	}
 	c.putWord(w)
+	c.dropTakesBefore(w)
+	c.dropClosedPrior()
 	s.save(c)
 	s.followEnd(c)
 	if standing := s.standing(c); standing != nil && standing.seat == s.self() && w.press == c.press {
@@ -212,6 +217,7 @@ func (s *Set) Answer(typed string, closes bool, text string) (report.HelpCall, e
 		}
 		w.rank = min(w.rank+1, highestRank)
 		c.putWord(w)
+		c.dropTakesBefore(w)
 		c.putAway = closes
 		s.save(c)
 		s.tell(c, s.audience(c)...)

@@ -19,7 +19,7 @@ const (
 
 // Start goes on with the work that needs a link.
 func (s *Set) Start() {
-	s.started = true
+	s.started, s.startedAt = true, s.env.Now()
 	s.Review()
 	for _, c := range s.all() {
 		s.awaitRing(c)
