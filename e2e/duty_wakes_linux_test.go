@@ -10,7 +10,7 @@ func TestDutyAnAdditionSucceedsOnlyOnceItHasLeft(t *testing.T) {
 	n.awaitOutput("driftwood calls --dir amina", "Taken by security")
 	running["amina"].kill()
 	n.run("driftwood sos --dir amina 'shots fired'")
-	n.awaitCall("day", "has her addition", func(c helpCall) bool { return c.Text == "shots fired" })
+	n.awaitCall("day", "has her addition", func(c helpCall) bool { return c.Text == "flat tyre\nshots fired" })
 
 	for _, relay := range n.relays {
 		relay.kill()

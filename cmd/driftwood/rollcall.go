@@ -54,8 +54,9 @@ type rollCallChange struct {
 	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once every message is queued, saved or delivered."`
 	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The messages stay in the outbox."`
 
-	catchUp bool // the wait also takes in the answers that are at the relays
-	stored  localapi.RollCall
+	catchUp   bool // the wait also takes in the answers that are at the relays
+	callsDesk bool // the change also calls the duty desk
+	stored    localapi.RollCall
 }
 
 // change makes a call, prints the roll call, and waits for its messages. A call that has answered is not repeated.
@@ -83,11 +84,16 @@ func (c *rollCallChange) change(ctx context.Context, what, path string, body []b
 		if err == nil {
 			c.stored = waited // the phones may have told of more people meanwhile
 		}
+		if err == nil && waited.Code == "" && c.callsDesk && c.Wait != "queued" {
+			return awaitOwnCall(ctx, client, deadline)
+		}
 		return err
 	})
 	switch code := localapi.CodeOf(err); {
 	case code == localapi.CodeCancelled, code == localapi.CodeAbandoned:
 		return err
+	case errors.Is(err, errDeskNotCalled):
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is %s, but %w", what, c.Wait, err))
 	case err != nil && c.stored.ID != "" && ctx.Err() != nil:
 		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, and you have stopped the wait. %s", what, goesOn))
 	case err != nil && c.stored.ID != "":
@@ -275,6 +281,7 @@ func (c *rollCallAnswer) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.callsDesk = state == "help"
 	return c.change(ctx, "your answer", c.namedRollCall.path()+"/answer?"+query.Encode(), body, func(r localapi.RollCall) string {
 		r.Delivery = "" // the exit status will say
 		return shownRollCall(r)

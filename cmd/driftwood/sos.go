@@ -17,6 +17,7 @@ import (
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/address"
 )
 
 const helpPoll = 200 * time.Millisecond
@@ -44,6 +45,7 @@ func (c *sosCommand) Run(ctx context.Context) error {
 		words = strings.TrimSpace(words + "\n" + c.Location)
 	}
 	var last localapi.HelpCall
+	var untold []string
 	order, deadline := []string{"not_sent", "saved", "delivered", "taken", "closed"}, time.Now().Add(c.Timeout)
 	isFarEnough := func() bool { return slices.Index(order, last.State) >= slices.Index(order, c.Wait) }
 	hasNoDuty := func() bool { return last.Hindrance == string(device.HelpNoDuty) }
@@ -67,6 +69,9 @@ func (c *sosCommand) Run(ctx context.Context) error {
 				return nil
 			})
 		}
+		if err == nil && isFarEnough() {
+			untold, err = awaitHelpAnswers(ctx, client, min(time.Until(deadline), answersPatience))
+		}
 		return err
 	})
 	if err != nil && last.ID != "" {
@@ -77,10 +82,55 @@ func (c *sosCommand) Run(ctx context.Context) error {
 	if hasNoDuty() {
 		return fmt.Errorf("%w: USE THE RADIO, and ask your operator for one. The call is stored, and leaves then", device.ErrNoDuty)
 	}
-	if err := c.printCall(last); err != nil || isFarEnough() {
+	switch err := c.printCall(last); {
+	case err != nil || isFarEnough() && untold == nil:
 		return err
+	case isFarEnough():
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("the call is %s, but its 'help' in the roll call of %s is not saved yet. %s", last.State, strings.Join(untold, " and "), goesOn))
 	}
 	return cli.WithStatus(cli.TimedOut, errors.New("no dispatcher has taken the call: use the radio too. It goes on whenever the device is connected, as with 'driftwood run'"))
+}
+
+// answersPatience bounds the wait for the roll calls, once the call itself has come far enough.
+const answersPatience = 30 * time.Second
+
+// awaitHelpAnswers waits until the answers "help" that a call gives are saved. It returns the callers of those that are not.
+func awaitHelpAnswers(ctx context.Context, client *localapi.Client, patience time.Duration) (untold []string, err error) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(helpPoll) {
+		untold = nil
+		err = localapi.Each(ctx, client, http.MethodGet, "/v1/rollcalls", nil, func(r localapi.RollCall) error {
+			if n := len(r.Answers); !r.Mine && !r.Revoked && n > 0 && r.Answers[n-1].State == "help" && r.Delivery == device.Queued.String() {
+				untold = append(untold, r.Caller)
+			}
+			return nil
+		})
+		if err != nil || untold == nil || time.Now().After(deadline) {
+			return untold, err
+		}
+	}
+}
+
+var errDeskNotCalled = errors.New("your call to the duty desk has not left: use the radio too. " + goesOn)
+
+// awaitOwnCall waits until this device's open call for help, if it has one, is saved for a dispatcher.
+func awaitOwnCall(ctx context.Context, client *localapi.Client, deadline time.Time) error {
+	status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+	for ; err == nil; time.Sleep(helpPoll) {
+		var unsent *localapi.HelpCall
+		err = localapi.Each(ctx, client, http.MethodGet, "/v1/help", nil, func(call localapi.HelpCall) error {
+			if call.Device == status.Name && call.State == device.HelpNotSent.String() {
+				unsent = &call
+			}
+			return nil
+		})
+		if err != nil || unsent == nil {
+			break
+		}
+		if unsent.Hindrance != "" || time.Now().After(deadline) {
+			return errDeskNotCalled
+		}
+	}
+	return err
 }
 
 func (c *sosCommand) remark(call localapi.HelpCall) {
@@ -166,7 +216,8 @@ func (c *callsClose) Run(ctx context.Context) error { return c.answer(cli.UntilS
 func (c *callsAnswer) answer(ctx context.Context, verb string) error {
 	var call localapi.HelpCall
 	var behind bool
-	moving, deadline := 0, time.Now().Add(c.Timeout)
+	var unsaved []string
+	deadline := time.Now().Add(c.Timeout)
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
 		if call.ID == "" {
 			path := "/v1/help/" + url.PathEscape(c.ID) + "/" + verb
@@ -174,8 +225,7 @@ func (c *callsAnswer) answer(ctx context.Context, verb string) error {
 				return err
 			}
 		}
-		moving, _, err = awaitAutomatic(ctx, client, device.Saved.String(), deadline, func(o localapi.Outgoing) bool { return o.TeamID == "" })
-		if err != nil {
+		if unsaved, err = awaitWord(ctx, client, call, deadline); err != nil {
 			return err
 		}
 		if behind, err = catchUp(ctx, client, time.Until(deadline)); err != nil {
@@ -201,10 +251,30 @@ func (c *callsAnswer) answer(ctx context.Context, verb string) error {
 		return err
 	case verb == "close" && call.State != "closed":
 		return errors.New("the call is OPEN, because she has called again: read that first")
-	case moving > 0:
-		return cli.WithStatus(cli.TimedOut, errors.New("your word is stored, but is not saved yet. "+goesOn))
+	case unsaved != nil:
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("your word is stored, but is not saved yet for %s. %s", strings.Join(unsaved, ", "), goesOn))
 	}
 	return nil
+}
+
+// awaitWord waits until a dispatcher's word is saved for each working device that should hear it, and names those for which it is not.
+func awaitWord(ctx context.Context, client *localapi.Client, call localapi.HelpCall, deadline time.Time) (unsaved []string, err error) {
+	hears := func(name string) bool {
+		of, _ := address.Split(name)
+		return name == call.Device || of == call.From || slices.Contains(call.To, of)
+	}
+	for ; ; time.Sleep(helpPoll) {
+		unsaved = nil
+		err = localapi.Each(ctx, client, http.MethodGet, "/v1/outbox?state=queued", nil, func(o localapi.Outgoing) error {
+			if o.TeamID == "" && (o.Automatic || o.To == call.From) && !o.NoDevice && hears(o.To) && !slices.Contains(unsaved, o.To) {
+				unsaved = append(unsaved, o.To)
+			}
+			return nil
+		})
+		if err != nil || unsaved == nil || time.Now().After(deadline) {
+			return unsaved, err
+		}
+	}
 }
 
 func (f format) printCall(c localapi.HelpCall) error {
