@@ -20,7 +20,7 @@ const maxTrustFile = 50 << 20
 type adoptCommand struct {
 	deskFlags
 	jsonFlag
-	From      string   `placeholder:"DIR" help:"A copy of a disowned enroller's folder from before the theft. Its cards are adopted, unless the relays have records that say otherwise."`
+	From      string   `placeholder:"DIR" help:"The old enroller's folder or, if it is disowned, a copy from before the theft. Its staff, names and duty addresses are taken over, and its cards unless the relays have records that say otherwise."`
 	Trust     []string `placeholder:"KEY" help:"Give this key its name, whatever the disowned enroller signed. May be repeated."`
 	TrustFile string   `placeholder:"FILE" help:"The same for the key at the start of each line."`
 	TrustMail []string `placeholder:"KEY" help:"Deliver the mail that this key has saved, and give it no name. May be repeated."`
@@ -28,7 +28,7 @@ type adoptCommand struct {
 
 func (*adoptCommand) Help() string {
 	return "Devices learn their new cards from their relays. This signs again whatever a retired key has signed, so never retire a key that may be stolen: replace every enroller in the plan, and use --from.\n\n" +
-		cli.Example("driftwood-ops adopt --dir newdesk --roster v49.roster", "driftwood-ops adopt --dir newdesk --roster v49.roster --from backup/desk")
+		cli.Example("driftwood-ops adopt --dir newdesk --roster v49.roster --from desk", "driftwood-ops adopt --dir newdesk --roster v49.roster --from backup/desk")
 }
 
 type adoptionLine struct {
@@ -74,8 +74,13 @@ func (c *adoptCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var backup map[string]holder.Backup
+	var papers *desk.Papers
 	if c.From != "" {
-		if backup, err = desk.ReadBackup(desk.BackupDir{Dir: desk.Dir(c.From)}, e.bundle); err != nil {
+		folder := desk.BackupDir{Dir: desk.Dir(c.From)}
+		if backup, err = desk.ReadBackup(folder, e.bundle); err != nil {
+			return err
+		}
+		if papers, err = desk.ReadPapers(folder, e.bundle); err != nil {
 			return err
 		}
 	}
@@ -102,11 +107,34 @@ func (c *adoptCommand) Run(ctx context.Context) error {
 	remarkWithdrawn(outcomes)
 	remarkLeft(outcomes)
 	remarkConflicts(line.Conflicts, len(conflicts))
-	err = errors.Join(c.print(line, "Adopted %s.", count(line.Adopted, "card")), unfinished(outcomes))
+	uninherited := e.inherit(ctx, papers)
+	err = errors.Join(c.print(line, "Adopted %s.", count(line.Adopted, "card")), unfinished(outcomes), uninherited)
 	if withheld != nil {
 		err = errors.Join(err, fmt.Errorf("the backup's card is NOT adopted for %s: decide each, as above", desk.Some(withheld)))
 	}
 	return err
+}
+
+// inherit takes over all but the cards, and says what is left to the operator.
+func (e *enroller) inherit(ctx context.Context, papers *desk.Papers) error {
+	s, err := e.Inherit(ctx, e.bundle, papers)
+	if s == nil {
+		return fmt.Errorf("the staff, the names and the duty addresses are NOT all taken over, so run this again: %w", err)
+	}
+	if s.NoButton != nil {
+		cli.Remarkf("Warning: the help button or the directory of %s is NOT taken over: %s.", desk.Some(s.NoButton), desk.AdviceOnProfiles)
+	}
+	if s.Unnamed != nil {
+		cli.Remarkf("Warning: this desk does not know today's display name of %s: run driftwood-ops sync, or names with today's list.", desk.Some(s.Unnamed))
+	}
+	if s.SettingsInDoubt {
+		cli.Remarkf("Warning: the duty addresses or the directory were changed after that copy was made, and are now as in the copy. If the change was yours, run driftwood-ops duty or directory again.")
+	}
+	if s.DutyInDoubt != nil {
+		cli.Remarkf("Warning: %s got duty addresses of their own after that copy was made. If that was your doing, run driftwood-ops duty --for again.", desk.Some(s.DutyInDoubt))
+	}
+	e.remarkUnstaffed(ctx)
+	return errors.Join(err, unfinished(s.Outcomes))
 }
 
 func conflictLines(conflict desk.Conflict) (lines []conflictLine) {

@@ -73,6 +73,7 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 		for _, request := range requests {
 			names = append(names, request.Name)
 		}
+		e.remarkOtherDevices(ctx, names)
 		if e.remarkWaiting(ctx, names) && !c.Yes && cli.Attended() {
 			if err := cli.Confirm("Replace all the same?"); err != nil {
 				return err
@@ -226,6 +227,7 @@ func (c *republishCommand) Run(ctx context.Context) error {
 	}
 	remarkWithdrawn(outcomes)
 	remarkLeft(outcomes)
+	e.remarkUnstaffed(ctx)
 	if err := desk.Failures(outcomes); err != nil {
 		return fmt.Errorf("some names are NOT done:\n%w", err)
 	}

@@ -231,6 +231,8 @@ func (e *enroller) reporting(doing string) ops.Client {
 	return client
 }
 
+const commonDuty = "gets everyone's duty addresses, since only another desk knows her own: run driftwood-ops duty --for with those"
+
 // remarkLeft warns of all that a command has left undone without failing.
 func remarkLeft(outcomes []desk.Outcome) {
 	names := make(map[string][]string)
@@ -240,6 +242,12 @@ func remarkLeft(outcomes []desk.Outcome) {
 		}
 		if o.Unnamed {
 			cli.Remarkf("Warning: %s gets no display name, since another desk or a copy of this one has changed it. Run driftwood-ops names with today's list.", o.Name)
+		}
+		if o.CommonDuty {
+			cli.Remarkf("Warning: %s %s.", o.Name, commonDuty)
+		}
+		if o.Unaware != nil && o.Missing == nil {
+			cli.Remarkf("Warning: %s has not shown the card of %s. Some senders may miss that device until it has caught up.", desk.Some(o.Unaware), o.Name)
 		}
 		for _, relay := range o.Missing {
 			names[relay] = append(names[relay], o.Name)

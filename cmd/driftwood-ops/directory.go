@@ -23,7 +23,7 @@ type directoryCommand struct {
 }
 
 func (*directoryCommand) Help() string {
-	return "Each device can search once it has heard of it. So can each that this desk enrols later.\n\n" + cli.Example("driftwood-ops directory --roster v48.roster directory")
+	return "Each device can search once it has heard of it. So can each that is enrolled later.\n\n" + cli.Example("driftwood-ops directory --roster v48.roster directory")
 }
 
 type directoryLine struct {
@@ -40,15 +40,16 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.None && of == "" {
+		e.readSettings(ctx)
 		if of, err = e.Directory(e.bundle); err == nil && of == "" {
-			err = errors.New("this desk has named no directory")
+			err = errors.New("this desk knows of no directory")
 		}
 		if err != nil {
 			return err
 		}
 		return c.print(directoryLine{of}, "%s", of)
 	}
-	register, err := e.Register(ctx, e.bundle)
+	register, err := e.PartialRegister(ctx, e.bundle)
 	if err != nil {
 		return err
 	}
@@ -57,10 +58,10 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 		return err
 	}
 	remarkTold(outcomes)
-	return errors.Join(desk.Failures(outcomes), e.writeDirectory(c.Out, register))
+	return errors.Join(untold(outcomes, register), e.writeDirectory(c.Out, register))
 }
 
-// writeDirectory writes nothing at a desk that has named no directory.
+// writeDirectory writes nothing if there is no directory.
 func (e *enroller) writeDirectory(dir string, register *desk.Register) error {
 	of, err := e.Directory(e.bundle)
 	if err != nil || of == "" {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ type dutyCommand struct {
 }
 
 func (*dutyCommand) Help() string {
-	return "Each device gets a help button once it has heard of them. So does each that this desk enrols later.\n\n" +
+	return "Each device gets a help button once it has heard of them. So does each that is enrolled later.\n\n" +
 		cli.Example("driftwood-ops duty --dir desk --roster v48.roster security hq", "driftwood-ops duty --dir desk --roster v48.roster --for amina,bilal north-desk hq")
 }
 
@@ -51,9 +52,11 @@ func (c *dutyCommand) Run(ctx context.Context) error {
 	if sets {
 		return c.set(ctx, e)
 	}
+	e.readSettings(ctx)
+	defer e.remarkUnstaffed(ctx)
 	profiles, err := e.Duty(e.bundle)
 	if err == nil && len(profiles) == 0 {
-		cli.Remarkf("This desk has given nobody a duty address.")
+		cli.Remarkf("This desk knows of no duty address.")
 	}
 	for _, of := range slices.Sorted(maps.Keys(profiles)) {
 		duty, shown := append([]string{}, profiles[of].Duty...), strings.Join(profiles[of].Duty, ", then ")
@@ -66,7 +69,7 @@ func (c *dutyCommand) Run(ctx context.Context) error {
 }
 
 func (c *dutyCommand) set(ctx context.Context, e *enroller) error {
-	register, err := e.Register(ctx, e.bundle)
+	register, err := e.PartialRegister(ctx, e.bundle)
 	if err != nil {
 		return err
 	}
@@ -81,6 +84,28 @@ func (c *dutyCommand) set(ctx context.Context, e *enroller) error {
 	remarkTold(outcomes)
 	if len(c.Addresses) == 1 {
 		cli.Remarkf("Warning: with no second duty address, nothing else rings if %s does not take a call.", c.Addresses[0])
+	}
+	return untold(outcomes, register)
+}
+
+// readSettings is for a command that only prints them.
+func (e *enroller) readSettings(ctx context.Context) {
+	if err := e.ReadSettings(ctx, e.bundle); err != nil {
+		cli.Remarkf("Warning: another desk may have changed this: %v.", err)
+	}
+}
+
+func (e *enroller) remarkUnstaffed(ctx context.Context) {
+	warnings, _ := e.Unstaffed(ctx, e.bundle) // status reports a ledger that cannot be read
+	for _, warning := range warnings {
+		cli.Remarkf("Warning: %s.", warning)
+	}
+}
+
+// untold is the error of a command that has not signed its change for every device.
+func untold(outcomes []desk.Outcome, register *desk.Register) error {
+	if register.Unread != nil {
+		return errors.Join(desk.Failures(outcomes), fmt.Errorf("the devices of some cells are NOT told, so run this again when those answer: %w", register.Unread))
 	}
 	return desk.Failures(outcomes)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -54,6 +55,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
 	remarkLeavers(list)
+	if list.Doubts != nil {
+		cli.Remarkf("Warning: these count as present staff, but may have left:\n%v", list.Doubts)
+	}
 	var names []string
 	for _, person := range list.People {
 		names = append(names, person.Name)
@@ -72,12 +76,14 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkIDs(e.bundle, list); err != nil {
+	if err := cmp.Or(c.checkIDs(e.bundle, list), c.checkNotSynced(ctx, e, list)); err != nil {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
 	invitations, err := c.offer(ctx, e, c.siteNotes(), list, func(taken desk.Taken) (bool, error) {
 		if c.Replace {
-			e.remarkWaiting(ctx, slices.Concat(taken.Working, taken.Revoked, taken.Joining))
+			replaced := slices.Concat(taken.Working, taken.Revoked, taken.Joining)
+			e.remarkWaiting(ctx, replaced)
+			e.remarkOtherDevices(ctx, replaced)
 		}
 		return c.replace(taken, len(names))
 	})
@@ -141,6 +147,43 @@ func (c *inviteCommand) checkIDs(b *roster.Bundle, list *staff.List) error {
 	return checkStaffIDs(c.Dir, b, list, func(name string, hasID bool) bool { return !c.Renumbered && (hasID || invited[name]) })
 }
 
+// checkNotSynced refuses an export on a network whose names another desk has drawn, since it would give everyone a second name.
+func (c *inviteCommand) checkNotSynced(ctx context.Context, e *enroller, list *staff.List) error {
+	if !slices.ContainsFunc(list.People, func(p staff.Person) bool { return p.ID != "" && !staff.LooksDrawn(p.Name) }) {
+		return nil
+	}
+	register, err := e.PartialRegister(ctx, e.bundle)
+	if err != nil {
+		return err
+	}
+	employees, err := desk.Employees(desk.Dir(c.Dir), e.bundle)
+	if err != nil {
+		return err
+	}
+	known := make(map[string]bool)
+	for _, employee := range employees {
+		known[employee.Name] = true
+	}
+	if strangers := slices.DeleteFunc(slices.Concat(register.Holders, register.Unsure), func(name string) bool { return known[name] || !staff.LooksDrawn(name) }); len(strangers) > 0 {
+		return fmt.Errorf("another desk has synced %s, so the people in this list may have names already: use driftwood-ops sync", desk.Some(strangers))
+	}
+	return nil
+}
+
+// remarkOtherDevices names the devices that a replacement leaves working.
+func (e *enroller) remarkOtherDevices(ctx context.Context, names []string) {
+	people, err := e.People(ctx, e.bundle, names)
+	for _, p := range people {
+		if others := p.InUse(); others != nil {
+			cli.Remarkf("Warning: %s also has %s, which this does NOT cut off. If that is lost too, first run driftwood-ops revoke %[1]s.", p.Name, desk.Some(others))
+		}
+		err = cmp.Or(err, p.Err)
+	}
+	if err != nil {
+		cli.Remarkf("Warning: it is not known for all which other devices they have, and this cuts off none of those: %v.", err)
+	}
+}
+
 // noteDisplayNames leaves out one that cannot be used, since that is no reason to keep its bearer off the network.
 func noteDisplayNames(d *desk.Desk, b *roster.Bundle, list *staff.List, invitations []*invite.Invitation) error {
 	all, err := list.DisplayNames()
@@ -159,6 +202,14 @@ func noteDisplayNames(d *desk.Desk, b *roster.Bundle, list *staff.List, invitati
 // replace shows the operator whom the list would cut off or let back in. Two people can have one
 // name, and a list may be older than a revocation.
 func (c *inviteCommand) replace(taken desk.Taken, listed int) (bool, error) {
+	if taken.Left != nil {
+		cli.Remarkf("Left out %s: %v.", desk.Some(taken.Left), desk.ErrLeft)
+	}
+	if !c.Replace && taken.Barred != nil {
+		cli.Remarkf("Left out %s, revoked before joining. To invite them all the same, add --replace.", desk.Some(taken.Barred))
+	} else if c.Replace {
+		taken.Revoked = slices.Concat(taken.Revoked, taken.Barred)
+	}
 	if !c.Replace && len(taken.Working)+len(taken.Revoked) == 0 {
 		return false, nil
 	}
@@ -176,7 +227,7 @@ func (c *inviteCommand) replace(taken desk.Taken, listed int) (bool, error) {
 		cli.Remarkf("%s was revoked. Whoever uses the invitation is let back in, and gets its waiting mail.", name)
 	}
 	// A list of one revoked name is the usual step after a lost phone, and can mean nothing else.
-	if c.Yes || listed == 1 && len(taken.Working) == 0 {
+	if c.Yes || len(taken.Working) == 0 && (listed == 1 || len(taken.Revoked) == 0) {
 		return true, nil
 	}
 	return true, cli.Confirm(fmt.Sprintf("Invite %s again?", count(len(taken.Working)+len(taken.Revoked), "name")))

@@ -47,7 +47,7 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 		return err
 	}
 	e.Own = e.own
-	register, err := e.Register(ctx, e.bundle)
+	register, err := e.PartialRegister(ctx, e.bundle)
 	if err != nil {
 		return err
 	}
@@ -56,6 +56,9 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 		return err
 	}
 	present := everyone(register, invited)
+	for _, dispatcher := range register.Seats {
+		present[dispatcher] = true
+	}
 	names, err := c.lacking(list, present)
 	if err != nil {
 		return err
@@ -81,16 +84,23 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 	}
 	remarkLeavers(list)
 	cli.Remarkf("The list lacks %d of the %s that are enrolled or invited.", len(names), count(all, "name"))
-	if err != nil || !c.Revoke {
-		return err
+	var left error
+	if list.Doubts != nil {
+		left = fmt.Errorf("%s does not say whether these have left, so they stay:\n%w", c.List, list.Doubts)
 	}
-	if len(names) == 0 {
-		return unconfirmed(register)
+	if register.Unread != nil {
+		left = errors.Join(left, fmt.Errorf("a cell that does not answer may have more leavers, so run this again: %w", register.Unread))
+	}
+	if err != nil || !c.Revoke {
+		return errors.Join(err, left)
+	}
+	if left = errors.Join(left, unconfirmed(register)); len(names) == 0 {
+		return left
 	}
 	if err := confirmRevoking(len(names), c.Count, c.Yes); err != nil {
 		return err
 	}
-	return errors.Join(e.revokePeople(ctx, c.jsonFlag, names, c.Wipe), unconfirmed(register))
+	return errors.Join(e.revokePeople(ctx, c.jsonFlag, names, c.Wipe), left)
 }
 
 // confirmRevoking takes the number that the operator expects, if she has given one, and whether she has said yes.
@@ -157,7 +167,7 @@ func (c *leaversCommand) lacking(list *staff.List, present map[string]bool) ([]s
 		stays[name] = true
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(present)), func(name string) bool { return stays[name] || !present[name] })
-	if synced := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !desk.LooksDrawn(name) }); len(synced) > 0 {
+	if synced := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !staff.LooksDrawn(name) }); len(synced) > 0 {
 		return nil, fmt.Errorf("%s cannot be used, because it does not have the names that sync has drawn, such as %s: use driftwood-ops sync for leavers too", c.List, synced[0])
 	}
 	var doubts []error

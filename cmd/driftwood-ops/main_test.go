@@ -161,6 +161,11 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			same.Version = version
 			write(ts, args[0], rostertest.New(rand.Reader, same.Network).Sign(same).Bytes())
 		},
+		// hash VARIABLE takes the last word of a preview.
+		"hash": func(ts *testscript.TestScript, _ bool, args []string) {
+			words := strings.Fields(ts.ReadFile("stdout"))
+			ts.Setenv(args[0], words[len(words)-1])
+		},
 		// fingerprint VARIABLE
 		"fingerprint": func(ts *testscript.TestScript, _ bool, args []string) { ts.Setenv(args[0], n.Bundle.Fingerprint()) },
 		// address VARIABLE RELAY

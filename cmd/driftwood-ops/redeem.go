@@ -42,6 +42,12 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 				said += ", but the old device may still work"
 				log.Warn("a replacement is NOT done", "name", r.Name, "error", r.Served)
 			}
+			if r.Unaware != nil && r.Missing == nil {
+				log.Warn("some relays have not shown a new card, so senders may miss that device until they have caught up", "name", r.Name, "relays", r.Unaware)
+			}
+			if r.CommonDuty {
+				log.Warn("a new device "+commonDuty, "name", r.Name)
+			}
 			c.print(cardLine{Name: r.Name, Serial: r.Card.Serial, Missing: r.Missing}, "%s %s", r.Name, said) // the ledger has it, should this fail
 		}
 	})

@@ -34,12 +34,12 @@ type syncCommand struct {
 
 	IDColumn      string   `group:"Unusual exports" placeholder:"HEADING" help:"The column with the employees' ids."`
 	NameColumn    string   `group:"Unusual exports" placeholder:"HEADING" help:"The column with their whole names."`
-	StatusColumn  string   `group:"Unusual exports" placeholder:"HEADING" help:"The column that says who has left."`
+	StatusColumn  string   `group:"Unusual exports" placeholder:"HEADING" help:"The column that says who has left, by a status or a date."`
 	JobColumn     string   `group:"Unusual exports" placeholder:"HEADING" help:"The column with their jobs."`
 	StationColumn string   `group:"Unusual exports" placeholder:"HEADING" help:"The column with their stations."`
 	TeamColumn    string   `group:"Unusual exports" placeholder:"HEADING" help:"The column with their teams."`
-	Active        []string `group:"Unusual exports" placeholder:"STATUS" sep:"none" help:"A status of present staff. May be repeated."`
-	Left          []string `group:"Unusual exports" placeholder:"STATUS" sep:"none" help:"A status of leavers. May be repeated."`
+	Active        []string `group:"Unusual exports" placeholder:"STATUS" sep:"none" help:"A status of present staff, or the word blank. May be repeated."`
+	Left          []string `group:"Unusual exports" placeholder:"STATUS" sep:"none" help:"A status of leavers, or the word blank. May be repeated."`
 
 	Export string `arg:"" help:"The HR export, as CSV."`
 }
@@ -65,7 +65,7 @@ func (c *syncCommand) Run(ctx context.Context) error {
 	}
 	hints := staff.Hints{ID: c.IDColumn, Name: c.NameColumn, Status: c.StatusColumn, Job: c.JobColumn, Station: c.StationColumn, Team: c.TeamColumn, Active: c.Active, Left: c.Left}
 	export, err := staff.ReadExport(data, hints, time.Now())
-	if err != nil {
+	if export == nil || err != nil && !slices.ContainsFunc(export.Employees, func(e staff.Employee) bool { return e.Left }) {
 		return fmt.Errorf("%s cannot be used:\n%w", c.Export, err)
 	}
 	remarkColumns(export)
@@ -74,7 +74,7 @@ func (c *syncCommand) Run(ctx context.Context) error {
 		return err
 	}
 	e.Own = e.own
-	register, err := e.Register(ctx, e.bundle)
+	register, err := e.PartialRegister(ctx, e.bundle)
 	if err != nil {
 		return err
 	}
@@ -85,15 +85,20 @@ func (c *syncCommand) Run(ctx context.Context) error {
 	for i := range c.Revoke {
 		c.Revoke[i] = text.Name(c.Revoke[i])
 	}
-	plan, err := hrsync.New(export, network, hrsync.Choices{Link: c.Link, Renumbered: c.Renumbered, Renamed: c.Renamed, Revoke: c.Revoke, RevokeMissing: c.RevokeMissing})
-	if err != nil {
-		return fmt.Errorf("%s cannot be used:\n%w", c.Export, err)
+	plan, doubts := hrsync.New(export, network, hrsync.Choices{Link: c.Link, Renumbered: c.Renumbered, Renamed: c.Renamed, Revoke: c.Revoke, RevokeMissing: c.RevokeMissing})
+	if doubts != nil && len(plan.People) == 0 {
+		return fmt.Errorf("%s cannot be used:\n%w", c.Export, doubts)
 	}
+	left := c.whatIsLeft(doubts, register, plan)
 	summary := planLine{Hash: plan.Hash(c.Wipe, c.Web, c.ValidFor), Counts: make(map[hrsync.Kind]int)}
 	for _, kind := range hrsync.Kinds {
 		summary.Counts[kind] = plan.Count(kind)
 	}
 	if c.Apply == "" {
+		if left != nil {
+			cli.Remarkf("Warning: %v.", left)
+		}
+		remarkLastDispatchers(register, plan)
 		return c.preview(plan, summary)
 	}
 	if text.Name(c.Apply) != summary.Hash {
@@ -102,11 +107,43 @@ func (c *syncCommand) Run(ctx context.Context) error {
 	if err := confirmRevoking(summary.Counts[hrsync.Revoke], c.Count, true); err != nil {
 		return err
 	}
-	if err := errors.Join(c.apply(ctx, e, export, plan), e.writeDirectory(c.Out, register), unconfirmed(register)); err != nil {
+	// The ids come first, so that a run which is cut short leaves no name without one.
+	if err := e.NoteEmployees(e.bundle, plan.Employees); err != nil {
+		return err
+	}
+	err = c.revoke(ctx, e, plan)
+	if doubts == nil {
+		err = errors.Join(err, c.welcome(ctx, e, export, plan), e.writeDirectory(c.Out, register))
+	}
+	if err := errors.Join(err, left, unconfirmed(register)); err != nil {
 		return fmt.Errorf("%w\nThe sync is NOT complete. A new preview shows what is left", err)
 	}
 	summary.Applied = true
 	return c.print(summary, "Done: %s. Everyone's name, and the list for driftwood team set --all --from, is in %s", countsInWords(summary.Counts), c.peoplePath())
+}
+
+// whatIsLeft says why a plan does less than the export asks for, or is nil.
+func (c *syncCommand) whatIsLeft(doubts error, register *desk.Register, plan *hrsync.Plan) error {
+	if doubts != nil {
+		doubts = fmt.Errorf("%s cannot be used:\n%w\nUntil that is mended, sync only revokes those who plainly have left", c.Export, doubts)
+	}
+	if register.Unread == nil {
+		return doubts
+	}
+	return errors.Join(doubts, fmt.Errorf("%s must wait for a cell that does not answer: %w", count(plan.Waiting, "row"), register.Unread))
+}
+
+// remarkLastDispatchers comes in the preview, while there is time to add another.
+func remarkLastDispatchers(register *desk.Register, plan *hrsync.Plan) {
+	for _, of := range register.Duty {
+		seats := slices.DeleteFunc(slices.Clone(register.Holders), func(name string) bool { return cmp.Or(register.Further[name], name) != of })
+		stays := func(seat string) bool {
+			return !slices.Contains(plan.People, register.Seats[seat]) && !slices.Contains(plan.Devices, seat)
+		}
+		if len(seats) > 0 && !slices.ContainsFunc(seats, stays) {
+			cli.Remarkf("Warning: this revokes the last device of the duty address %s. Give it another with driftwood-ops add-device --duty.", of)
+		}
+	}
 }
 
 func remarkColumns(export *staff.Export) {
@@ -117,13 +154,16 @@ func remarkColumns(export *staff.Export) {
 		}
 	}
 	cli.Remarkf("Read %s: %s.", count(len(export.Employees), "row"), strings.Join(used, ", "))
-	if export.Used["status"] == nil {
-		cli.Remarkf("Warning: everyone in it counts as present staff. If a column says who has left, give it with --status-column.")
+	if export.IsSilent {
+		cli.Remarkf("Warning: everyone in it counts as present staff, since no field says who works here or has left. If a column says who has left, give it with --status-column.")
 	}
 }
 
 func (c *syncCommand) network(ctx context.Context, e *enroller, register *desk.Register) (n hrsync.Network, err error) {
-	n = hrsync.Network{Enrolled: make(map[string]bool), Reserved: make(map[string]bool), Invitations: make(map[string]string), Draw: e.DrawName}
+	n = hrsync.Network{Enrolled: make(map[string]bool), Reserved: make(map[string]bool), Invitations: make(map[string]string), NameInDoubt: register.NameInDoubt, Draw: e.DrawName}
+	if register.Unread != nil {
+		n.IsSilent = register.IsSilent
+	}
 	invited, err := desk.Invitations(desk.Dir(c.Dir), e.bundle)
 	if err != nil {
 		return n, err
@@ -206,18 +246,20 @@ func countsInWords(counts map[hrsync.Kind]int) string {
 
 func (c *syncCommand) peoplePath() string { return filepath.Join(c.Out, "people.csv") }
 
-// apply notes the ids first, so that a run which is cut short leaves no name without one. Leavers come next, and wait for nothing else.
-func (c *syncCommand) apply(ctx context.Context, e *enroller, export *staff.Export, plan *hrsync.Plan) error {
-	if err := e.NoteEmployees(e.bundle, plan.Employees); err != nil {
-		return err
-	}
-	var failures []error
-	if len(plan.Devices) > 0 {
-		failures = append(failures, e.revoke(ctx, c.jsonFlag, plan.Devices, c.Wipe))
-	}
+// revoke puts leavers first, and has them wait for nothing else.
+func (c *syncCommand) revoke(ctx context.Context, e *enroller, plan *hrsync.Plan) (err error) {
 	if len(plan.People) > 0 {
-		failures = append(failures, e.revokePeople(ctx, c.jsonFlag, plan.People, c.Wipe))
+		err = e.revokePeople(ctx, c.jsonFlag, plan.People, c.Wipe)
 	}
+	if len(plan.Devices) > 0 {
+		err = errors.Join(err, e.revoke(ctx, c.jsonFlag, plan.Devices, c.Wipe))
+	}
+	return err
+}
+
+// welcome does the rest of a plan.
+func (c *syncCommand) welcome(ctx context.Context, e *enroller, export *staff.Export, plan *hrsync.Plan) error {
+	failures := []error{e.ShareSeats(ctx, e.bundle)}
 	if len(plan.DisplayNames) > 0 {
 		outcomes, err := e.SetDisplayNames(ctx, e.bundle, plan.DisplayNames)
 		failures = append(failures, err, desk.Failures(outcomes))
@@ -234,7 +276,9 @@ func (c *syncCommand) invite(ctx context.Context, e *enroller, export *staff.Exp
 	if err != nil {
 		return err
 	}
-	invitations, err := c.offer(ctx, e, c.siteNotes(), list, func(desk.Taken) (bool, error) { return false, nil })
+	invitations, err := c.offer(ctx, e, c.siteNotes(), list, func(taken desk.Taken) (bool, error) {
+		return len(slices.Concat(taken.Working, taken.Revoked, taken.Joining)) == 0, nil // the export speaks for those who never joined
+	})
 	if err == nil {
 		err = c.handOut(e, sheet, list, invitations)
 	}

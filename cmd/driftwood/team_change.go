@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -110,6 +111,8 @@ type teamSetCommand struct {
 	Column        string   `placeholder:"HEADING" help:"The column that has the devices' names, as for 'driftwood-ops invite'."`
 	Manager       []string `placeholder:"NAME" help:"Make this person a manager too."`
 	Announcements *bool    `negatable:"" help:"Let only managers post, or all members again."`
+
+	hasDrawnNames bool // in the staff list
 }
 
 func (teamSetCommand) Help() string {
@@ -147,6 +150,9 @@ func (c *teamSetCommand) setFromList(ctx context.Context, common localapi.TeamCh
 	if err != nil {
 		return err
 	}
+	if err := c.checkKeepsDrawnNames(ctx, updates); err != nil {
+		return err
+	}
 	changes := make(map[string]localapi.TeamChange)
 	for name, u := range updates {
 		change := common
@@ -161,6 +167,25 @@ func (c *teamSetCommand) setFromList(ctx context.Context, common localapi.TeamCh
 	return c.changeOne(ctx, http.MethodPut, c.Name, changes[c.Name])
 }
 
+// checkKeepsDrawnNames refuses the HR export where people.csv is meant. Its real names belong to no device, and would take every member's place.
+func (c *teamSetCommand) checkKeepsDrawnNames(ctx context.Context, updates map[string]device.TeamUpdate) error {
+	if c.hasDrawnNames {
+		return nil
+	}
+	return c.use(ctx, share.Disk, func(client *localapi.Client) error {
+		for _, name := range slices.Sorted(maps.Keys(updates)) {
+			present, _ := localapi.One[localapi.Team](ctx, client, http.MethodGet, teamPath(name), nil) // a team that is new has no members
+			if at := slices.IndexFunc(present.Members, func(m localapi.Member) bool {
+				return staff.LooksDrawn(m.Name) && !slices.Contains(present.Managers, m.Name)
+			}); at >= 0 {
+				return fmt.Errorf("no team was changed, because %s has none of the names that the desk has drawn, such as %s in %s. "+
+					"Give the people.csv that driftwood-ops sync wrote. To remove them all the same, use 'driftwood team remove'", c.From, present.Members[at].Name, text.Safe(name))
+			}
+		}
+		return nil
+	})
+}
+
 func (c *teamSetCommand) readList(data []byte) (map[string]device.TeamUpdate, error) {
 	list, err := staff.Read(data, c.Column)
 	switch {
@@ -170,6 +195,7 @@ func (c *teamSetCommand) readList(data []byte) (map[string]device.TeamUpdate, er
 		return nil, err
 	}
 	remarkLeavers(list.Leavers())
+	c.hasDrawnNames = slices.ContainsFunc(slices.Concat(list.People, list.Left), func(p staff.Person) bool { return staff.LooksDrawn(p.Name) })
 	if c.All {
 		if deserted := list.Deserted(c.TeamColumn); len(deserted) > 0 {
 			cli.Remarkf("Warning: only leavers are in %q. If you have such a team, it keeps its members until 'driftwood team end' or 'team remove'.", deserted)

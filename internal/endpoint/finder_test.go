@@ -193,3 +193,20 @@ func TestASearchOnAThinLink(t *testing.T) {
 	w.expectFound("GomaAden", 45*second)
 	t.Log(w.Time().Sub(began))
 }
+
+func TestThoseWhoNeverJoinedHideNoColleague(t *testing.T) {
+	w := startBureau(t)
+	l := listing.List{Signed: w.Time()}
+	for i := range 31 {
+		e := listing.Entry{Name: fmt.Sprint("invited-", i), Plate: nameplate.Plate{Text: "Ali Hassan", Signed: w.Time().Truncate(second)}, Station: "Goma"}
+		if i == 30 {
+			e.Name = w.b.Identity.Name
+		}
+		e.Sign(sim.NetworkName, w.Enroller)
+		l.Entries = append(l.Entries, e)
+	}
+	for _, d := range w.hq {
+		w.Must(w.load(d, l.File(sim.NetworkName, w.Enroller)))
+	}
+	w.expectFound("Goma", 10*second)
+}

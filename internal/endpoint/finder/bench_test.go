@@ -22,7 +22,7 @@ func BenchmarkFortyThousand(b *testing.B) {
 	for _, words := range []string{"ali hassan", "nobody", "a a a a a a a a"} {
 		b.Run(words, func(b *testing.B) {
 			for b.Loop() {
-				book.find(words)
+				book.find(words, mostTried)
 			}
 		})
 	}

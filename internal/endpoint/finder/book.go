@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -68,8 +69,8 @@ func (p page) rank(spacedWords []string) (rank int) {
 	return rank
 }
 
-// find returns the best entries, and whether others match too. The same words always give the same ones, so nobody can page through.
-func (b *Book) find(typed string) (best []listing.Entry, more bool) {
+// find returns up to so many of the best entries, and whether others match too. The same words always give the same ones, so nobody can page through.
+func (b *Book) find(typed string, most int) (best []listing.Entry, more bool) {
 	const mostWords = 8
 	type match struct{ at, rank int }
 	var matches []match
@@ -79,15 +80,16 @@ func (b *Book) find(typed string) (best []listing.Entry, more bool) {
 		words[i] = " " + word + " "
 	}
 	for at, p := range b.pages {
-		if rank := p.rank(words); rank > 0 && (len(matches) <= MostEntries || rank > matches[MostEntries].rank) {
-			matches = append(matches[:min(len(matches), MostEntries)], match{at, rank})
-			slices.SortStableFunc(matches, func(a, b match) int { return cmp.Compare(b.rank, a.rank) })
+		if rank := p.rank(words); rank > 0 && (len(matches) <= most || rank > matches[most].rank) {
+			matches = matches[:min(len(matches), most)]
+			place := sort.Search(len(matches), func(i int) bool { return matches[i].rank < rank })
+			matches = slices.Insert(matches, place, match{at, rank})
 		}
 	}
-	for _, m := range matches[:min(len(matches), MostEntries)] {
+	for _, m := range matches[:min(len(matches), most)] {
 		best = append(best, b.Entries[m.at])
 	}
-	return best, len(matches) > MostEntries
+	return best, len(matches) > most
 }
 
 // A file is stored in rows of this size.

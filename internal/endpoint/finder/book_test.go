@@ -40,7 +40,7 @@ func TestWordsFindPeopleAsTheyAreTyped(t *testing.T) {
 	for words, want := range map[string]string{
 		"ali": "2610", "HASSAN, Ali": "2", "driver goma": "26", "zoe oneil": "3", "ndjamena": "3", "فاطمه": "4", "伟": "5", "jean pierre": "6", "driver": "02567+", "ali juba": "",
 	} {
-		best, more := b.find(words)
+		best, more := b.find(words, MostEntries)
 		got := ""
 		for _, e := range best {
 			got += e.Name

@@ -55,13 +55,13 @@ type Conflict struct {
 
 // Adopt signs again all that retired enrollers have signed. For names whose records are void, it
 // signs what the backup and the operator's trust vouch for. It has an outcome for each name that
-// it signed for, or that earlier commands left open.
+// it signed for, or that earlier commands left open. It leaves to Inherit the nameplates that a help button rests on.
 func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]holder.Backup, trust holder.Trust) (outcomes []Outcome, conflicts []Conflict, err error) {
 	if err := d.checkAccepted(b.Roster); err != nil {
 		return nil, nil, err
 	}
-	c, err := d.readAll(ctx, b, false)
-	if err != nil {
+	c, unread, err := d.readAll(ctx, b, false)
+	if err = cmp.Or(err, unread); err != nil {
 		return nil, nil, err
 	}
 	for name, vouched := range backup {
@@ -98,6 +98,9 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 				delete(unseen, id)
 			}
 			a := n.Adopt(backup[name], trust, c.Now())
+			if e.lacksProfile(c.roster) {
+				a.Drafts = slices.DeleteFunc(a.Drafts, func(draft *card.Card) bool { return isPlateOf(n, draft) })
+			}
 			if a.Err != nil {
 				wrong.add(name, a.Err)
 			}

@@ -8,7 +8,6 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
-	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -20,11 +19,10 @@ type command struct {
 	bundle *roster.Bundle
 	roster *roster.Roster
 
-	names    []string                     // those whose owners have answered
-	entries  map[string]*entry            // as of the last transaction
-	profiles map[string]nameplate.Profile // likewise
-	common   nameplate.Contents           // likewise: what every device is told of the directory
-	results  map[string]*Outcome          // of every name that was asked about
+	names    []string            // those whose owners have answered
+	entries  map[string]*entry   // as of the last transaction
+	unshared []setting           // likewise: those that only the ledger has, which another desk may have changed unseen
+	results  map[string]*Outcome // of every name that was asked about
 	last     *sight
 	signed   []*card.Card // and not yet spread
 	spreads  bool
@@ -83,8 +81,7 @@ func (c *command) transact(work func(*ledger) error) error {
 		for _, b := range c.newRosters {
 			l.putRoster(b)
 		}
-		c.profiles = l.profiles()
-		c.common.Directory, c.common.HasDirectory = l.directory()
+		c.followSettings(l)
 		l.expect(len(c.names))
 		for _, name := range c.names {
 			c.entries[name] = l.entry(name)
@@ -131,7 +128,7 @@ func (c *command) keep(e *entry, records []*card.Card) {
 func (c *command) outcomes(names []string) (outcomes []Outcome) {
 	told := make(map[string]bool)
 	for _, name := range names {
-		if !told[name] {
+		if !told[name] && (name != settingsName || c.results[name].Err != nil) {
 			told[name], outcomes = true, append(outcomes, *c.results[name])
 		}
 	}

@@ -96,11 +96,14 @@ type Outcome struct {
 	Revoked  bool       // a revocation was finished
 	Withdrew bool       // a noted revocation has killed the name's invitations, also any that were made since
 	Unnamed  bool       // the new device got no display name, since another desk has changed that
-	Held     bool       // a device has the name, which a withdrawal leaves alone
-	Beside   []string   // a person's other devices that work, which a withdrawal leaves alone too
-	Unwiped  error      // why an earlier order to wipe stays open
-	Missing  []string   // the relays that have yet to confirm an end: until they do, the ended key may be served
-	Err      error      // why it did not take effect, or may not have
+	// The new device got everyone's duty addresses, since only another desk knows its person's own.
+	CommonDuty bool
+	Held       bool     // a device has the name, which a withdrawal leaves alone
+	Beside     []string // a person's other devices that work, which a withdrawal leaves alone too
+	Unwiped    error    // why an earlier order to wipe stays open
+	Missing    []string // the relays that have yet to confirm an end: until they do, the ended key may be served
+	Unaware    []string // those that have not shown a further device's card, and may not name it to senders
+	Err        error    // why it did not take effect, or may not have
 
 	serving []string // the owners that have not shown it at all, or that the operator's own roster does not seat
 	swept   bool     // a read after the last write has found nothing else of the person

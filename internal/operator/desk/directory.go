@@ -31,22 +31,29 @@ func (d *Desk) Directory(b *roster.Bundle) (of string, err error) {
 	return of, err
 }
 
-// SetDirectory notes that address, or that there is none, and tells every device. The outcome of one that is told anything new has a Card.
+// SetDirectory names that address, or none, and tells every device. The outcome of one that is told anything new has a Card.
 func (d *Desk) SetDirectory(ctx context.Context, b *roster.Bundle, of string, r *Register) ([]Outcome, error) {
 	if of != "" && (!r.isWorking(of) || r.Further[of] != "" || slices.Contains(r.Duty, of)) {
 		return nil, fmt.Errorf("%s is no ordinary name with a working device: invite or enrol it first", of)
 	}
-	err := transact(d.folder, b, func(l *ledger) error {
+	err := inspect(d.folder, b, func(l *ledger) error {
 		if of != "" && l.get(employeePrefix+of) != nil {
 			return fmt.Errorf("%s is a member of staff: give the directory a name and devices of its own", of)
 		}
-		l.set(directoryKey, []byte(cmp.Or(of, noDirectory)))
 		return nil
 	})
+	if err == nil && of != "" {
+		_, err = d.People(ctx, b, []string{of}) // so that status sees when the last of its devices goes
+	}
 	if err != nil {
 		return nil, err
 	}
-	return d.signNameplates(ctx, b, r.Holders, keepDisplayName)
+	return d.tellDevices(b, r, []string{Everyone}, func() ([]Outcome, error) {
+		if err := d.share(ctx, b, directorySetting, []byte(cmp.Or(of, noDirectory))); err != nil {
+			return nil, err
+		}
+		return d.signNameplates(ctx, b, r.Holders, keepWhatIsUnknown)
+	})
 }
 
 // DirectoryList returns the file of the present staff whom sync has told the desk of. Those who have a device come first,

@@ -1,10 +1,13 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -17,39 +20,102 @@ import (
 // Everyone stands for all the addresses that have no duty addresses of their own.
 const Everyone = "*"
 
-var errNamedElsewhere = errors.New("another desk has signed its display name or its duty addresses: run this there, or first run driftwood-ops names here")
+// A dutyRow is where some address's calls for help go.
+type dutyRow struct {
+	nameplate.Profile
+	setAt time.Time // zero for Everyone's
+}
+
+func (r *dutyRow) Code(c *wire.Coder) {
+	if r.Profile.Code(c); c.More() {
+		c.Time(&r.setAt)
+	}
+}
+
+// An ownDuty is a mark on a person's devices that says when she was given duty addresses of her own. It leaves
+// those out, since they may tell a relay where she works. So another desk learns only that it is behind.
+type ownDuty struct{ setAt time.Time }
+
+var ownDutyKind = wire.KeyID([]byte("duty-own"))
+
+func (m *ownDuty) Code(c *wire.Coder) { c.Time(&m.setAt) }
+
+func newestOwnDuty(records []*card.Card) (newest time.Time, found bool) {
+	for _, record := range records {
+		if m := (ownDuty{}); readMark(record, ownDutyKind, &m) && (!found || m.setAt.After(newest)) {
+			newest, found = m.setAt, true
+		}
+	}
+	return newest, found
+}
+
+func (l *ledger) dutyRow(of string) (row dutyRow, found bool) {
+	found = l.decode(dutyPrefix+of, &row)
+	return row, found
+}
 
 func (l *ledger) profiles() map[string]nameplate.Profile {
 	profiles := make(map[string]nameplate.Profile)
 	for _, of := range l.names(dutyPrefix) {
-		var p nameplate.Profile
-		l.decode(dutyPrefix+of, &p)
-		profiles[of] = p
+		row, _ := l.dutyRow(of)
+		profiles[of] = row.Profile
 	}
 	return profiles
 }
 
-// profileOf has none for a seat, which calls nobody.
-func (c *command) profileOf(device *card.Card) (p nameplate.Profile, found bool) {
-	if device.Terms().Role.Duty {
-		return p, false
+// addressOf is the person, or the duty address, whose device a name is.
+func addressOf(name string, n *holder.Name) string {
+	if of, slot := address.Split(name); slot > 1 && n.IsSlot() {
+		return of
 	}
-	if p, found = c.profiles[address.Of(device)]; !found {
-		p, found = c.profiles[Everyone]
-	}
-	return p, found
+	return name
 }
 
-// Duty says whose calls for help go where, as far as this desk has set that.
+// ownDutyOf returns the duty addresses that the bearer of a name has for herself, if the ledger has them. It is behind if
+// another desk has given her some since.
+func (c *command) ownDutyOf(l *ledger, e *entry, of string) (row dutyRow, found, isBehind bool) {
+	records := c.believed(e, c.roster)
+	if of != e.name {
+		records = append(records, c.believed(l.entry(of), c.roster)...)
+	}
+	row, found = l.dutyRow(of)
+	marked, isMarked := newestOwnDuty(records)
+	isBehind = isMarked && (!found || marked.After(row.setAt))
+	return row, found && !isBehind, isBehind
+}
+
+// markOwnDuty drafts the mark that a name lacks, if any.
+func (c *command) markOwnDuty(l *ledger, e *entry, of string) []*card.Card {
+	row, found, _ := c.ownDutyOf(l, e, of)
+	if marked, isMarked := newestOwnDuty(c.believed(e, c.roster)); !found || isMarked && !row.setAt.After(marked) {
+		return nil
+	}
+	return []*card.Card{draftMark(e.name, ownDutyKind, &ownDuty{row.setAt})}
+}
+
+// profileOf has none for a seat, which calls nobody.
+func (c *command) profileOf(l *ledger, e *entry, device *card.Card) (nameplate.Profile, bool) {
+	if device.Terms().Role.Duty {
+		return nameplate.Profile{}, false
+	}
+	row, found, _ := c.ownDutyOf(l, e, address.Of(device))
+	if !found {
+		row, found = l.dutyRow(Everyone)
+	}
+	return row.Profile, found
+}
+
+// Duty says whose calls for help go where, as far as the ledger knows.
 func (d *Desk) Duty(b *roster.Bundle) (profiles map[string]nameplate.Profile, err error) {
-	return profiles, inspect(d.folder, b, func(l *ledger) error {
+	err = inspect(d.folder, b, func(l *ledger) error {
 		profiles = l.profiles()
 		return nil
 	})
+	return profiles, err
 }
 
-// SetDuty notes where some people's calls for help go, or Everyone's, and tells the devices that have those addresses. It is also for
-// those that this desk enrols later. The outcome of a device that is told anything new has a Card.
+// SetDuty says where some people's calls for help go, or Everyone's, and tells the devices that have those addresses. It is also for
+// those that are enrolled later. The outcome of a device that is told anything new has a Card.
 func (d *Desk) SetDuty(ctx context.Context, b *roster.Bundle, duty, people []string, r *Register) ([]Outcome, error) {
 	for _, of := range duty {
 		if !slices.Contains(r.Duty, of) || !r.isWorking(of) {
@@ -61,35 +127,133 @@ func (d *Desk) SetDuty(ctx context.Context, b *roster.Bundle, duty, people []str
 			return nil, fmt.Errorf("%s is no person who has a device or an invitation", of)
 		}
 	}
-	err := transact(d.folder, b, func(l *ledger) error {
+	// The ledger needs their records, by which status sees when the last of their devices goes.
+	if _, err := d.People(ctx, b, duty); err != nil {
+		return nil, err
+	}
+	isForAll := slices.Contains(people, Everyone)
+	names := slices.DeleteFunc(slices.Clone(r.Holders), func(name string) bool {
+		of := cmp.Or(r.Further[name], name)
+		return slices.Contains(r.Duty, of) || !(isForAll || slices.Contains(people, of))
+	})
+	return d.tellDevices(b, r, people, func() ([]Outcome, error) {
+		if isForAll {
+			if err := d.share(ctx, b, dutySetting, wire.Marshal(nil, &nameplate.Profile{Duty: duty})); err != nil {
+				return nil, err
+			}
+			return d.signNameplates(ctx, b, names, leaveOwnDuty)
+		}
+		if err := d.noteOwnDuty(ctx, b, duty, people, names); err != nil {
+			return nil, err
+		}
+		return d.signNameplates(ctx, b, append(names, people...), keepWhatIsUnknown)
+	})
+}
+
+// noteOwnDuty dates some people's duty addresses after every mark on their names and their devices.
+func (d *Desk) noteOwnDuty(ctx context.Context, b *roster.Bundle, duty, people, devices []string) error {
+	c, err := d.readOnly(ctx, b, slices.Concat(people, devices))
+	if err != nil {
+		return err
+	}
+	return c.transact(func(l *ledger) error {
+		marked := make(map[string]int64)
+		for _, name := range c.names {
+			e := c.entries[name]
+			if at, found := newestOwnDuty(c.believed(e, c.roster)); found {
+				of := addressOf(name, e.read(c.roster))
+				marked[of] = max(marked[of], at.Unix())
+			}
+		}
 		for _, of := range people {
-			l.set(dutyPrefix+of, wire.Marshal(nil, &nameplate.Profile{Duty: duty}))
+			if row, found := l.dutyRow(of); !found || !slices.Equal(row.Duty, duty) || marked[of] > row.setAt.Unix() {
+				at := time.Unix(max(c.Now().Unix(), marked[of]+1), 0)
+				l.set(dutyPrefix+of, wire.Marshal(nil, &dutyRow{nameplate.Profile{Duty: duty}, at}))
+			}
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	names := slices.DeleteFunc(slices.Clone(r.Holders), func(name string) bool {
-		of := name
-		if r.Further[name] != "" {
-			of = r.Further[name]
-		}
-		return slices.Contains(r.Duty, of) || !(slices.Contains(people, Everyone) || slices.Contains(people, of))
-	})
-	return d.signNameplates(ctx, b, names, keepDisplayName)
 }
 
-// keepDisplayName refuses a new plate that would withdraw a display name which this desk cannot read.
-func keepDisplayName(c *command, e *entry) error {
-	if e.wasRenamedElsewhere(c.roster) {
-		return errNamedElsewhere
+// tellDevices has status warn of a change for some people, or for Everyone, until all their devices have a nameplate with it.
+func (d *Desk) tellDevices(b *roster.Bundle, r *Register, people []string, tell func() ([]Outcome, error)) ([]Outcome, error) {
+	note := func(row []byte) error {
+		return transact(d.folder, b, func(l *ledger) error {
+			if row == nil && slices.Contains(people, Everyone) {
+				people = l.names(untoldPrefix)
+			}
+			for _, of := range people {
+				l.set(untoldPrefix+of, row)
+			}
+			return nil
+		})
 	}
-	return nil
+	if err := note([]byte{1}); err != nil {
+		return nil, err
+	}
+	outcomes, err := tell()
+	if err != nil || r.Unread != nil || Failures(outcomes) != nil {
+		return outcomes, err
+	}
+	return outcomes, note(nil)
 }
 
 func (r *Register) isWorking(of string) bool {
 	return slices.ContainsFunc(r.Holders, func(name string) bool { return name == of || r.Further[name] == of })
+}
+
+// dutyInUse lists, in order, the addresses that somebody's calls for help go to.
+func (l *ledger) dutyInUse() []string {
+	var all []string
+	for p := range maps.Values(l.profiles()) {
+		all = append(all, p.Duty...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(all)))
+}
+
+// isUnstaffed reports whether the ledger knows an address, and no device of it that works.
+func (l *ledger) isUnstaffed(of string) bool {
+	for slot := 1; slot <= address.Slots; slot++ {
+		name := address.Name(of, slot)
+		if n := l.entry(name).read(l.roster); n.Holder != nil && addressOf(name, n) == of {
+			return false
+		}
+	}
+	return len(l.entry(of).records) > 0
+}
+
+// unstaffed has a warning for each address that devices are told to call, and that has none itself.
+func (l *ledger) unstaffed() (warnings []string) {
+	for _, of := range slices.DeleteFunc(l.dutyInUse(), func(of string) bool { return !l.isUnstaffed(of) }) {
+		warnings = append(warnings, fmt.Sprintf("calls for help go to %s, which has NO working device: give it one with driftwood-ops add-device --duty, or name other addresses with driftwood-ops duty", of))
+	}
+	if of, _ := l.directory(); of != "" && l.isUnstaffed(of) {
+		warnings = append(warnings, fmt.Sprintf("the directory, %s, has no working device: invite it again, or run driftwood-ops directory --none", of))
+	}
+	return warnings
+}
+
+// Unstaffed asks the relays about the duty addresses that are in use and the directory, and has a warning for each that has no working device.
+func (d *Desk) Unstaffed(ctx context.Context, b *roster.Bundle) (warnings []string, err error) {
+	var addresses []string
+	err = inspect(d.folder, b, func(l *ledger) error {
+		addresses = l.dutyInUse()
+		if of, _ := l.directory(); of != "" {
+			addresses = append(addresses, of)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = d.People(ctx, b, addresses)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = inspect(d.folder, b, func(l *ledger) error {
+		warnings = l.unstaffed()
+		return nil
+	})
+	return warnings, err
 }
 
 // DutyVacancy is Vacancy for a duty address, which may be a new one.

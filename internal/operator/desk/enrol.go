@@ -72,9 +72,12 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		var all []*card.Card
 		for _, name := range names {
 			e, id := c.entries[name], byName[name].KeyID()
-			drafts, err := c.enrol(e, byName[name], holder.Leave{
+			drafts, err := c.enrol(l, e, byName[name], holder.Leave{
 				Replace: leave.Replace || (leave.vacantAt != nil && len(e.read(c.roster).Live()) == 0), Trust: leave.Trusted[id], Role: leave.role,
 			})
+			if err == nil && l.hasLeft(name) && !e.read(c.roster).Holds(id) {
+				err = ErrLeft
+			}
 			if err == nil && leave.vacantAt != nil {
 				err = e.bindTrial(*leave.vacantAt, c.roster)
 			}
@@ -108,6 +111,7 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		return nil, err
 	}
 	c.leaveWithKeepers()
+	c.leaveEverywhere()
 	for _, name := range names {
 		result := c.results[name]
 		result.Card, result.Err = c.verdict(byName[name])
@@ -152,22 +156,17 @@ func (c *command) closeReplacements(names []string) error {
 }
 
 // enrol returns the drafts that a request needs, and puts a new card on trial.
-func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]*card.Card, error) {
+func (c *command) enrol(l *ledger, e *entry, request *card.Request, leave holder.Leave) ([]*card.Card, error) {
 	n := c.readToSign(e)
 	drafts, err := n.Enrol(request, leave, c.Now())
 	if err != nil || n.Holds(request.KeyID()) {
 		return drafts, err
 	}
-	if err := cmp.Or(checkRole(n, leave.Role), c.checkWiped(e)); err != nil {
+	if err := cmp.Or(checkRole(e.name, n, leave.Role), c.checkWiped(e)); err != nil {
 		return nil, err
 	}
 	e.trial, c.results[e.name].CutOff = &trial{record: drafts[0]}, n.Holder != nil
-	if e.wasRenamedElsewhere(c.roster) {
-		c.results[e.name].Unnamed = true
-	} else {
-		drafts = append(drafts, c.nameplate(e, drafts[0])...)
-	}
-	return drafts, nil
+	return append(drafts, c.firstNameplate(l, e, drafts[0])...), nil
 }
 
 // noteReplacement follows enrol, and refuses a key that held the name before the operator asked to replace it.

@@ -59,8 +59,8 @@ func CheckEnrollers(ctx context.Context, relays Relays, before *roster.Bundle, l
 	})
 	for _, key := range retired {
 		if keepsDesks && slices.Contains(uncarried, [4]byte(key[:])) {
-			return fmt.Errorf("roster %d drops the retired enroller %s, and not all that it signed has been signed again, so devices that it revoked would work again.\n"+
-				"If its key is safe, run driftwood-ops adopt at an active desk first. %s", next.Version, key, disown)
+			return fmt.Errorf("roster %d drops the retired enroller %s, and not all that it signed has been signed again, so devices that it revoked would work again, or some would lose their duty addresses.\n"+
+				"If its key is safe, run driftwood-ops adopt at an active desk first, with --from its folder. %s", next.Version, key, disown)
 		}
 	}
 	if emptied != nil {

@@ -33,6 +33,7 @@ type entry struct {
 
 	displayName string    // for each device that this desk gives the name to
 	namedAt     time.Time // when the operator chose that, or the desk last signed it
+	doubted     bool      // it may be out of date, so the desk signs none until the operator gives it again
 }
 
 // hasHadOtherKeys reports whether the name's holder can have come by a replacement.
@@ -84,6 +85,9 @@ func (e *entry) Code(c *wire.Coder) {
 	if c.More() {
 		c.String(&e.displayName, team.MaxDisplayName)
 		c.Time(&e.namedAt)
+	}
+	if c.More() {
+		c.Flags(&e.doubted)
 	}
 }
 
@@ -173,16 +177,20 @@ func (l *ledger) entry(name string) *entry {
 }
 
 func (l *ledger) putEntry(e *entry) {
-	var row, open []byte
+	var row, open, lapsed []byte
 	if e.open() {
 		open = []byte{1}
 	}
+	if e.lacksProfile(l.roster) {
+		lapsed = []byte{1}
+	}
 	whole := *e
 	whole.records = slices.Concat(e.records, e.twins)
-	if e.open() || len(whole.records) > 0 || e.displayName != "" {
+	if e.open() || len(whole.records) > 0 || e.displayName != "" || e.doubted {
 		row = wire.Marshal(nil, &whole)
 	}
 	l.set(entryPrefix+e.name, row)
 	l.set(openPrefix+e.name, open)
+	l.set(lapsedPrefix+e.name, lapsed)
 	l.indexEnd(e.name, whole.records)
 }

@@ -154,10 +154,12 @@ func (d *Desk) derive(purpose string, from []byte) [sha256.Size]byte {
 	return [sha256.Size]byte(mac.Sum(nil))
 }
 
-// Taken lists the names of a staff list that have, or have had, a device.
+// Taken lists the names of a staff list that have or had a device, or were revoked.
 type Taken struct {
 	Working []string // an invitation would cut their devices off
 	Revoked []string // an invitation would let them back in
+	Barred  []string // they were revoked before they joined, and an invitation would let them in after all
+	Left    []string // sync has seen them leave, so they get none in any case
 	Joining []string // their invitations are unfinished, and still work for the devices that began
 }
 
@@ -193,35 +195,41 @@ func (d *Desk) InviteWith(ctx context.Context, b *roster.Bundle, names []string,
 	// The operator is asked outside any transaction, and the invitations are for what she was shown.
 	var taken Taken
 	views, joining := make(map[string]*holder.Name), make(map[string]*Invited)
+	isTaken, hasLeft := make(map[string]bool), make(map[string]bool)
 	err = c.transact(func(l *ledger) error {
 		for _, name := range names {
 			n := c.entries[name].read(c.roster)
-			views[name] = n
-			if record := l.invitation(name); record != nil && record.unfinished() && n.Holds(record.usedBy) {
+			views[name], isTaken[name], hasLeft[name] = n, n.Taken() || n.Serial > 0 && !n.MayBeInvited(), l.hasLeft(name)
+			if record := l.invitation(name); hasLeft[name] {
+				taken.Left = append(taken.Left, name)
+			} else if record != nil && record.unfinished() && n.Holds(record.usedBy) {
 				taken.Joining, joining[name] = append(taken.Joining, name), record
 			} else if n.Holder != nil || !n.Given() && n.Void.Holder != nil {
 				taken.Working = append(taken.Working, name)
 			} else if n.Taken() {
 				taken.Revoked = append(taken.Revoked, name)
+			} else if isTaken[name] {
+				taken.Barred = append(taken.Barred, name)
 			}
 		}
 		return nil
 	})
 	replacing := false
-	if err == nil && len(taken.Working)+len(taken.Revoked)+len(taken.Joining) > 0 {
+	if err == nil && len(slices.Concat(taken.Working, taken.Revoked, taken.Barred, taken.Left, taken.Joining)) > 0 {
 		replacing, err = replace(taken)
 	}
 	if err != nil {
 		return nil, err
 	}
+	isInvited := func(name string) bool { return !hasLeft[name] && (replacing || !isTaken[name]) }
 	err = c.transact(func(*ledger) error {
 		var wrong problems
 		var notices []*card.Card
 		for _, name := range c.names {
-			if !replacing && views[name].Taken() {
+			if !isInvited(name) {
 				continue
 			}
-			if err := cmp.Or(checkRole(views[name], o.role), c.checkWiped(c.entries[name])); err != nil {
+			if err := cmp.Or(checkRole(name, views[name], o.role), c.checkWiped(c.entries[name])); err != nil {
 				wrong.add(name, err)
 			} else if notice := views[name].NoticeAs(o.role); notice != nil {
 				notices = append(notices, notice)
@@ -254,8 +262,8 @@ func (d *Desk) InviteWith(ctx context.Context, b *roster.Bundle, names []string,
 	return invitations, transact(d.folder, b, func(l *ledger) error {
 		for i, name := range names {
 			record := joining[name]
-			if n := views[name]; replacing || !n.Taken() {
-				record = d.invite(l, name, n, o)
+			if isInvited(name) {
+				record = d.invite(l, name, views[name], o)
 			}
 			if record != nil {
 				invitations[i] = &invite.Invitation{Name: name, Secret: d.secret(record), Fingerprint: fingerprint,

@@ -52,3 +52,25 @@ func (c *command) otherKeepers(name string, failed map[int]error) ([]int, error)
 	cell := line[slices.IndexFunc(line, func(cell int) bool { return failed[cell] != nil })]
 	return nil, fmt.Errorf("%w. Cell %s must keep a copy of its card: bring that cell back, or replace it", failed[cell], c.roster.Cells[cell].Name)
 }
+
+// leaveEverywhere gives every relay the cards that may be further devices', since a sender asks its own cell which devices a person
+// has. It notes the relays that do not show them.
+func (c *command) leaveEverywhere() {
+	all, owed := errand{}, make(map[string][]*card.Card)
+	for _, name := range c.names {
+		e := c.entries[name]
+		if n := e.read(c.roster); c.results[name].Err == nil && n.Holder != nil && (n.IsSlot() || e.unconfirmed) {
+			owed[name] = []*card.Card{n.Holder}
+			all.give, all.names = append(all.give, n.Holder), append(all.names, name)
+		}
+	}
+	if len(owed) == 0 {
+		return
+	}
+	s := c.visit(c.everywhere(all))
+	for name, records := range owed {
+		for cell, seated := range c.roster.Cells {
+			c.results[name].Unaware = append(c.results[name].Unaware, absent(seated, s.showing(cell, records))...)
+		}
+	}
+}

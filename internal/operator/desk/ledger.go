@@ -31,6 +31,8 @@ const (
 	orderPrefix      = "person/"     // address: the order to revoke all its names
 	seatPrefix       = "seat/"       // a dispatcher's device: the invitation's salt, then the person for whom that was made
 	dutyPrefix       = "duty/"       // address, or everyone: the profile for its devices
+	untoldPrefix     = "untold/"     // address, or everyone: some of its devices may lack a change of their profile
+	lapsedPrefix     = "lapsed/"     // name: its device's profile rested on an enroller that was not active, when its entry was written
 	rosterPrefix     = "roster/"     // version: a roster that first listed an enroller
 )
 
@@ -148,7 +150,7 @@ func (l *ledger) expect(names int) {
 	if names < manyNames || l.preloaded != nil {
 		return
 	}
-	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix, endPrefix, staffPrefix, employeePrefix, invitationPrefix}
+	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix, endPrefix, lapsedPrefix, dutyPrefix, staffPrefix, employeePrefix, invitationPrefix}
 	for _, prefix := range l.prefixes {
 		err := l.store.Scan([]byte(prefix), nil, func(key, value []byte) bool {
 			within := bytes.HasPrefix(key, []byte(prefix))

@@ -3,14 +3,32 @@ package desk
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/roster"
 )
+
+// A device is given only its newest nameplate, and only the device can read it. So each one has to say everything: the
+// display name, the duty addresses and the directory. A desk that is unsure of one of those signs none.
+
+// Why a device gets no new nameplate.
+var (
+	errNamedElsewhere = errors.New("another desk has signed its display name: run this there, or first run driftwood-ops sync or names here")
+	errDutyElsewhere  = errors.New("another desk has given it duty addresses of its own: run this there, or first run driftwood-ops duty --for with them here")
+)
+
+// errLeftAlone is no failure: the nameplate needs no change.
+var errLeftAlone = errors.New("it is left alone")
+
+// A nameplate that is dated before this has no display name. It is older than any that has, so it withdraws none.
+var firstNaming = time.Unix(1<<30, 0)
 
 // NoteDisplayNames keeps the display names of people who have been invited, for when their devices are enrolled.
 func (d *Desk) NoteDisplayNames(b *roster.Bundle, displayNames map[string]string) error {
@@ -27,15 +45,17 @@ func (d *Desk) NoteDisplayNames(b *roster.Bundle, displayNames map[string]string
 
 // rename notes the operator's wish, and dates it after every nameplate that the desk knows of.
 func (e *entry) rename(displayName string, r *roster.Roster, now time.Time) {
-	if e.displayName != displayName || e.wasRenamedElsewhere(r) {
-		e.displayName, e.namedAt = displayName, e.nextNaming(r, now)
+	if e.displayName != displayName || e.isNameInDoubt(r) {
+		e.displayName, e.namedAt, e.doubted = displayName, e.nextNaming(r, now), false
 	}
 }
 
-// lastNaming is the date of the name's newest nameplate, or zero.
-func (e *entry) lastNaming(r *roster.Roster) (last time.Time) {
-	for _, record := range e.read(r).Records() {
-		if terms := record.Terms(); terms.Nameplate != nil && terms.Signed.After(last) {
+// lastNaming is the date of the name's newest nameplate that may have a display name, or zero.
+func (e *entry) lastNaming(r *roster.Roster) time.Time { return lastNamingIn(e.read(r).Records()) }
+
+func lastNamingIn(records []*card.Card) (last time.Time) {
+	for _, record := range records {
+		if terms := record.Terms(); terms.Nameplate != nil && terms.Signed.After(last) && terms.Signed.After(firstNaming) {
 			last = terms.Signed
 		}
 	}
@@ -46,88 +66,192 @@ func (e *entry) nextNaming(r *roster.Roster, now time.Time) time.Time {
 	return time.Unix(max(now.Unix(), e.lastNaming(r).Unix()+1), 0)
 }
 
-// wasRenamedElsewhere reports whether the ledger's display name may be out of date. Only its device can read a nameplate.
+// wasRenamedElsewhere reports whether a nameplate that counts is newer than the ledger's display name.
 func (e *entry) wasRenamedElsewhere(r *roster.Roster) bool { return e.lastNaming(r).After(e.namedAt) }
 
-// SetDisplayNames signs people's display names, and leaves each with the relays for its own device. An empty one
+// isNameInDoubt reports whether the ledger's display name may be out of date.
+func (e *entry) isNameInDoubt(r *roster.Roster) bool { return e.doubted || e.wasRenamedElsewhere(r) }
+
+// SetDisplayNames signs people's display names, and leaves each with the relays for her own devices. An empty one
 // withdraws the last. The outcome of a name that has changed has a Card. A name without a device gets its display name
 // when this desk enrols one.
 func (d *Desk) SetDisplayNames(ctx context.Context, b *roster.Bundle, displayNames map[string]string) ([]Outcome, error) {
-	displayNames, err := d.withKnownSlots(b, displayNames)
+	people, err := d.People(ctx, b, slices.Sorted(maps.Keys(displayNames)))
 	if err != nil {
 		return nil, err
 	}
-	return d.signNameplates(ctx, b, slices.Collect(maps.Keys(displayNames)), func(c *command, e *entry) error {
-		e.rename(displayNames[e.name], c.roster, c.Now())
+	all := maps.Clone(displayNames)
+	var heldUp []Outcome
+	for _, p := range people {
+		if p.Err != nil {
+			delete(all, p.Name)
+			heldUp = append(heldUp, Outcome{Name: p.Name, Err: p.Err})
+			continue
+		}
+		for _, name := range p.InUse() {
+			// Each device of a duty address bears its own dispatcher's name.
+			if _, isListed := displayNames[name]; !isListed && !p.Devices[0].view.Role().Duty {
+				all[name] = displayNames[p.Name]
+			}
+		}
+	}
+	outcomes, err := d.signNameplates(ctx, b, slices.Collect(maps.Keys(all)), func(c *command, l *ledger, e *entry) error {
+		if err := c.checkProfile(l, e); err != nil {
+			return err
+		}
+		e.rename(all[e.name], c.roster, c.Now())
 		return nil
 	})
+	return append(outcomes, heldUp...), err
+}
+
+// checkProfile refuses a nameplate whose duty addresses or directory may be out of date.
+func (c *command) checkProfile(l *ledger, e *entry) error {
+	device := e.read(c.roster).Holder
+	if device == nil {
+		return nil
+	}
+	if _, _, isBehind := c.ownDutyOf(l, e, address.Of(device)); isBehind {
+		return errDutyElsewhere
+	}
+	// Release 5.0.0 kept the settings only in its ledger.
+	if len(c.unshared) > 0 && e.wasRenamedElsewhere(c.roster) {
+		return fmt.Errorf("another desk has signed for it since, and may have changed its duty addresses or the directory: first run driftwood-ops %s here, with today's", c.unshared[0].command)
+	}
+	return nil
+}
+
+// keepWhatIsUnknown also refuses a nameplate that would withdraw a display name which this desk cannot read. No staff list
+// has a duty device or the directory, so those need not wait for one.
+func keepWhatIsUnknown(c *command, l *ledger, e *entry) error {
+	n := e.read(c.roster)
+	if n.Holder == nil {
+		return nil
+	}
+	directory, _ := l.directory()
+	held := n.Nameplate(n.Holder.KeyID())
+	switch isStaff := !n.Role().Duty && address.Of(n.Holder) != directory; {
+	case !e.wasRenamedElsewhere(c.roster), held == nil, held.Terms().Signed.Before(firstNaming):
+	case isStaff:
+		return errNamedElsewhere
+	default:
+		e.doubted, e.namedAt = true, e.lastNaming(c.roster)
+	}
+	return c.checkProfile(l, e)
+}
+
+// leaveOwnDuty is keepWhatIsUnknown for a change that does not concern those who have duty addresses of their own.
+func leaveOwnDuty(c *command, l *ledger, e *entry) error {
+	if c.checkProfile(l, e) == errDutyElsewhere && !e.lacksProfile(c.roster) {
+		return errLeftAlone
+	}
+	return keepWhatIsUnknown(c, l, e)
 }
 
 // signNameplates brings some devices' nameplates up to date, but for those whose entries cannot be prepared.
-func (d *Desk) signNameplates(ctx context.Context, b *roster.Bundle, names []string, prepare func(*command, *entry) error) ([]Outcome, error) {
+func (d *Desk) signNameplates(ctx context.Context, b *roster.Bundle, names []string, prepare func(*command, *ledger, *entry) error) ([]Outcome, error) {
 	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.unread(); err != nil {
-		return nil, err
-	}
 	refusals := make(map[string]error)
-	err = c.transact(func(*ledger) error {
-		var drafts []*card.Card
+	err = c.transact(func(l *ledger) error {
+		var drafts, carried []*card.Card
 		for _, name := range c.names {
 			e := c.entries[name]
-			if err := prepare(c, e); err != nil {
-				refusals[name] = err
-				continue
-			}
 			n := e.read(c.roster)
-			if n.Holder != nil && !c.isUpToDate(n.Nameplate(n.Holder.KeyID()), e, n.Holder) {
-				drafts = append(drafts, c.nameplate(e, n.Holder)...)
+			drafts = append(drafts, c.markOwnDuty(l, e, addressOf(name, n))...)
+			if err := prepare(c, l, e); err != nil {
+				refusals[name] = err
+			} else if n.Holder != nil && !c.isUpToDate(l, e, n.Holder) {
+				if plate := c.nameplate(l, e, n.Holder); plate != nil {
+					drafts, c.results[name].Card = append(drafts, plate), plate
+				}
 			}
 		}
 		c.signAll(drafts)
-		for _, record := range drafts {
-			c.results[record.Name].Card = record
+		for _, name := range c.names {
+			carried = append(carried, c.entries[name].outdatedPlates(c.roster)...)
 		}
+		c.signAll(carried)
 		return nil
 	})
 	if err == nil {
 		err = c.finish(nil)
 	}
 	for name, refusal := range refusals {
-		c.results[name].Err = refusal
+		if refusal != errLeftAlone {
+			c.results[name].Err = refusal
+		}
 	}
-	return c.outcomes(c.names), err
+	return c.outcomes(slices.Sorted(slices.Values(names))), err
 }
 
-// nameplate drafts the record that gives a device its display name and its profile, unless the name has never had either.
-func (c *command) nameplate(e *entry, device *card.Card) []*card.Card {
-	if _, hasProfile := c.profileOf(device); !hasProfile && !c.common.HasDirectory && e.displayName == "" && e.lastNaming(c.roster).IsZero() {
+// firstNameplate drafts what a new device is told. It must get a help button even if this desk is unsure of its display name.
+func (c *command) firstNameplate(l *ledger, e *entry, device *card.Card) []*card.Card {
+	result := c.results[e.name]
+	result.Unnamed = e.isNameInDoubt(c.roster)
+	_, _, result.CommonDuty = c.ownDutyOf(l, e, address.Of(device))
+	if len(c.unshared) > 0 && e.wasRenamedElsewhere(c.roster) {
 		return nil
 	}
-	at := e.nextNaming(c.roster, c.Now())
-	draft, err := c.sealNameplate(e, device, at)
+	drafts := c.markOwnDuty(l, e, address.Of(device))
+	if plate := c.nameplate(l, e, device); plate != nil {
+		drafts = append(drafts, plate)
+	}
+	return drafts
+}
+
+// signableName is the display name that the desk can vouch for, which may be an empty one.
+func (e *entry) signableName(r *roster.Roster) (text string, isKnown bool) {
+	if e.isNameInDoubt(r) {
+		return "", false
+	}
+	return e.displayName, e.displayName != "" || !e.lastNaming(r).IsZero()
+}
+
+// nameplate drafts the record that gives a device its display name and its profile, or is nil if there is nothing to tell it.
+func (c *command) nameplate(l *ledger, e *entry, device *card.Card) *card.Card {
+	_, isNamed := e.signableName(c.roster)
+	_, hasProfile := c.profileOf(l, e, device)
+	if _, hasDirectory := l.directory(); !isNamed && !hasProfile && !hasDirectory {
+		return nil
+	}
+	n, at := e.read(c.roster), time.Unix(1, 0)
+	if held := n.Nameplate(device.KeyID()); held != nil {
+		at = time.Unix(max(held.Terms().Signed.Unix(), 0)+1, 0)
+	}
+	// A relay or the device may still go by the date of a void one.
+	if isNamed || at.After(firstNaming) || n.Void.Nameplate(device.KeyID()) != nil {
+		at = e.nextNaming(c.roster, c.Now())
+	}
+	draft, err := c.sealNameplate(l, e, device, at)
 	if err != nil {
 		return nil // no mail can be sealed to that key either
 	}
-	e.namedAt = at
-	return []*card.Card{draft}
+	if at.After(firstNaming) {
+		e.doubted, e.namedAt = e.isNameInDoubt(c.roster), at
+	}
+	return draft
 }
 
 // sealNameplate gives the same bytes at every copy of the desk, so that each can tell what another has signed.
-func (c *command) sealNameplate(e *entry, device *card.Card, at time.Time) (*card.Card, error) {
-	contents, to := c.common, device.KeyID()
-	contents.Plate = nameplate.Sign(c.roster.Network, c.key, e.name, e.displayName, at)
-	contents.Profile, contents.HasProfile = c.profileOf(device)
+func (c *command) sealNameplate(l *ledger, e *entry, device *card.Card, at time.Time) (*card.Card, error) {
+	var contents nameplate.Contents
+	text, _ := e.signableName(c.roster)
+	to := device.KeyID()
+	contents.Plate = nameplate.Sign(c.roster.Network, c.key, e.name, text, at)
+	contents.Profile, contents.HasProfile = c.profileOf(l, e, device)
+	contents.Directory, contents.HasDirectory = l.directory()
 	return contents.Record(device, c.derive("driftwood nameplate seal 1", append(to[:], contents.Bytes()...)))
 }
 
-// isUpToDate reports whether a device's newest nameplate, which may be nil, is known to bear the entry's display name.
-func (c *command) isUpToDate(newest *card.Card, e *entry, device *card.Card) bool {
+// isUpToDate reports whether a device's newest nameplate is known to say what the desk would.
+func (c *command) isUpToDate(l *ledger, e *entry, device *card.Card) bool {
+	newest := e.read(c.roster).Nameplate(device.KeyID())
 	if newest == nil {
 		return false
 	}
-	same, err := c.sealNameplate(e, device, newest.Terms().Signed)
+	same, err := c.sealNameplate(l, e, device, newest.Terms().Signed)
 	return err == nil && bytes.Equal(same.Terms().Nameplate, newest.Terms().Nameplate)
 }

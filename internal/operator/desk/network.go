@@ -62,16 +62,9 @@ var ErrOtherDesks = errors.New("the relays had lost their records. They now have
 // more, adds whatever the relays still have, and refills only cells whose three relays all answered. Only the
 // operator knows whether the folder has copies, so the relays are told to deliver only on her word that this is the last.
 func (c *command) refillNetwork() error {
-	everywhere := func(e errand) map[int]*errand {
-		errands := make(map[int]*errand)
-		for cell := range c.roster.Cells {
-			errands[cell] = &e
-		}
-		return errands
-	}
-	states := c.visit(everywhere(errand{names: []string{}}))
+	states := c.visit(c.everywhere(errand{names: []string{}}))
 	if states.hasWitness() && states.isCatchingUp() {
-		c.look(everywhere(errand{names: []string{}})) // several new cells may still be copying
+		c.look(c.everywhere(errand{names: []string{}})) // several new cells may still be copying
 		states = c.last
 	}
 	if states.fillsItself() {
@@ -91,7 +84,7 @@ func (c *command) refillNetwork() error {
 				errNoWitness, Some(awaited), strings.Join(awaited, ","))
 		}
 	}
-	read := c.visit(everywhere(errand{}))
+	read := c.visit(c.everywhere(errand{}))
 	refills := make(map[int]*errand)
 	for cell := range c.roster.Cells {
 		// While any cell knows who is revoked, a relay that does not must hear it from there.
@@ -114,7 +107,7 @@ func (c *command) refillNetwork() error {
 	}
 	maps.DeleteFunc(refills, func(cell int, _ *errand) bool { return read.answered[cell] != allSeats })
 	given := c.visit(refills)
-	c.look(everywhere(errand{names: []string{}}))
+	c.look(c.everywhere(errand{names: []string{}}))
 	if c.last.fillsItself() {
 		return nil
 	}

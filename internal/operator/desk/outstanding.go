@@ -12,16 +12,23 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
+// AdviceOnProfiles is for devices whose help button rests on an enroller that is not active.
+const AdviceOnProfiles = "run driftwood-ops adopt --from that enroller's folder or, if you have no copy, sync or names, and then duty and directory"
+
 // Outstanding says, in a sentence for each kind, what a desk's commands have left undone. It needs
 // no key. A relay that was down copies a revocation from its cellmates by itself, and once all
 // have shown it twice it is struck off here. The owners are still asked for it ever after, since
 // they may have been replaced by relays that never had it.
 func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Relays) (warnings []string, err error) {
-	var noted, unwiped, unpublished, ordered []string
+	var noted, unwiped, unpublished, ordered, lapsed []string
 	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
 	noteEnds := make(map[string][]*card.Card) // of the notes that leave no known device
 	err = inspect(folder, b, func(l *ledger) error {
 		ordered = slices.DeleteFunc(l.names(orderPrefix), func(name string) bool { return l.entry(name).note != nil })
+		lapsed = slices.DeleteFunc(l.names(lapsedPrefix), func(name string) bool { return !l.entry(name).lacksProfile(b.Roster) })
+		if warnings = l.unstaffed(); len(l.names(untoldPrefix)) > 0 {
+			warnings = append(warnings, "some devices have NOT been told of their duty addresses or the directory: run driftwood-ops duty or directory again")
+		}
 		for _, name := range l.openOrEnded() {
 			switch e := l.entry(name); {
 			case len(e.unwiped(b.Roster)) > 0 && len(e.read(b.Roster).Live()) == 0 && e.trial == nil:
@@ -54,6 +61,7 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	warn(shown, "revoking %s is NOT finished: the relays now refuse the devices that this desk knew of, but there may be another: run driftwood-ops republish")
 	warn(noted, "%s could NOT be revoked: run driftwood-ops republish or, if this enroller is no longer active, driftwood-ops adopt --from this folder at one that is")
 	warn(ordered, "revoking %s is NOT finished: there may be a further device or a duty device: run driftwood-ops republish")
+	warn(lapsed, "the help button or the directory of %s rests on an enroller that is retired or gone: "+AdviceOnProfiles)
 	warn(unwiped, "an order to wipe has NOT reached every device of %s: run driftwood-ops republish, which names the keys")
 	warn(unpublished, "the revocation or new card of %s is NOT published: run driftwood-ops republish")
 	lost, _ := probe(ctx, b, relays, done, false)

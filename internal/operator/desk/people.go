@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/address"
@@ -137,6 +138,7 @@ func (d *Desk) readDevices(ctx context.Context, b *roster.Bundle, names []string
 	if err != nil {
 		return nil, err
 	}
+	c.askElsewhere()
 	devices := make(map[string]Device, len(c.results))
 	for name, result := range c.results {
 		e := c.entries[name]
@@ -148,9 +150,27 @@ func (d *Desk) readDevices(ctx context.Context, b *roster.Bundle, names []string
 			unsettled: e.note != nil || e.unconfirmed && len(n.Live()) == 0 || result.Err == nil && slices.ContainsFunc(n.Records(), unstored),
 		}
 	}
-	c.names = slices.DeleteFunc(c.names, func(name string) bool { return c.learned[name] == nil })
+	c.names = slices.DeleteFunc(slices.Sorted(maps.Keys(c.results)), func(name string) bool { return c.learned[name] == nil })
 	if len(c.names) == 0 {
 		return devices, nil
 	}
 	return devices, c.transact(func(*ledger) error { return nil })
+}
+
+// askElsewhere asks the other cells about the names whose owners are silent. They may have those cards too, and can pass their ends on.
+func (c *command) askElsewhere() {
+	var unread []string
+	for name, result := range c.results {
+		if result.Err != nil {
+			unread = append(unread, name)
+		}
+	}
+	slices.Sort(unread)
+	errands := c.everywhere(errand{names: unread})
+	for _, name := range unread {
+		delete(errands, c.roster.Home(name))
+	}
+	if len(unread) > 0 && len(errands) > 0 {
+		c.visit(errands)
+	}
 }

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -34,35 +35,52 @@ func (d *Desk) readOnly(ctx context.Context, b *roster.Bundle, names []string) (
 	if err != nil {
 		return nil, err
 	}
-	c.look(c.errands(names))
+	errands := c.errands(names)
+	for _, e := range errands {
+		e.names = append(e.names, settingsName)
+	}
+	c.look(errands)
 	c.admit(names)
 	return c, nil
 }
 
-// readAll starts a command by asking every cell for all its names, or only for those that have more than a first card.
-func (d *Desk) readAll(ctx context.Context, b *roster.Bundle, endedOnly bool) (*command, error) {
-	c, err := d.begin(ctx, b, func(l *ledger) []string {
+// readAll starts a command by asking every cell for all its names, or only for those that have more than a first card. Unread
+// is why some cells did not answer.
+func (d *Desk) readAll(ctx context.Context, b *roster.Bundle, endedOnly bool) (c *command, unread, err error) {
+	c, err = d.begin(ctx, b, func(l *ledger) []string {
 		if endedOnly {
 			return l.openOrEnded()
 		}
 		return l.names(entryPrefix)
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	c.look(c.wholeCells(endedOnly))
-	for cell := range c.roster.Cells {
-		if !c.heard(c.last, cell).quorate() {
-			return nil, c.last.failure[cell]
-		}
+	c.look(c.everywhere(errand{endedOnly: endedOnly}))
+	silent := c.silentCells()
+	for _, cell := range silent {
+		unread = errors.Join(unread, c.last.failure[cell])
 	}
-	return c, nil
+	if len(silent) == len(c.roster.Cells) || errors.Is(unread, ErrNewerRoster) {
+		return nil, nil, unread
+	}
+	return c, unread, nil
 }
 
-func (c *command) wholeCells(endedOnly bool) map[int]*errand {
+// silentCells lists those of which the last visit has not heard two relays.
+func (c *command) silentCells() (silent []int) {
+	for cell := range c.roster.Cells {
+		if !c.heard(c.last, cell).quorate() {
+			silent = append(silent, cell)
+		}
+	}
+	return silent
+}
+
+func (c *command) everywhere(e errand) map[int]*errand {
 	errands := make(map[int]*errand)
 	for cell := range c.roster.Cells {
-		errands[cell] = &errand{endedOnly: endedOnly}
+		errands[cell] = &e
 	}
 	return errands
 }

@@ -20,8 +20,11 @@ type Redemption struct {
 	Card    *card.Card
 	Served  error    // with a Card: why the device that it replaces may still work
 	Missing []string // the relays that have yet to confirm that replacement
-	Again   bool     // the same device had redeemed it before
-	Answer  []byte   // sealed, for the device
+	Unaware []string // those that have not shown a further device's card
+	// The device got everyone's duty addresses, since only another desk knows its person's own.
+	CommonDuty bool
+	Again      bool   // the same device had redeemed it before
+	Answer     []byte // sealed, for the device
 }
 
 // A caller has proved that it knows the secret of one of this desk's invitations.
@@ -106,6 +109,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 		return nil, nil, err
 	}
 	c.leaveWithKeepers()
+	c.leaveEverywhere()
 	c.answer(redemptions, callers)
 	c.noteOwedPasses(redemptions, callers)
 	return redemptions, c.storedEnds(), nil
@@ -216,6 +220,7 @@ func (c *command) conclude(r *Redemption, request *card.Request) {
 	switch r.Err {
 	case nil:
 		r.Served, r.Missing = c.results[r.Name].doubt(), c.results[r.Name].Missing
+		r.CommonDuty, r.Unaware = c.results[r.Name].CommonDuty, c.results[r.Name].Unaware
 	case ErrLost:
 		r.Refusal, r.Err = invite.Withdrawn, nil
 	}
@@ -265,7 +270,7 @@ func (c *command) redeem(l *ledger, from *caller) (_ invite.Refusal, again bool)
 		// A copy of this desk may have answered this device, but then nothing has been signed since.
 		return invite.Withdrawn, false
 	}
-	drafts, err := c.enrol(e, request, holder.Leave{Replace: true, Role: record.role()})
+	drafts, err := c.enrol(l, e, request, holder.Leave{Replace: true, Role: record.role()})
 	if errors.Is(err, holder.ErrVoidEnd) {
 		return invite.OldKeys, false
 	} else if err != nil {

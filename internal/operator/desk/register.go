@@ -26,6 +26,18 @@ type Register struct {
 	Directory string
 	// Unconfirmed has the revoked names, by each owner that has not shown their end and so may serve them.
 	Unconfirmed map[string][]string
+	// NameInDoubt has the people of whom some device may bear another display name than the ledger's, or none.
+	NameInDoubt map[string]bool
+	// Unread is why some cells did not answer. Only the ledger speaks for their names.
+	Unread error
+
+	silent []int
+	roster *roster.Roster
+}
+
+// IsSilent reports whether a name's cell did not answer.
+func (r *Register) IsSilent(name string) bool {
+	return r.Unread != nil && slices.Contains(r.silent, r.roster.Home(name))
 }
 
 // An Ending is one revocation or replacement.
@@ -41,12 +53,24 @@ type Ending struct {
 
 // Register reads every name from its owners. What only the ledger has is not published, and does not count.
 func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error) {
+	return whole(d.register(ctx, b, false))
+}
+
+// PartialRegister is Register for a command that does what it can while some cells are silent.
+func (d *Desk) PartialRegister(ctx context.Context, b *roster.Bundle) (*Register, error) {
 	return d.register(ctx, b, false)
+}
+
+func whole(r *Register, err error) (*Register, error) {
+	if err == nil && r.Unread != nil {
+		return nil, r.Unread
+	}
+	return r, err
 }
 
 // Endings is the Register's, and reads only the names that have any.
 func (d *Desk) Endings(ctx context.Context, b *roster.Bundle) ([]Ending, error) {
-	register, err := d.register(ctx, b, true)
+	register, err := whole(d.register(ctx, b, true))
 	if err != nil {
 		return nil, err
 	}
@@ -54,15 +78,18 @@ func (d *Desk) Endings(ctx context.Context, b *roster.Bundle) ([]Ending, error) 
 }
 
 func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (*Register, error) {
-	c, err := d.readAll(ctx, b, endedOnly)
+	c, unread, err := d.readAll(ctx, b, endedOnly)
 	if err != nil {
 		return nil, err
 	}
 	if c.Own != nil {
-		c.insist(c.last, c.wholeCells(endedOnly)) // the caller will act on it
+		c.insist(c.last, c.everywhere(errand{endedOnly: endedOnly})) // the caller will act on it
 	}
-	register, wide := &Register{Further: make(map[string]string), Joined: make(map[string]time.Time), Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
-	restored := c.restored()
+	register := &Register{
+		Further: make(map[string]string), Joined: make(map[string]time.Time), Unconfirmed: make(map[string][]string), NameInDoubt: make(map[string]bool),
+		Unread: unread, silent: c.silentCells(), roster: c.roster,
+	}
+	wide, restored := c.history.Widen(c.roster), c.restored()
 	tenures, seats := make(map[string][]tenure), make(map[string]*holder.Name)
 	for _, name := range c.everyName() {
 		e := c.entries[name]
@@ -70,10 +97,18 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 			e = &entry{name: name}
 		}
 		e.add(c.learned[name]...)
-		shown := slices.DeleteFunc(slices.Clone(e.records), c.unshown)
-		n := holder.Read(name, shown, c.roster)
-		stored := slices.DeleteFunc(slices.Clone(e.records), func(record *card.Card) bool { return !c.shownAtHome(record).quorate() })
-		atTwo := holder.Read(name, stored, c.roster)
+		if name == settingsName {
+			continue
+		}
+		shown, stored := e.records, e.records
+		if !register.IsSilent(name) {
+			shown = slices.DeleteFunc(slices.Clone(shown), c.unshown)
+			stored = slices.DeleteFunc(slices.Clone(stored), func(record *card.Card) bool { return !c.shownAtHome(record).quorate() })
+		}
+		n, atTwo := holder.Read(name, shown, c.roster), holder.Read(name, stored, c.roster)
+		if n.Holder != nil && e.isNameInDoubt(c.roster) {
+			register.NameInDoubt[addressOf(name, n)] = true
+		}
 		if of, slot := address.Split(name); slot > 1 && e.read(c.roster).IsSlot() {
 			register.Further[name] = of
 			if n.Holder != nil {
@@ -94,7 +129,7 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 			register.Holders = append(register.Holders, name)
 		case e.open() && len(e.records) > 0, n.MayBeInvited(), holder.Read(name, shown, restored).MayBeInvited(), len(n.Live()) > 0, len(atTwo.Live()) > 0:
 			register.Unsure = append(register.Unsure, name)
-		default:
+		case !register.IsSilent(name):
 			if cell, ends := c.roster.Home(name), onlyEnds(n.Records()); len(ends) > 0 {
 				for _, relay := range absent(c.roster.Cells[cell], c.last.showing(cell, ends)&^strangers(c.Own, c.roster.Cells[cell])) {
 					register.Unconfirmed[relay] = append(register.Unconfirmed[relay], name)
@@ -110,6 +145,11 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 	return register, c.transact(func(l *ledger) error {
 		register.Directory, _ = l.directory()
 		register.Seats = bearers(seats, tenures, l.unmarkedTenures())
+		for seat, person := range register.Seats {
+			if e := c.entries[seat]; e != nil && e.doubted {
+				register.NameInDoubt[person] = true
+			}
+		}
 		return nil
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -93,14 +92,16 @@ func (d *Desk) prepare(ctx context.Context, b *roster.Bundle, v *Vacancy) error 
 	if _, err := d.readDevices(ctx, b, slices.DeleteFunc([]string{v.Name, v.For}, func(name string) bool { return name == "" })); err != nil {
 		return err
 	}
-	var displayName string
 	var mustWithdraw bool
-	err := inspect(d.folder, b, func(l *ledger) (err error) {
+	err := transact(d.folder, b, func(l *ledger) (err error) {
 		if _, isOwed := l.order(v.bearer()); isOwed {
 			return fmt.Errorf("revoking %s is not finished: run driftwood-ops republish first", v.bearer())
 		}
-		if e := l.entry(v.bearer()); !e.wasRenamedElsewhere(b.Roster) {
-			displayName = e.displayName
+		if v.Name != v.bearer() {
+			e, hers := l.entry(v.Name), l.entry(v.bearer())
+			e.rename(hers.displayName, b.Roster, d.Now())
+			e.doubted = hers.isNameInDoubt(b.Roster)
+			l.putEntry(e)
 		}
 		mustWithdraw, err = l.isOfferedToAnother(v, d.Now())
 		return err
@@ -113,11 +114,7 @@ func (d *Desk) prepare(ctx context.Context, b *roster.Bundle, v *Vacancy) error 
 	if err == nil && v.BridgesOnly {
 		err = d.SetBridgesOnly(ctx, b, []string{v.Name}, true)
 	}
-	// A seat must not keep the name of its last dispatcher.
-	if err != nil || displayName == "" && !v.Duty {
-		return err
-	}
-	return d.NoteDisplayNames(b, map[string]string{v.Name: displayName})
+	return err
 }
 
 // isOfferedToAnother reports whether a seat has an invitation that may be somebody else's, so that nobody could tell who has
@@ -168,6 +165,9 @@ func (d *Desk) InviteInto(ctx context.Context, b *roster.Bundle, v *Vacancy, o O
 	}
 	o.role, o.bearer = v.role(), v.For
 	invitations, err := d.InviteWith(ctx, b, []string{v.Name}, o, func(taken Taken) (bool, error) {
+		if len(taken.Left) > 0 {
+			return false, ErrLeft
+		}
 		if len(taken.Working) > 0 {
 			return false, errors.New("another desk has just given it a device: run this again if it needs one more")
 		}
@@ -224,28 +224,14 @@ func (d *Desk) EnrolInto(ctx context.Context, b *roster.Bundle, request *card.Re
 }
 
 // checkRole keeps a further device's name from going to anyone but by its address, and the reverse.
-func checkRole(n *holder.Name, wished card.Role) error {
+func checkRole(name string, n *holder.Name, wished card.Role) error {
 	switch {
+	case name == settingsName:
+		return errors.New("desks keep their settings under that name: choose another")
 	case n.Known() && n.IsSlot() && !wished.IsSlot():
 		return ErrIsSlot
 	case n.Taken() && !n.IsSlot() && wished.IsSlot():
 		return holder.ErrTaken
 	}
 	return keepsRole(n, wished)
-}
-
-// withKnownSlots gives the further devices that the ledger knows the display names of their people.
-func (d *Desk) withKnownSlots(b *roster.Bundle, displayNames map[string]string) (all map[string]string, err error) {
-	all = maps.Clone(displayNames)
-	return all, inspect(d.folder, b, func(l *ledger) error {
-		for _, name := range l.names(entryPrefix) {
-			of, slot := address.Split(name)
-			if _, renamed := displayNames[of]; slot > 1 && renamed {
-				if role := l.entry(name).read(b.Roster).Role(); role.IsSlot() && !role.Duty {
-					all[name] = displayNames[of]
-				}
-			}
-		}
-		return nil
-	})
 }

@@ -1,11 +1,12 @@
 package desk
 
 import (
+	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -60,25 +61,16 @@ func (d *Desk) NoteEmployees(b *roster.Bundle, employees []Employee) error {
 	})
 }
 
-// A drawn name has no vowel, so that it spells no word, and no letter that is mistaken for a digit.
-const digits, consonants = "0123456789", "bcdfghjkmnpqrstvwxz"
+// ErrLeft reports a name whose bearer sync has seen leave.
+var ErrLeft = errors.New(`it is a leaver's name, which is not given out again. If she is back, sync an export that has her, with that name in a column headed "device"`)
 
-var drawn = regexp.MustCompile(fmt.Sprintf(`^[%s][%s][%[1]s%[2]s]{3}-[%[1]s%[2]s]{6}$`, consonants, digits))
+func (l *ledger) hasLeft(name string) bool {
+	var e Employee
+	return l.decode(employeePrefix+name, &e) && e.Left
+}
 
 // DrawName returns a name for an employee's first, second or later spell. It tells a relay nothing of her. Every copy
 // of the desk draws the same, so one that was restored still finds her.
 func (d *Desk) DrawName(id string, spell int) string {
-	sum := d.derive("driftwood drawn name 1", fmt.Appendf(nil, "%d %s", spell, id))
-	name := make([]byte, 11)
-	for i := range name {
-		from := digits + consonants
-		if i < 2 {
-			from = []string{consonants, digits}[i]
-		}
-		name[i] = from[int(sum[i])%len(from)]
-	}
-	return string(name[:5]) + "-" + string(name[5:])
+	return staff.DrawName(d.derive("driftwood drawn name 1", fmt.Appendf(nil, "%d %s", spell, id)))
 }
-
-// LooksDrawn reports whether a name has the shape of those that DrawName returns.
-func LooksDrawn(name string) bool { return drawn.MatchString(name) }

@@ -17,7 +17,7 @@ import (
 // A desk that adds a device writes first too, and then reads her again. So of two that race, one sees the other.
 
 // ErrOthersLeft reports a person whose own name is dealt with, and not all her others.
-var ErrOthersLeft = errors.New("another device or invitation of it may still work")
+var ErrOthersLeft = errors.New("that name is dealt with, but another device or invitation of its person may STILL WORK")
 
 // RevokePeople is Revoke for every name of some people. It looks for their other names only afterwards, so that no other cell
 // delays the first. Each name that it revokes has an outcome, and a person's has an error while anything of hers may be left.

@@ -12,9 +12,8 @@ import (
 
 // linkAll goes from the surest ground to the weakest: the column "device", a name that was drawn for the id, and the spelling.
 func (p *planner) linkAll() {
-	p.index()
 	lines := make(map[string]int)
-	for _, row := range p.export.Employees {
+	for _, row := range p.rows {
 		if earlier := lines[row.Name]; earlier > 0 {
 			p.doubt(row, "the device %s is also that of line %d", row.Name, earlier)
 		} else if row.Name != "" {
@@ -28,12 +27,17 @@ func (p *planner) linkAll() {
 		ids[row.ID] = true
 	}
 	spellers := make(map[string][]staff.Employee)
-	for _, row := range p.export.Employees {
+	for _, row := range p.rows {
 		p.checkVacated(row)
 		p.linkDrawn(row)
 		// A name whose id still has a row does not pass to a namesake.
-		if e := p.byName[row.Spelled]; len(p.byID[row.ID]) == 0 && p.Present[row.Spelled] && lines[row.Spelled] == 0 && (e == nil || p.Renumbered && !ids[e.ID]) {
+		e := p.byName[row.Spelled]
+		switch isFree := len(p.byID[row.ID]) == 0 && lines[row.Spelled] == 0 && (e == nil || p.Renumbered && !ids[e.ID]); {
+		case isFree && p.Present[row.Spelled]:
 			spellers[row.Spelled] = append(spellers[row.Spelled], row)
+		case isFree && p.Enrolled[row.Spelled] && !p.Reserved[row.Spelled] && !row.Left && (e == nil || !e.Left):
+			// Its mail and its teams wait for its next phone, so a spelling is not enough, even with --link.
+			p.doubt(row, `%s is revoked, and has no id. If it belongs to %s, write it in her row, in a column headed "device". If not, give her another name there`, row.Spelled, row.DisplayName)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(spellers)) {
@@ -47,6 +51,58 @@ func (p *planner) linkAll() {
 		}
 	}
 	p.index()
+}
+
+// passOverSilent leaves out the rows whose names' cells do not answer, but for the leavers whom the desk knows. Those are
+// revoked whatever it last heard of them.
+func (p *planner) passOverSilent() {
+	if p.rows = p.export.Employees; p.IsSilent == nil {
+		return
+	}
+	p.Present = maps.Clone(p.Present)
+	p.rows = slices.DeleteFunc(slices.Clone(p.rows), func(row staff.Employee) bool {
+		known := p.byID[row.ID]
+		if row.Left && known != nil {
+			for _, e := range known {
+				p.Present[e.Name] = p.Present[e.Name] || p.IsSilent(e.Name) && !e.Left
+			}
+			return false
+		}
+		if row.Left && p.Present[row.Name] || !slices.ContainsFunc(p.namesFor(row), p.IsSilent) {
+			return false
+		}
+		for _, e := range known {
+			p.listed[e.Name] = true
+		}
+		p.listed[row.Name] = true
+		p.Waiting++
+		return true
+	})
+}
+
+// namesFor lists the names that a row has, or may get.
+func (p *planner) namesFor(row staff.Employee) (names []string) {
+	if row.Name != "" {
+		return []string{row.Name}
+	}
+	for _, e := range p.byID[row.ID] {
+		if !e.Left {
+			names = append(names, e.Name)
+		}
+	}
+	if names != nil {
+		return names
+	}
+	if row.Spelled != "" && (p.Link || len(p.Network.Employees) == 0 || p.Present[row.Spelled]) {
+		names = append(names, row.Spelled)
+	}
+	for spell := 0; ; spell++ {
+		name := p.Draw(row.ID, spell)
+		names = append(names, name)
+		if _, met := p.Present[name]; !met && p.byName[name] == nil {
+			return names
+		}
+	}
 }
 
 // checkVacated keeps a renumbered row from also speaking for the last bearer of its id.

@@ -24,11 +24,13 @@ type Network struct {
 	Employees []desk.Employee
 	// Present has each person's name that was ever enrolled or invited, and says whether it still may have a device or an invitation.
 	Present     map[string]bool
-	Enrolled    map[string]bool      // those of them that have, or have had, a device
-	Reserved    map[string]bool      // further devices and duty addresses
-	Invitations map[string]string    // the state of this desk's latest for each name
-	Seats       map[string]string    // the person who has each dispatcher's device, or "" if the desk was not told
-	Unseen      map[string]time.Time // the further devices that have long been silent, and when they were last seen
+	Enrolled    map[string]bool        // those of them that have, or have had, a device
+	Reserved    map[string]bool        // further devices and duty addresses
+	Invitations map[string]string      // the state of this desk's latest for each name
+	Seats       map[string]string      // the person who has each dispatcher's device, or "" if the desk was not told
+	Unseen      map[string]time.Time   // the further devices that have long been silent, and when they were last seen
+	NameInDoubt map[string]bool        // the people whose devices may bear another display name than the desk's
+	IsSilent    func(name string) bool // if set, whether a name's cell does not answer
 	Draw        func(id string, spell int) string
 }
 
@@ -77,6 +79,7 @@ type Plan struct {
 	Devices      []string          // that are revoked alone
 
 	Invited []staff.Person `json:"-"`
+	Waiting int            `json:"-"` // the rows that are left alone, since their names' cells do not answer
 }
 
 // Hash names a plan, together with any terms on which it is carried out. Mere remarks are left out, since those change with time.
@@ -103,21 +106,64 @@ type planner struct {
 	Choices
 	Plan
 	export     *staff.Export
+	rows       []staff.Employee // those that need not wait
+	doubted    map[int]bool     // by line
 	byName     map[string]*desk.Employee
 	byID       map[string][]*desk.Employee
 	seatsOf    map[string][]string
 	newcomers  map[string]staff.Employee // by display name
 	renumbered map[string]bool
+	retired    map[string]bool
 	listed     map[string]bool // the names that a row accounts for
 	problems   []error
 }
 
 const mostProblems = 1000
 
-// New makes the plan, or names the rows whose meaning is in doubt.
+// New makes the plan, or names the rows whose meaning is in doubt. With that error comes a plan that only revokes those who plainly have left.
 func New(export *staff.Export, network Network, choices Choices) (*Plan, error) {
-	p := &planner{Network: network, Choices: choices, export: export, byName: make(map[string]*desk.Employee), listed: make(map[string]bool)}
-	p.newcomers, p.renumbered = make(map[string]staff.Employee), make(map[string]bool)
+	p := newPlanner(export, network, choices)
+	p.linkAll()
+	for _, row := range p.rows {
+		if row.Left {
+			p.leave(row)
+		} else {
+			p.stay(row)
+		}
+	}
+	if p.problems == nil && export.Doubts == nil {
+		p.account()
+	}
+	if err := errors.Join(export.Doubts, errors.Join(p.problems...)); err != nil {
+		return p.plainLeavers(), err
+	}
+	return p.plan(), nil
+}
+
+// plainLeavers starts again, and goes only by the rows that mark as a leaver someone whom the desk knows under that id and that name.
+func (p *planner) plainLeavers() *Plan {
+	plain, claims := newPlanner(p.export, p.Network, Choices{}), make(map[string]string)
+	for _, row := range p.export.Employees {
+		claims[row.Name] = row.ID
+	}
+	for _, row := range plain.rows {
+		if !row.Left || p.doubted[row.Line()] || p.Renumbered {
+			continue
+		}
+		plain.linkDrawn(row)
+		for _, e := range plain.byID[row.ID] {
+			claim, isClaimed := claims[e.Name]
+			if (row.Name == "" || row.Name == e.Name) && (!isClaimed || claim == row.ID) && !plain.isAnother(row, e) && plain.holdings(e) != nil {
+				plain.retire(e, "has left: "+row.Why)
+			}
+		}
+	}
+	return plain.plan()
+}
+
+func newPlanner(export *staff.Export, network Network, choices Choices) *planner {
+	p := &planner{Network: network, Choices: choices, export: export, byName: make(map[string]*desk.Employee), listed: make(map[string]bool), retired: make(map[string]bool)}
+	p.newcomers, p.renumbered, p.doubted = make(map[string]staff.Employee), make(map[string]bool), make(map[int]bool)
 	p.DisplayNames, p.seatsOf = make(map[string]string), make(map[string][]string)
 	for _, seat := range slices.Sorted(maps.Keys(p.Seats)) {
 		p.seatsOf[p.Seats[seat]] = append(p.seatsOf[p.Seats[seat]], seat)
@@ -125,20 +171,12 @@ func New(export *staff.Export, network Network, choices Choices) (*Plan, error) 
 	for _, e := range network.Employees {
 		p.byName[e.Name] = &e
 	}
-	p.linkAll()
-	for _, row := range export.Employees {
-		if row.Left {
-			p.leave(row)
-		} else {
-			p.stay(row)
-		}
-	}
-	if p.problems == nil {
-		p.account()
-	}
-	if p.problems != nil {
-		return nil, errors.Join(p.problems...)
-	}
+	p.index()
+	p.passOverSilent()
+	return p
+}
+
+func (p *planner) plan() *Plan {
 	for _, name := range slices.Sorted(maps.Keys(p.byName)) {
 		p.Plan.Employees = append(p.Plan.Employees, *p.byName[name])
 	}
@@ -147,10 +185,11 @@ func New(export *staff.Export, network Network, choices Choices) (*Plan, error) 
 	})
 	slices.Sort(p.People)
 	slices.Sort(p.Devices)
-	return &p.Plan, nil
+	return &p.Plan
 }
 
 func (p *planner) doubt(row staff.Employee, format string, args ...any) {
+	p.doubted[row.Line()] = true
 	if len(p.problems) < mostProblems {
 		p.problems = append(p.problems, fmt.Errorf("line %d: %s", row.Line(), text.Safe(fmt.Sprintf(format, args...))))
 	}
@@ -208,21 +247,21 @@ func (p *planner) own(row staff.Employee) (own []*desk.Employee) {
 func (p *planner) leave(row staff.Employee) {
 	for _, e := range p.own(row) {
 		e.DisplayName = cmp.Or(e.DisplayName, row.DisplayName)
-		p.retire(e, "has left")
+		p.retire(e, "has left: "+row.Why)
 	}
 }
 
 // retire takes a person's devices and her seats.
 func (p *planner) retire(e *desk.Employee, why string) {
-	if e.Synced, e.Left = true, true; p.Present[e.Name] {
-		p.People = append(p.People, e.Name)
+	if e.Synced, e.Left = true, true; p.holdings(e) == nil || p.retired[e.Name] {
+		return
+	}
+	p.People, p.retired[e.Name] = append(p.People, e.Name), true
+	if p.Present[e.Name] {
 		p.step(Revoke, e, why)
 	}
 	for _, seat := range p.seatsOf[e.Name] {
-		if !slices.Contains(p.Devices, seat) {
-			p.Devices = append(p.Devices, seat)
-			p.Steps = append(p.Steps, Step{Revoke, seat, e.ID, e.DisplayName, "her dispatcher's device"})
-		}
+		p.Steps = append(p.Steps, Step{Revoke, seat, e.ID, e.DisplayName, "her dispatcher's device"})
 	}
 }
 
@@ -238,8 +277,9 @@ func (p *planner) stay(row staff.Employee) {
 	for _, e := range current {
 		changes := p.describe(e, row)
 		e.Synced, e.Left, p.listed[e.Name] = true, false, true
+		// Only this desk's own invitation counts, since another's dies with its enroller.
 		switch state := p.Invitations[e.Name]; {
-		case !p.Enrolled[e.Name] && (state == "expired" || !e.Told && (state == "" || state == "open")):
+		case !p.Enrolled[e.Name] && (state == "expired" || state == "" && p.Present[e.Name] || !e.Told && (state == "" || state == "open")):
 			person := row.Person
 			person.Name, e.Told = e.Name, false
 			p.Invited = append(p.Invited, person)
@@ -272,6 +312,8 @@ func (p *planner) describe(e *desk.Employee, row staff.Employee) (changes []stri
 	}
 	if isNew("name", e.DisplayName, row.DisplayName) {
 		e.DisplayName, p.DisplayNames[e.Name] = row.DisplayName, row.DisplayName
+	} else if p.NameInDoubt[e.Name] {
+		p.DisplayNames[e.Name], changes = row.DisplayName, append(changes, "name: another desk may have changed it")
 	}
 	if isNew("job", e.Job, row.Job) {
 		e.Job = row.Job
@@ -334,8 +376,8 @@ func (p *planner) account() {
 func (p *planner) accountForStrangers() {
 	var drawn []string
 	for name, present := range p.Present {
-		if present && p.byName[name] == nil {
-			if p.Steps = append(p.Steps, Step{Kind: NoID, Name: name}); desk.LooksDrawn(name) {
+		if present && p.byName[name] == nil && (p.IsSilent == nil || !p.IsSilent(name)) {
+			if p.Steps = append(p.Steps, Step{Kind: NoID, Name: name}); staff.LooksDrawn(name) {
 				drawn = append(drawn, name)
 			}
 		}
@@ -346,6 +388,6 @@ func (p *planner) accountForStrangers() {
 		}
 	}
 	if slices.Sort(drawn); drawn != nil {
-		p.problems = append(p.problems, fmt.Errorf("another desk has synced %s, so this one would miss their leaving, or invite them twice: first sync that desk's people.csv here, or revoke them", desk.Some(drawn)))
+		p.problems = append(p.problems, fmt.Errorf("another desk has synced %s, so this one would miss their leaving, or invite them twice: first run driftwood-ops adopt --from a copy of that desk's folder, or sync its people.csv here, or revoke them", desk.Some(drawn)))
 	}
 }

@@ -2,6 +2,7 @@ package hrsync
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,12 +26,12 @@ func office() Network {
 func plan(t *testing.T, n Network, choices Choices, rows string) (*Plan, string) {
 	t.Helper()
 	export, err := staff.ReadExport([]byte("id,name,status,device\n"+rows+"\n"), staff.Hints{}, time.Time{})
-	if err != nil {
+	if export == nil {
 		t.Fatal(err)
 	}
 	p, err := New(export, n, choices)
 	if err != nil {
-		return nil, err.Error()
+		return p, err.Error()
 	}
 	var steps []string
 	for _, s := range p.Steps {
@@ -45,6 +46,9 @@ func TestPlans(t *testing.T) {
 	left := func(n *Network) { n.Employees[0].Left = true }
 	two := func(n *Network) {
 		n.Employees = append(n.Employees, desk.Employee{Name: "bilal", ID: "2", DisplayName: "Bilal Said", Synced: true, Told: true})
+	}
+	silent := func(names ...string) func(*Network) {
+		return func(n *Network) { n.IsSilent = func(name string) bool { return slices.Contains(names, name) } }
 	}
 	unseen := func(n *Network) { n.Unseen = map[string]time.Time{"amina--2": {}} }
 	for name, c := range map[string]struct {
@@ -87,6 +91,11 @@ func TestPlans(t *testing.T) {
 		"another person with her id is not":  {rows: "1,Chen Wei,active", want: "!--renamed"},
 		"nor does that one's leaving count":  {rows: "1,Chen Wei,terminated", want: "!--renamed"},
 		"and he gets a name of his own":      {rows: "1,Chen Wei,active", change: gone, want: "invite b0001-000000, no_id bilal"},
+		"a revoked name may be hers":         {rows: amina + "2,Bilal,active", change: func(n *Network) { n.Present["bilal"] = false }, choices: Choices{Link: true}, want: "!bilal is revoked"},
+		"which the column settles":           {rows: amina + "2,Bilal,active,bilal", change: func(n *Network) { n.Present["bilal"] = false }, want: "link bilal, update bilal, no_device bilal"},
+		"a name in doubt is signed again":    {rows: amina, change: func(n *Network) { n.NameInDoubt = map[string]bool{"amina": true} }, want: "update amina, no_id bilal"},
+		"a silent cell holds up its own":     {rows: "1,Amina Yusuf Noor,active\n2,Chen,active\n3,Dara,active", change: silent("amina", "b0002-000000"), choices: Choices{RevokeMissing: true}, want: "invite b0003-000000, no_id bilal"},
+		"but no leaver":                      {rows: "1,Amina Yusuf,terminated", change: func(n *Network) { gone(n); silent("amina")(n) }, want: "revoke amina, no_id bilal"},
 		"a lost phone is not replaced":       {rows: amina, change: gone, want: "no_device amina, no_id bilal"},
 		"a returner gets a new name":         {rows: amina, change: func(n *Network) { gone(n); n.Employees[0].Left = true }, want: "invite b0001-000000, no_id bilal"},
 		"a restored desk finds its own":      {rows: amina + "2,Chen,terminated", change: func(n *Network) { n.Present["b0002-000000"] = true }, want: "link b0002-000000, revoke b0002-000000, no_id bilal"},
@@ -103,14 +112,33 @@ func TestPlans(t *testing.T) {
 	}
 }
 
-func TestAnInvitationIsMadeAgainOnlyIfItExpiredOrWasNeverWrittenOut(t *testing.T) {
-	for state, want := range map[string][2]int{"": {1, 0}, "open": {1, 0}, "expired": {1, 1}, "withdrawn": {0, 0}} {
+func TestAnInvitationIsMadeAgainOnlyIfItExpiredOrWasNeverWrittenOutHere(t *testing.T) {
+	for state, want := range map[string][2]int{"": {1, 1}, "open": {1, 0}, "expired": {1, 1}, "withdrawn": {0, 0}} {
 		for i, told := range []bool{false, true} {
 			n := office()
 			n.Employees[0].Told, n.Enrolled["amina"], n.Invitations = told, false, map[string]string{"amina": state}
 			if p, got := plan(t, n, Choices{}, "1,Amina Yusuf,active"); len(p.Invited) != want[i] {
 				t.Errorf("with an invitation that is %q, and told %v: %s", state, told, got)
 			}
+		}
+	}
+}
+
+func TestADoubtStopsAllButRevokingThoseWhoPlainlyHaveLeft(t *testing.T) {
+	const leaver = "1,Amina Yusuf,terminated\n9,Newcomer,active\n"
+	for rows, want := range map[string][]string{
+		leaver + "2,Chen,suspended":           {"amina"},
+		leaver + "2,Chen,":                    {"amina"},
+		leaver + "2,Bilal,active":             {"amina"},
+		leaver + "1,Amina Yusuf,active":       nil,
+		leaver + ",Amina Yusuf,active":        nil,
+		leaver + "7,A. Yusuf,active,amina":    nil,
+		leaver + "1,Yusuf,Amina,active,,more": nil,
+		"1,Chen Wei,terminated":               nil,
+	} {
+		p, refusal := plan(t, office(), Choices{}, rows)
+		if !strings.Contains(refusal, "line ") || !slices.Equal(p.People, want) || len(p.Invited)+len(p.DisplayNames) > 0 {
+			t.Errorf("%q revokes %q, invites %d, and says: %s", rows, p.People, len(p.Invited), refusal)
 		}
 	}
 }

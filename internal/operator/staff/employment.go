@@ -32,9 +32,9 @@ var (
 	statusHeading = whole(`((employment|employee|empl?|staff|worker|hr|contract|account|user|position|assignment|current) ?)?status( name| code| description)?|statut|estatus`)
 	yesIfWorking  = whole(`(is ?|currently |account ?)?(active|enabled|employed)( status)?`)
 	yesIfGone     = whole(`(is ?|has |account ?)?(terminated|inactive|left|leaver)|account ?disabled`)
-	exitHeading   = whole(`(actual |effective |employment )?(date (of )?)?(termination|terminated|separation|exit|leaving|relieving|left|resignation)(( effective)? ?date| on)?|term date|last (working )?(day|date)( of work| of employment| worked)?`)
+	exitHeading   = whole(`(actual |effective |employment )?(date (of )?)?(termination|terminated|separation|exit|leaving|relieving|left|resignation)(( effective)? ?date| on)?|term date|last (working )?(day|date)( of work| of employment| worked)?|leaver date|end employment date`)
 	endHeading    = whole(`(contract |employment )?end ?date|(contract|employment) end|end of (contract|employment)`)
-	startHeading  = whole(`(date (of )?)?(re ?hire|hire|start|joining)( ?date)?`)
+	startHeading  = whole(`((most recent|latest|last|current|original) )?(date (of )?)?(re ?hire|hire|start|joining)( ?date)?`)
 
 	workingStatus = whole(`(active|current|employed|enabled|working|in post|actif|activo|activa)( employee| staff| payroll eligible| (full|part) time| on leave)?|(on )?(\w+ )?leave( of absence)?|on (probation|notice)|probation(ary)?|notice period|new hire|pre ?hire|onboarding`)
 	goneStatus    = whole(`(terminated|termed|resigned|dismissed|retired|deceased|separated|departed|left|leaver|former|ex employee|inactive|inactif|inactivo|inactiva|disabled|offboarded)( employee| staff| voluntary| involuntary)?|(contract )?ended|end of contract`)
@@ -45,6 +45,10 @@ var (
 	suspectYesHeading  = whole(`(is ?)?disabled`)
 	suspectDateHeading = whole(`.*(terminat|separation|leaving|departure|offboard|last day|sortie|baja|fin de contrat).*`)
 	suspectStatus      = whole(`(terminated|termed|resigned|dismissed|deceased|leaver|left|former|offboarded|withdrawn|inacti(ve|f|vo|va)|sortie?|baja)( .*)?`)
+
+	// These are vaguer still. They keep nobody out of a list, and only stop the commands that look for leavers.
+	vagueExitHeading  = regexp.MustCompile(`\b(leave|leaver|left|exit|resign\w*|dismiss\w*|retire\w*|cessation|discharge|depart|austritt\w*)\b|\b(end|ended|finish|until|last)\b.*\b(employ|service|assignment|contract|work|job)|\b(employ|service|assignment|contract|work|job).*\b(end|ended|finish|until|expiry)\b`)
+	vagueStartHeading = regexp.MustCompile(`hire|hiring|start|join|return|reinstat|embauche|ingreso`)
 
 	// hint matches the brackets in which a heading says how to fill its column in.
 	hint = regexp.MustCompile(`(?i)[(\[][^()\[\]]*(yy|active|y/n|yes|read only)[^()\[\]]*[)\]]`)
@@ -71,13 +75,18 @@ type employment struct {
 	id                                int   // or -1
 	statuses, ifWorking, ifGone       []int // the last two hold yes or no
 	exits, ends, starts               []int // these hold dates
+	vagueExits, vagueStarts           []int
 	suspect, suspectYes, suspectDates []int
 
 	told map[string]standing // the statuses that the operator has explained
+
+	// What the rows so far have shown.
+	saysWorking  map[int]bool // by column
+	saysAnything bool         // some field has a status, or the date of an exit
 }
 
 func (l *List) employmentColumns(now time.Time) *employment {
-	e := &employment{header: l.Header, id: -1, today: time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, time.UTC)}
+	e := &employment{header: l.Header, id: -1, saysWorking: make(map[int]bool), today: time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, time.UTC)}
 	if !l.people {
 		return e
 	}
@@ -107,6 +116,13 @@ func (l *List) employmentColumns(now time.Time) *employment {
 		case suspectHeading.MatchString(heading):
 			e.suspect = append(e.suspect, column)
 		}
+		switch heading := spellHeading(typed); {
+		case slices.Contains(slices.Concat(e.exits, e.ends, e.starts), column):
+		case vagueExitHeading.MatchString(heading):
+			e.vagueExits = append(e.vagueExits, column)
+		case vagueStartHeading.MatchString(heading):
+			e.vagueStarts = append(e.vagueStarts, column)
+		}
 	}
 	return e
 }
@@ -123,12 +139,17 @@ func (e *employment) read(p *Person) (left bool, err error) {
 	if lastDay >= 0 { // she is serving her notice
 		exits = slices.DeleteFunc(slices.Clone(exits), func(column int) bool { return strings.Contains(spell(e.header[column]), "resignation") })
 	}
-	status, err := e.status(p.Fields, lastDay >= 0)
+	status, column, err := e.status(p.Fields, lastDay >= 0)
+	e.saysAnything = e.saysAnything || status != unstated || lastDay >= 0
 	if err == nil && status == gone && lastDay >= 0 {
 		return false, fmt.Errorf("its status is that of a leaver, but its %q is still to come: correct one of them", e.header[lastDay])
 	}
-	if err != nil || status == gone {
-		return status == gone, err
+	if err != nil {
+		return false, err
+	}
+	if status == gone {
+		e.noteLeaving(p, column)
+		return true, nil
 	}
 	exit, err := e.passed(p.Fields, exits)
 	switch {
@@ -137,14 +158,67 @@ func (e *employment) read(p *Person) (left bool, err error) {
 	case exit >= 0 && status == working:
 		return false, fmt.Errorf("its status is that of present staff, but its %q has passed: correct one of them", e.header[exit])
 	case exit >= 0:
-		return true, nil
+		return e.leftByDate(p, exit), nil
 	case status == working:
 		return false, nil // a contract is often renewed before its date is
 	}
 	if end, err := e.passed(p.Fields, e.ends); err != nil || end >= 0 {
-		return err == nil, err
+		return err == nil && e.leftByDate(p, end), err
+	}
+	if p.isUnstated = lastDay < 0; p.isUnstated {
+		p.doubt = e.checkVagueExits(p.Fields)
 	}
 	return false, e.checkSuspects(p.Fields)
+}
+
+func (e *employment) noteLeaving(p *Person, column int) {
+	e.saysAnything, p.Why = true, fmt.Sprintf("%s is %s", e.header[column], cmp.Or(p.Fields[column], "blank"))
+}
+
+// leftByDate takes the column of an exit that has passed. It is false if she may have been hired again since.
+func (e *employment) leftByDate(p *Person, exit int) bool {
+	ends, _ := readDate(p.Fields[exit])
+	for _, column := range e.vagueStarts {
+		if starts, _ := readDate(p.Fields[column]); starts != nil && slices.MaxFunc(starts, time.Time.Compare).After(slices.MinFunc(ends, time.Time.Compare)) {
+			p.doubt = fmt.Errorf(`its %q is later than its %q: if she was hired again, head that column "rehire date", and if not, delete it`, e.header[column], e.header[exit])
+			return false
+		}
+	}
+	e.noteLeaving(p, exit)
+	return true
+}
+
+func (e *employment) checkVagueExits(row []string) error {
+	for _, column := range e.vagueExits {
+		if readings, _ := readDate(row[column]); slices.ContainsFunc(readings, e.today.After) && !e.hiredAfter(row, readings) {
+			return fmt.Errorf(`its %q has passed: if that column says who has left, head it "termination date", and if not, delete it`, e.header[column])
+		}
+	}
+	return nil
+}
+
+// unmarked returns a column that marks others as present staff and is blank in a row that nothing else decides, or -1. Some exports
+// mark their leavers in just that way. It is known only once every row is read.
+func (e *employment) unmarked(p Person) int {
+	for _, column := range slices.Concat(e.statuses, e.ifWorking) {
+		if p.isUnstated && e.saysWorking[column] && isBlank(p.Fields[column]) {
+			return column
+		}
+	}
+	return -1
+}
+
+// doubtOf says why a row that counts as present staff may be a leaver's, or is nil.
+func (e *employment) doubtOf(p Person) error {
+	column := e.unmarked(p)
+	if column < 0 {
+		return p.doubt
+	}
+	advice := "fill it in"
+	if e.told != nil {
+		advice = "fill it in, or add --left blank or --active blank"
+	}
+	return fmt.Errorf("its %q is blank, where other rows say that their people work here: %s", e.header[column], advice)
 }
 
 // lastDayToCome returns a column with an exit that is ahead by every reading, or -1. A year such as 9999 stands for none.
@@ -196,26 +270,26 @@ func plainID(typed string) string {
 	return cmp.Or(strings.TrimLeft(id, "0"), "0")
 }
 
-// status is what a row's statuses agree on.
-func (e *employment) status(row []string, onNotice bool) (status standing, err error) {
-	first := -1
+// status is what a row's statuses agree on, and the first column that says so.
+func (e *employment) status(row []string, onNotice bool) (status standing, first int, err error) {
 	for _, column := range slices.Concat(e.statuses, e.ifWorking, e.ifGone) {
 		said, known := e.standing(column, row[column])
+		e.saysWorking[column] = e.saysWorking[column] || said == working
 		switch {
 		case !known:
 			advice := `write "active" or "terminated", or delete the column`
 			if e.told != nil {
 				advice = "give it with --active or --left"
 			}
-			return unstated, fmt.Errorf("it is not clear whether %q, in the column %q, means that this person has left: %s", row[column], e.header[column], advice)
+			return unstated, column, fmt.Errorf("it is not clear whether %q, in the column %q, means that this person has left: %s", row[column], e.header[column], advice)
 		case said == unstated, onNotice && spell(row[column]) == "resigned":
 		case status == unstated:
 			status, first = said, column
 		case said != status:
-			return unstated, fmt.Errorf("its %q and its %q disagree on whether this person has left: correct one of them", e.header[first], e.header[column])
+			return unstated, column, fmt.Errorf("its %q and its %q disagree on whether this person has left: correct one of them", e.header[first], e.header[column])
 		}
 	}
-	return status, nil
+	return status, first, nil
 }
 
 func (e *employment) standing(column int, field string) (s standing, known bool) {

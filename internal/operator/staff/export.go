@@ -51,6 +51,10 @@ type Export struct {
 	Employees []Employee
 	// Used has the headings that were read for each of id, name, status, job, station and team.
 	Used map[string][]string
+	// IsSilent says that no field tells who works there or has left.
+	IsSilent bool
+	// Doubts names the rows that cannot be used. Employees lacks those, and the leavers whom they mention.
+	Doubts error
 
 	table *List
 }
@@ -67,7 +71,8 @@ type exportReader struct {
 	device, names, jobs, stations, team []int
 }
 
-// ReadExport parses an export. One with any bad row, or an id in two different rows, is refused whole.
+// ReadExport parses an export. One with any bad row, or an id in two different rows, is an error. The Export is nil then too, unless
+// the other rows can still be believed.
 func ReadExport(data []byte, hints Hints, now time.Time) (*Export, error) {
 	data, err := plainText(data)
 	if err != nil {
@@ -88,6 +93,10 @@ func ReadExport(data []byte, hints Hints, now time.Time) (*Export, error) {
 	}
 	x := &Export{table: table, Used: r.used()}
 	x.Employees, err = r.employees(rows, func() bool { return rows.InputOffset() == int64(len(data)) && !bytes.HasSuffix(data, []byte("\n")) })
+	if x.Employees == nil {
+		return nil, err
+	}
+	x.IsSilent, x.Doubts = !r.employment.saysAnything, err
 	return x, err
 }
 
@@ -115,7 +124,7 @@ func (r *exportReader) findColumns(hints Hints) (err error) {
 		e.id = id[0]
 	}
 	if status := find(hints.Status); status != nil {
-		e.statuses, e.ifWorking, e.ifGone, e.suspect, e.suspectYes = status, nil, nil, nil, nil
+		e.goBy(status[0])
 	}
 	e.told = make(map[string]standing)
 	for _, status := range hints.Active {
@@ -144,6 +153,21 @@ func (r *exportReader) findColumns(hints Hints) (err error) {
 	return err
 }
 
+// goBy takes the operator's word on which column says who has left.
+func (e *employment) goBy(column int) {
+	heading, others := spellHeading(e.header[column]), func(other int) bool { return other != column }
+	isDate := slices.Contains(slices.Concat(e.exits, e.ends, e.suspectDates), column) || slices.Contains(strings.Fields(heading), "date")
+	e.statuses, e.suspect, e.suspectYes = nil, nil, nil
+	e.ifWorking, e.ifGone = slices.DeleteFunc(e.ifWorking, others), slices.DeleteFunc(e.ifGone, others)
+	switch {
+	case len(e.ifWorking) > 0, len(e.ifGone) > 0:
+	case isDate && !strings.Contains(heading, "status"):
+		e.exits, e.ends, e.suspectDates, e.vagueExits = []int{column}, nil, nil, nil
+	default:
+		e.statuses, e.vagueExits = []int{column}, nil
+	}
+}
+
 func (r *exportReader) used() map[string][]string {
 	e, used := r.employment, make(map[string][]string)
 	status := slices.Concat(e.statuses, e.ifWorking, e.ifGone, e.exits, e.ends)
@@ -158,7 +182,8 @@ func (r *exportReader) used() map[string][]string {
 // employees reads the rows. isUnended reports whether the last one read ends the file, and has no line break after it.
 func (r *exportReader) employees(rows *csv.Reader, isUnended func() bool) (all []Employee, err error) {
 	var problems []error
-	places := make(map[string]int)
+	places, inDoubt := make(map[string]int), make(mentions)
+	isSound := true
 	for len(problems) < maxProblems {
 		row, err := rows.Read()
 		if err == io.EOF {
@@ -176,11 +201,14 @@ func (r *exportReader) employees(rows *csv.Reader, isUnended func() bool) (all [
 			err = errors.New("the file ends in the middle of it, as if it was cut short: export it again or, if it is whole, end it with a line break")
 		}
 		earlier, repeated := places[e.ID]
+		isSound = isSound && dittos == nil
 		switch err = cmp.Or(dittos, err); {
 		case err != nil:
+			inDoubt.note(row, e)
 			problems = append(problems, fmt.Errorf("line %d: %w", line, err))
 		case repeated && !slices.Equal(all[earlier].Fields, e.Fields):
 			problems = append(problems, fmt.Errorf("line %d: the id %s is also that of line %d: export one row for each person", line, text.Safe(e.ID), all[earlier].line))
+			inDoubt.note(nil, e)
 		case (len(all)+1)*len(r.Header) > maxFields:
 			return nil, r.errTooManyFields()
 		case !repeated:
@@ -190,15 +218,58 @@ func (r *exportReader) employees(rows *csv.Reader, isUnended func() bool) (all [
 			}
 		}
 	}
-	switch {
-	case len(problems) == maxProblems:
-		problems = append(problems, fmt.Errorf("%d of its rows cannot be used, and the rest was not read", maxProblems))
-	case problems == nil && all == nil:
+	if len(problems) == maxProblems {
+		return nil, errors.Join(append(problems, fmt.Errorf("%d of its rows cannot be used, and the rest was not read", maxProblems))...)
+	}
+	if problems == nil && all == nil {
 		return nil, errors.New("the list has a header and nobody below it")
-	case problems == nil && r.team != nil:
+	}
+	all = slices.DeleteFunc(r.explainBlanks(all), func(e Employee) bool {
+		err := r.employment.doubtOf(e.Person)
+		if err != nil && len(problems) < maxProblems {
+			problems = append(problems, fmt.Errorf("line %d: %w", e.line, err))
+		}
+		if err != nil {
+			inDoubt.note(nil, e)
+		}
+		return err != nil
+	})
+	if problems == nil && r.team != nil {
 		return all, r.checkNotMerged(r.team)
 	}
-	return all, errors.Join(problems...)
+	if !isSound {
+		return nil, errors.Join(problems...)
+	}
+	return slices.DeleteFunc(all, func(e Employee) bool { return e.Left && inDoubt.has(e) }), errors.Join(problems...)
+}
+
+// explainBlanks applies what the operator has said of a status that is blank.
+func (r *exportReader) explainBlanks(all []Employee) []Employee {
+	told := r.employment.told["blank"]
+	for i := range all {
+		e := &all[i]
+		if column := r.employment.unmarked(e.Person); column >= 0 && told != unstated {
+			if e.isUnstated, e.Left = false, told == gone; e.Left {
+				e.doubt = nil
+				r.employment.noteLeaving(&e.Person, column)
+			}
+		}
+	}
+	return all
+}
+
+// mentions has the ids and names in the rows that cannot be used. One of those may say that a leaver is back.
+type mentions map[string]bool
+
+// note takes all the fields of a row whose columns may have slipped.
+func (m mentions) note(fields []string, e Employee) {
+	for _, field := range append(slices.Clip(fields), e.ID, e.Name, e.DisplayName) {
+		m[plainID(field)] = field != "" || m[plainID(field)]
+	}
+}
+
+func (m mentions) has(e Employee) bool {
+	return slices.ContainsFunc([]string{e.ID, e.Name, e.DisplayName}, func(field string) bool { return field != "" && m[plainID(field)] })
 }
 
 // endsInANumber reports whether a row that lost its last few letters could be of another person, or another day.

@@ -34,6 +34,19 @@ func TestExportsAreReadAsHRSystemsWriteThem(t *testing.T) {
 		{"id\tname\tdevice\n1,234.00\t陈伟\tChen\n١٢\tB\t\n١٢\tB\t\n", Hints{}, "1234|chen|陈伟|||[]|false\n12||B|||[]|false"},
 		{"البريد,الاسم,الحالة\nA@example.org,علي,نشط\nb@example.org,??,T\n", Hints{ID: "البريد", Name: "الاسم", Status: "الحالة", Active: []string{"نشط"}, Left: []string{"t"}},
 			"a@example.org||علي|||[]|false\nb@example.org|||||[]|true"},
+		{"id,name,Active Status\n1,A,\n2,B,Yes\n", Hints{}, `line 2: its "Active Status" is blank`},
+		{"id,name,status\n1,A,Active\n2,B,-\n", Hints{}, `line 3: its "status" is blank`},
+		{"id,name,Active\n1,A,Yes\n2,B,\n", Hints{Status: "Active", Left: []string{"blank"}}, "1||A|||[]|false\n2||B|||[]|true"},
+		{"id,name,status\n1,A,Active\n2,B,\n", Hints{Active: []string{"Blank"}}, "1||A|||[]|false\n2||B|||[]|false"},
+		{"id,name,status\n1,A,\n2,B,Terminated\n", Hints{}, "1||A|||[]|false\n2||B|||[]|true"},
+		{"id,name,Active,Exit Date\n1,A,Yes,\n2,B,,2025-11-30\n", Hints{}, "1||A|||[]|false\n2||B|||[]|true"},
+		{"id,name,status,Leave Date\n1,A,Full-time,2025-11-30\n", Hints{}, `its "Leave Date" has passed`},
+		{"id,name,Service End\n1,A,2025-11-30\n", Hints{}, `its "Service End" has passed`},
+		{"id,name,status,Leave Date\n1,A,Active,2025-11-30\n", Hints{}, "1||A|||[]|false"},
+		{"id,name,status,Leave Date\n1,A,Full-time,2025-11-30\n2,B,Full-time,\n", Hints{Status: "Leave Date"}, "1||A|||[]|true\n2||B|||[]|false"},
+		{"id,name,Leaver Date,End Employment Date\n1,A,2025-11-30,\n2,B,,2025-11-30\n", Hints{}, "1||A|||[]|true\n2||B|||[]|true"},
+		{"id,name,Termination Date,Most Recent Hire Date\n1,A,2024-03-21,2025-09-20\n2,B,2024-03-21,2020-01-20\n", Hints{}, "1||A|||[]|false\n2||B|||[]|true"},
+		{"id,name,Termination Date,Returned On\n1,A,2024-03-21,2025-09-20\n", Hints{}, `its "Returned On" is later`},
 		{"id,name,status\n1,A,Suspended\n", Hints{}, "give it with --active or --left"},
 		{"id,name,status\n1,A,active\n01,B,terminated\n", Hints{}, "line 3: the id 1 is also that of line 2"},
 		{"id,name\n1,???\n", Hints{}, "CSV UTF-8"},
@@ -80,5 +93,23 @@ func TestTheListOfPeopleReadsBackEitherWay(t *testing.T) {
 	}
 	if teams, err := list.Teams(""); err != nil || len(teams) != 2 || teams["medics"].Add[0].DisplayName != "علي حسن" {
 		t.Error(teams, err)
+	}
+}
+
+func TestAnExportSaysWhetherAnyFieldTellsWhoHasLeft(t *testing.T) {
+	for file, want := range map[string]bool{
+		"id,name\n1,A\n": true, "id,name,status\n1,A,Full-time\n": true, "id,name,Active,Exit Date\n1,A,,\n": true,
+		"id,name,status\n1,A,Active\n": false, "id,name,Exit Date\n1,A,2020-02-20\n": false,
+	} {
+		if x, err := ReadExport([]byte(file), Hints{}, exportDay); err != nil || x.IsSilent != want {
+			t.Errorf("%q is silent: %v, %v", file, !want, err)
+		}
+	}
+}
+
+func TestAListKeepsThoseInDoubtAndNamesThem(t *testing.T) {
+	list, err := Read([]byte("name,Active\namina,Yes\nbilal,\n"), "")
+	if err != nil || len(list.People) != 2 || !strings.Contains(fmt.Sprint(list.Doubts), "line 3") {
+		t.Errorf("the list is %+v: %v", list, err)
 	}
 }

@@ -48,6 +48,8 @@ type List struct {
 	Separator rune
 	People    []Person // present staff
 	Left      []Person // those whose status or end date says that they have left; a name may be empty, or repeated
+	// Doubts names the rows of People that may be leavers'.
+	Doubts error
 
 	sources []source // a row takes its name from the first that it has filled in
 	people  bool     // so advice may speak of a column headed "device"
@@ -73,8 +75,11 @@ type Person struct {
 	Name   string // of the device
 	ID     string // her employer's, if the list has one
 	Fields []string
+	Why    string // the field that says that she has left
 
-	line int
+	line       int
+	isUnstated bool  // no field says whether she has
+	doubt      error // why she may have, or may be back
 }
 
 // Read parses a list. The names come from the column with the given heading or, if that is empty,
@@ -264,6 +269,13 @@ func (l *List) readRows(rows *csv.Reader, now time.Time) error {
 	if len(problems) == 0 && len(l.People) == 0 {
 		return errors.New("the list has a header and nobody below it")
 	}
+	var doubts []error
+	for _, p := range l.People {
+		if err := employment.doubtOf(p); err != nil && len(doubts) < maxProblems {
+			doubts = append(doubts, fmt.Errorf("line %d: %w", p.line, err))
+		}
+	}
+	l.Doubts = errors.Join(doubts...)
 	if len(problems) > 1 {
 		problems = append(problems, fmt.Errorf("%d of its %d rows cannot be used", len(problems), len(problems)+len(l.People)+len(l.Left)))
 	}

@@ -123,6 +123,11 @@ func (p *Contents) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error)
 	return draft, nil
 }
 
+// HasMore reports, by its length alone, whether a record carries a profile or a directory besides the plate.
+func HasMore(record *card.Card) bool {
+	return len(record.Terms().Nameplate) >= paddedSize+paddedProfile
+}
+
 // Open returns the encoded Contents of a record, or nil if it is not sealed to this device.
 func Open(record *card.Card, device *card.Identity) []byte {
 	padded, err := device.OpenOnce(record.Terms().Nameplate, sealInfo(device.Name))

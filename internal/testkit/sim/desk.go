@@ -15,7 +15,9 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -311,6 +313,29 @@ func (j *Job) PublishCards(ctx context.Context, b *roster.Bundle, records []*car
 func (n *Network) Serves(r *Relay, c *card.Card) (serves bool) {
 	n.Finish(n.servingCheck(r, c, func() { serves = true }))
 	return serves
+}
+
+// Told is what a device's newest nameplate at its owners says, or nothing if the roster does not list its signer.
+func (n *Network) Told(id *card.Identity) (contents nameplate.Contents) {
+	r := n.Bundle.Roster
+	var records []*card.Card
+	n.Finish(n.NewJob(r.Enrollers[0], func(j *Job) {
+		j.Visit(context.Background(), n.Bundle, r.Cells[r.Home(id.Name)].Relays[:], func(_ int, ask desk.Ask) error {
+			answer, err := ask(nil, &wire.RecordsRequest{Names: []string{id.Name}})
+			if err == nil {
+				records = append(records, RecordsIn(&wire.Cards{Cards: answer.Cards})...)
+			}
+			return err
+		})
+	}))
+	view := holder.Judge(records, r)
+	if record := view.Nameplate(id.KeyID()); record != nil {
+		n.Must(wire.Unmarshal(nameplate.Open(record, id), &contents))
+	}
+	if _, counts := contents.Signer(r, id.Name); !counts {
+		return nameplate.Contents{}
+	}
+	return contents
 }
 
 func (n *Network) servingCheck(r *Relay, c *card.Card, served func()) *Job {
