@@ -41,7 +41,7 @@ func TestPeopleFindAColleagueAndASeizedPhoneListsFew(t *testing.T) {
 	}
 	n.run("driftwood directory --dir directory invitations/directory.list")
 
-	if found := n.run("driftwood find --dir amina hassan ali 2>&1"); found != nurse+" [Ali Hassan], Nurse, Goma\nOthers match too: add a word of her name, her job or her station." {
+	if found := n.run("driftwood find --dir amina hassan ali 2>&1"); found != nurse+" [Ali Hassan], Nurse, Goma" {
 		t.Errorf("she finds:\n%s", found)
 	}
 	n.run("driftwood send --dir amina %s hello --wait delivered", nurse)
