@@ -65,7 +65,9 @@ func TestMailThatAFormerPhoneTookNearbyIsMarkedAtTheNext(t *testing.T) {
 				}
 				from.Start()
 				s.AwaitReceived(3*minute, read, unread)
-				if got := next.Endpoint.Inbox(0, 2); !got[0].MayRepeat || got[1].MayRepeat || got[0].Nearby != nearby {
+				s.Run(minute)
+				s.AwaitReceived(minute, from.Send(next, 100))
+				if got := next.Endpoint.Inbox(0, 3); !got[0].MayRepeat || !got[1].MayRepeat || got[2].MayRepeat || got[0].Nearby != nearby {
 					s.Failf("the next phone has %+v", got)
 				}
 				s.awaitShown(report.Delivered, minute, read, unread)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/index"
@@ -44,7 +45,7 @@ func TestARepeatIsHiddenOrMarkedThoughDamageTookItsGist(t *testing.T) {
 
 // A gist outlasts its mark at the owners, and then only its store's report can tell.
 func TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost(t *testing.T) {
-	for _, itsReport := range []string{"names it", "names nothing", "has ended"} {
+	for _, itsReport := range []string{"names it", "named nothing, and has ended", "names nothing", "has ended"} {
 		n, hq, her := sim.Script(t, sim.Config{Cells: 1, Life: 30 * day})
 		hq.Unwatched, her.Unwatched, n.ByCommand = true, true, true
 		send := func(key string) {
@@ -77,6 +78,10 @@ func TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost(t *testing.T) {
 				her.Endpoint.Index().Loss = func() index.Loss { return index.Loss{Keys: lost} }
 			case "names nothing":
 				her.Endpoint.Index().Loss = func() index.Loss { return index.Loss{Unnamed: true} }
+			case "named nothing, and has ended":
+				her.Endpoint.Index().Loss = func() index.Loss { return index.Loss{Unnamed: true} }
+				her.Endpoint.NoteLostGists(nil)
+				her.Endpoint.Index().Loss = nil
 			default:
 				her.Endpoint.NoteLostGists(lost)
 			}
@@ -89,7 +94,7 @@ func TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost(t *testing.T) {
 		for _, m := range her.Endpoint.Inbox(0, math.MaxInt) {
 			marks = append(marks, m.MayRepeat)
 		}
-		if !slices.Equal(marks, []bool{false, itsReport == "names nothing", true}) {
+		if !slices.Equal(marks, []bool{false, strings.Contains(itsReport, "nothing"), true}) {
 			t.Errorf("if the report %s, the marks are %v", itsReport, marks)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -54,8 +56,64 @@ func TestOnAThinLinkOnlyMailThatBeatsTheSecondOwnerIsMarked(t *testing.T) {
 			s.awaitHome(s.to)
 			s.Run(minute)
 			s.wait(s.from.Send(s.to, 100))
-			if s.to.Endpoint.Inbox(1, 1)[0].MayRepeat {
-				t.Error("a later text is marked as a possible repeat")
+			if in := s.to.Endpoint.Inbox(0, 2); in[0].MayRepeat || in[1].MayRepeat {
+				t.Errorf("two owners have shown that it never went back, and it shows %+v", in)
+			}
+		})
+	}
+}
+
+func TestAFolderThatWasPutBackKeepsTheMarksOfMailThatBeatTheSecondOwner(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		backup, lagging, others := sim.BackUpAndRestart(s.to), s.to.Home()[0], s.to.Home()[1:]
+		s.to.Kill()
+		m := s.from.Send(s.to, 100)
+		s.AwaitSaved(minute, m)
+		s.Run(minute)
+		s.Confine(lagging, s.to)
+		s.Sever(s.to, lagging)
+		s.to.Start()
+		sim.AwaitDelivered(s.Network, m)
+		s.Cuts = nil
+		for _, r := range others {
+			r.Pause()
+		}
+		s.to.PutBack(backup)
+		s.AwaitReceived(minute, m)
+		for _, r := range others {
+			r.Resume()
+		}
+		s.awaitHome(s.to)
+		s.Run(minute)
+		if in := s.to.Endpoint.Inbox(0, 9); !s.to.Status().Restored || !in[0].MayRepeat {
+			t.Errorf("it shows %+v", in)
+		}
+	})
+}
+
+// The phone's uplink fails as it shows the text, so no relay ever has that ack.
+func TestATextWhoseAckWasLostWithItsStoreComesAgainMarked(t *testing.T) {
+	for how, breakOff := range breaks {
+		t.Run(how, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			n.ByCommand = true
+			backup := sim.BackUpAndRestart(to)
+			to.Kill()
+			to.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+				if _, isAck := f.(*wire.Acknowledge); !isAck {
+					l.Send(f)
+				}
+			}}).Layer
+			to.Start()
+			m := from.Send(to, 100)
+			n.AwaitReceived(minute, m)
+			n.Run(sim.Soon)
+			to.Layer = nil
+			next := breakOff(to, backup)
+			n.AwaitReceived(minute, m)
+			n.AwaitReceived(minute, from.Send(next, 100))
+			if in := next.Endpoint.Inbox(0, 9); !in[0].MayRepeat || in[1].MayRepeat {
+				t.Errorf("it shows %+v", in)
 			}
 		})
 	}

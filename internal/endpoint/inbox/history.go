@@ -30,6 +30,7 @@ type History struct {
 
 	startedAt  time.Duration
 	ungreeted  *stopwatch // see awaitsGreetings
+	unproved   []uint64   // positions; see ungreeted.go
 	learnedNow bool       // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
 	vigilUntil time.Duration
@@ -328,6 +329,7 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 		h.greeted, h.greetedAt = append(h.greeted, owner), in.env.Now()
 		if len(h.greeted) == 2 {
 			h.ungreeted.reset()
+			h.takeBackMarks()
 			in.reviewAll()
 		}
 		// Each owner is given this start's mark by itself, since one that was left to pass it on might not.

@@ -27,7 +27,11 @@ func (in *Inbox) show(h *held, place func(*held, *correspondent)) {
 	from.noteProtection(h, was)
 	in.ledger.putCorrespondent(name, from)
 	m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(name, h.from.Key) // an automatic one is never shown
-	in.admit(m, h.from)
+	last, unproved := in.counts.LastMessage(), h.unproved && !m.MayRepeat
+	m.MayRepeat = m.MayRepeat || unproved
+	if in.admit(m, h.from); unproved && in.counts.LastMessage() != last {
+		in.history.noteUnproved(in.counts.LastMessage())
+	}
 	in.markErased(h)
 }
 

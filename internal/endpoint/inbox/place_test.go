@@ -126,6 +126,7 @@ func TestALetterOnOneOwnersWordIsMarkedAsAPossibleRepeat(t *testing.T) {
 	for replying, marked := range map[int]bool{1: true, 2: false} {
 		r := start(t)
 		r.goBack()
+		r.wait(10 * second) // so that the lost store had stopped when it was written
 		r.a.says(r.writer("bilal").writes("pay 100"))
 		r.wait(time.Minute, r.owners()[:replying]...)
 		r.has("pay 100")

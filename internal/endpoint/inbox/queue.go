@@ -74,6 +74,7 @@ type held struct {
 	followsUnknown bool
 	// continues says that another letter of its box has been, or will be, asked about in its place.
 	continues bool
+	unproved  bool // see ungreeted.go
 	known     bool // its id has become known meanwhile
 	passed    bool // later letters no longer wait for it
 	// givenUp says that even the letter which names it goes on without it.

@@ -78,20 +78,28 @@ func (in *Inbox) lostStoreMayHave(h *held) bool {
 	return in.history.rollbacks > 0 && in.history.mayRepeat(h.letter)
 }
 
-// mayBeRepeat reports whether a letter that another store may have had is being taken without the word of two owners. A store
-// that knows of no other has that word once they have answered its greeting. Until then it may be a copy that was put back by hand.
+// mayBeRepeat reports whether another store may have shown a letter's message. That two owners have no ack proves nothing of mail from
+// that store's time, since it may have been lost before its ack left.
 func (in *Inbox) mayBeRepeat(h *held) bool {
 	switch history := in.history; {
-	case h.formerAcked, in.wasFinishedByFormer(h.letter), in.mayBeResentToItself(h):
+	case h.formerAcked, in.wasFinishedByFormer(h.letter), in.mayBeResentToItself(h), history.isOfLostTime(h):
 		return true
 	case in.countTakeovers(h).sure >= 2:
 		return false
-	case len(history.greeted) < 2 && !h.wasCarried() && !history.isOfThisRun(h.letter):
-		return true
 	case history.rollbacks == 0: // a sender asks about the former phone's acks too, but its letter does not say what it was told
 		return h.letter.Again && history.wary() && !history.wasWrittenSince(h)
 	}
 	return in.lostStoreMayHave(h) && !in.history.canTellIsNew(h)
+}
+
+// isOfLostTime reports whether a message was written while a lost store or a former phone may still have run. Those had stopped
+// when two owners greeted this one. A former phone can have had only what has been sealed again.
+func (h *History) isOfLostTime(one *held) bool {
+	l := one.letter
+	if !h.wary() || (h.rollbacks == 0 && !l.Again) {
+		return false
+	}
+	return h.wariness == undated || l.Written() < h.waryBefore.Add(-timers.WaryMargin)
 }
 
 // isOfThisRun reports whether the relays' time shows that a message was first sealed after the device started.

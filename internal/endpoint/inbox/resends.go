@@ -77,12 +77,23 @@ func (in *Inbox) noteGist(key []byte, pos uint64, first firstSend) {
 }
 
 // NoteLostGists leaves an empty trace for each gist among some rows that damage has taken, since the store's report of that ends after a week.
+// If the report cannot name them all, its date is kept.
 func (in *Inbox) NoteLostGists(keys [][]byte) {
+	if now := in.now(); in.index.MayHaveLost(nil) && in.env.Store.Take(forSending) {
+		record.Put(in.env.Store, lostUnnamedGists.Key(), &now)
+	}
 	for _, key := range keys {
 		if key[0] == rows.GistTable && in.env.Store.Get(key) == nil && in.env.Store.Take(forSending) {
 			in.env.PutTrace(key, rows.Trace{}, nil)
 		}
 	}
+}
+
+const lostUnnamedGists rows.Rewind = 'g'
+
+func (in *Inbox) mayHaveLostGist(key []byte) bool {
+	var at wire.Date
+	return in.index.MayHaveLost(key) || (record.Get(in.env.Store, lostUnnamedGists.Key(), &at) && in.now() < at.Add(resendsWithin))
 }
 
 // isResend is absorbResend for a letter that comes outside its sender's order, and so is not put to Legacy.
@@ -100,7 +111,7 @@ func (in *Inbox) absorbResend(h *held) bool {
 		return false
 	}
 	if found := record.Get(in.env.Store, key, &trace); !found || len(trace.Positions) == 0 {
-		m.MayRepeat = m.MayRepeat || (h.keyMark.resent && (found || in.index.MayHaveLost(key)))
+		m.MayRepeat = m.MayRepeat || (h.keyMark.resent && (found || in.mayHaveLostGist(key)))
 		return in.lostStoreShowed(h)
 	}
 	record.Read(trace.Note, &note)

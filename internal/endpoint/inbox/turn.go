@@ -65,7 +65,7 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 	next := in.turnOf(q, h)
 	ungreeted := in.awaitsGreetings(h) // that wait runs beside any other
 	if next == ready {
-		h.mayPassEarlier, h.message.MayRepeat = !in.leavesNothingOut(h), in.mayBeRepeat(h)
+		h.mayPassEarlier, h.message.MayRepeat, h.unproved = !in.leavesNothingOut(h), in.mayBeRepeat(h), in.mayBeRepeatUnawares(h)
 		if h.isInStretch() && !h.wentAhead {
 			in.unbroken.Put(stretchOf(h.letter), standIn{in.standsInUntil(h), h.mayPassEarlier})
 		}

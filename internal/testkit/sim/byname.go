@@ -141,6 +141,10 @@ func (n *Network) isVoid(key wire.KeyID) bool {
 // has been silent, too few may be left to say so. The message must then be marked, unless the cell was lost with all its acks.
 func (d *Device) checkOnceByName(m *Message, in report.Incoming) {
 	n, k := d.Net, m.finalIn
+	isOld := d.firstGreetedAt == 0 || m.sentAt < d.firstGreetedAt // a phone that has lost its name may go on taking newer mail nearby
+	if m.Received && isOld && n.replaced(d) && !d.Restored && !in.MayRepeat {
+		n.Failf("P2: %s received %s with no mark, though a phone before it had shown that", d, m)
+	}
 	if k == nil || d.Card.Serial <= m.finalAt.Card.Serial || n.mayBeLost(m) {
 		return
 	}

@@ -208,7 +208,7 @@ func (d *Device) read(in report.Incoming) {
 	d.checkLate(m, in)
 	d.checkOnceByName(m, in)
 	d.checkPositionByName(m, in.Pos)
-	d.checkOnceAcrossRestore(m, in.Pos)
+	d.checkOnceAcrossRestore(m, in)
 	d.checkFiles(m, in)
 	if slices.Contains(d.justRecovered, m) {
 		m.recoveredBy = d

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -33,7 +34,11 @@ func (d *Device) noteLost(b Backup) {
 	d.restoredAt, d.lost = d.Net.Elapsed(), make(map[*Message]*witness)
 	for i, m := range d.Inbox {
 		_, kept := b.Disk.Table()[string(rows.PositionKey(rows.InboxTable, d.Places[i]))]
-		if ack := d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID()); ack != nil && ack.witness != nil && !kept && !slices.Contains(b.Inbox, m) {
+		if kept || slices.Contains(b.Inbox, m) {
+			continue
+		}
+		d.lost[m] = nil
+		if ack := d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID()); ack != nil {
 			d.lost[m] = ack.witness
 		}
 	}
@@ -60,26 +65,20 @@ func rollbacksIn(past []byte) uint64 {
 	return count
 }
 
-// checkOnceAcrossRestore fails if the device takes such mail before it has waited for the witness, or later and with no mark.
+// checkOnceAcrossRestore fails if the device shows such mail with no mark, whatever became of its ack, or before it has waited for the witness.
 // A device that was not told must first have found out.
-func (d *Device) checkOnceAcrossRestore(m *Message, pos uint64) {
-	w := d.lost[m]
-	if w == nil || !d.Status().Restored || d.takenUnaware[pos] {
+func (d *Device) checkOnceAcrossRestore(m *Message, in report.Incoming) {
+	w, wasShown := d.lost[m]
+	if !wasShown || !d.Status().Restored || d.takenUnaware[in.Pos] {
 		return
 	}
-	if d.Net.Elapsed()-d.restoredAt >= secondWitness {
-		if in := d.Endpoint.Inbox(pos-1, 1)[0]; !in.MayRepeat && d.twoOwnersHaveAck(m) {
-			d.Net.Failf("P2: %s received %s again with no mark, though two owners have the ack", d, m)
-		}
+	if !in.MayRepeat {
+		d.Net.Failf("P2: %s received %s again with no mark", d, m)
+	}
+	if w == nil || d.Net.Elapsed()-d.restoredAt >= secondWitness {
 		return
 	}
 	if r := w.relay; r.Machine == w.machine && r.Honest() && r.owns(m.Letters[0], d.Endpoint.Bundle()) && r.owns(m.Letters[0], r.Machine.Bundle()) {
 		d.Net.Failf("P2: %s received %s again after its restore, though %s has the ack", d, m, r)
 	}
-}
-
-// twoOwnersHaveAck counts only honest ones, under the device's own roster.
-func (d *Device) twoOwnersHaveAck(m *Message) bool {
-	holders := slices.Clone(d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID()).On)
-	return len(slices.DeleteFunc(holders, func(r *Relay) bool { return !r.Honest() || !r.owns(m.Letters[0], d.Endpoint.Bundle()) })) >= 2
 }
