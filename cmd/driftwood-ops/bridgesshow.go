@@ -90,7 +90,10 @@ func (c *bridgesShowCommand) Run(ctx context.Context) error {
 		out.row(line, h.Host, line.ID, line.Gate, h.Use, h.Verdict, h.Figure(h.Links), h.Figure(h.Usual), line.Dealt, line.Delivered, line.Ended)
 	}
 	err = out.flush()
-	remarkHealth(slices.Concat(bridges.AllDeserted(found), bridges.Warnings(found)))
+	if warning, _ := d.ledger.Quiet(found); warning != "" {
+		cli.Remarkf("Warning: %s.", warning)
+	}
+	remarkHealth(bridges.Warnings(found))
 	if waiting := d.ledger.Names(func(last *bridges.Dealt) bool { return last.State != bridges.Delivered && !ended[last.Key] }); len(waiting) > 0 {
 		cli.Remarkf("Not known to have their latest deal: %s.", desk.Some(waiting))
 	}

@@ -17,8 +17,9 @@ import (
 
 type consoleCommand struct {
 	deskFlags
-	lockFlag `embed:"" set:"since=this long after opening it"`
-	Listen   string `default:"127.0.0.1:0" placeholder:"ADDRESS" help:"A port of this machine alone (default: any free one)."`
+	lockFlag    `embed:"" set:"since=this long after opening it"`
+	Listen      string `default:"127.0.0.1:0" placeholder:"ADDRESS" help:"A port of this machine alone (default: any free one)."`
+	CallBridges bool   `help:"Call every bridge, to show which are down. Whoever watches this machine's network then learns them all."`
 }
 
 func (*consoleCommand) Help() string {
@@ -80,7 +81,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		}
 	}
 	if dealt != nil {
-		page.Dealt, page.Prober = dealt.Read, c.prober
+		page.Dealt, page.Prober, page.CallsBridges = dealt.Read, c.prober, c.CallBridges
 	}
 	go page.Watch(ctx, b)
 	fmt.Fprintln(cli.Stdout, site.URL())

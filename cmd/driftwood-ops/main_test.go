@@ -142,6 +142,15 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 				r.NoteLineage(n.Bundle.Roster)
 			}).Bytes())
 		},
+		// succeed FILE [mirror] replaces the root, with the roster's mirrors as its recovery addresses or with none.
+		"succeed": func(ts *testscript.TestScript, _ bool, args []string) {
+			var recovery []string
+			if len(args) > 1 {
+				recovery = n.Bundle.Roster.Mirrors
+			}
+			n.Authority.SucceedAt(recovery...)
+			write(ts, args[0], n.Sign(func(r *roster.Roster) { r.Version, r.Mirrors = n.Authority.Head().Generation*roster.Window+1, nil }).Bytes())
+		},
 		// backup notes the signer's last roster, and restore FILE VERSION signs it again under that version.
 		"backup": func(*testscript.TestScript, bool, []string) { backup = n.Bundle },
 		"restore": func(ts *testscript.TestScript, _ bool, args []string) {

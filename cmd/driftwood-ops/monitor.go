@@ -61,7 +61,7 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 				s = client.Survey(ctx, newest)
 				newest = s.Bundle
 			}
-			view.last.Store(&look{s, client.LookOut(ctx, s), len(ops.Unseen(own, newest)) > 0})
+			view.last.Store(&look{s, client.LookOut(ctx, s), c.unseenWarning(own, newest) != ""})
 		}
 	}()
 	registry := prometheus.NewRegistry()
@@ -98,8 +98,9 @@ func (v *outsideView) Collect(out chan<- prometheus.Metric) {
 	for i, cell := range l.Cells {
 		gauge("cell_safe", "Whether the cell is safe to burn.", oneIf[cell.Safe], prometheus.Labels{"cell": cell.Name})
 		for seat, relay := range l.Seats(i) {
-			gauge("relay_reachable", "Whether the relay answers at its public address.", oneIf[relay.Up], prometheus.Labels{"relay": relay.Name, "cell": cell.Name})
-			shown := l.outlook.Certificates.Of(l.Bundle.Roster.Cells[i].Relays[seat])
+			listed := l.Bundle.Roster.Cells[i].Relays[seat]
+			gauge("relay_reachable", "Whether the relay answers at its public address.", oneIf[relay.Up && !l.outlook.Shut.Covers(listed)], prometheus.Labels{"relay": relay.Name, "cell": cell.Name})
+			shown := l.outlook.Certificates.Of(listed)
 			gauge("relay_uncertified", "Whether the relay answers browsers without a good certificate, where they need one.",
 				oneIf[shown != ops.Unreached && shown != ops.Trusted], prometheus.Labels{"relay": relay.Name, "cell": cell.Name})
 		}

@@ -18,7 +18,7 @@ func TestStatusSaysThatOtherCellsPassOnTheMailOfOneThatIsDown(t *testing.T) {
 		s.Seats(1)[i].Up, s.Seats(1)[i].Status.StandsInFor = true, 2
 	}
 	said := strings.Join(cures(s), "\n")
-	for _, want := range []string{"do not answer in " + s.Cells[0].Name + ",", "Other cells pass it on", "about 3."} {
+	for _, want := range []string{"do not answer in " + s.Cells[0].Name + ",", "Other cells pass it on", "at least 2."} {
 		if !strings.Contains(said, want) {
 			t.Errorf("%q is not in:\n%s", want, said)
 		}

@@ -103,7 +103,7 @@ func (c *planCommand) live(ctx context.Context) (*roster.Roster, error) {
 			cli.Remarkf("Warning: the plan builds on roster %d, which no two relays of a cell show: it may NOT be published.", own.Roster.Version)
 		}
 	}
-	if warning := unseenWarning(own, live); warning != "" {
+	if warning := c.unseenWarning(own, live); warning != "" {
 		return nil, errors.New(warning)
 	}
 	return live.Roster, nil

@@ -66,6 +66,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return err
 	}
 	client.Memory.Reseat(r)
+	c.seen().Offer(b) // noteSeen reports a folder that cannot be written
 	p, err := client.Publish(ctx, b, c.Via...)
 	c.dropped().Settle(b, p)
 	if err == nil || errors.Is(err, ops.ErrIndirect) {

@@ -30,7 +30,7 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 	}
 	live := review.Live
 	if own != nil && live != nil {
-		if warning := unseenWarning(own, live); warning != "" {
+		if warning := c.unseenWarning(own, live); warning != "" {
 			cli.Remarkf("Warning: %s.", warning)
 		}
 	}
@@ -116,15 +116,20 @@ func showChanges(review *ops.Review, next *roster.Roster) bool {
 	return true
 }
 
-// formerMirrors lists those that devices which are behind may poll, and remembers the ones that next drops.
+// formerMirrors lists those that devices which are behind may poll, and remembers the ones that next drops, with any recovery addresses.
 func (c *publishCommand) formerMirrors(next, own *roster.Bundle, review *ops.Review) []string {
 	last := review.Live
 	if last == nil || len(review.Undone) > 0 { // a thief's mirror is tried only once
 		last = own
 	}
 	urls, err := c.dropped().Owed(next)
+	records := next.Records // a desk that knows no earlier roster cannot tell which recovery addresses have had the news
 	if last != nil {
 		err = errors.Join(err, c.dropped().Note(next, last.Roster.Mirrors))
+		records = records[min(len(last.Records), len(records))-1:]
+	}
+	for _, record := range records {
+		err = errors.Join(err, c.dropped().Note(next, record.Recovery))
 	}
 	if err != nil {
 		cli.Remarkf("Cannot keep track of the dropped mirrors (%v).", err)
@@ -268,14 +273,15 @@ func (f dirFlag) livePath() string { return filepath.Join(f.Dir, "live.roster") 
 // warnOfUnseen is for a command that was given one roster, and found the live one.
 func (f dirFlag) warnOfUnseen(given, live *roster.Bundle) error {
 	own, err := f.own(given)
-	if warning := unseenWarning(own, live); warning != "" {
+	if warning := f.unseenWarning(own, live); warning != "" {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
 	}
 	return err
 }
 
 // unseenWarning is empty unless the live roster has changes that the operator has not seen.
-func unseenWarning(own, live *roster.Bundle) string {
+func (f dirFlag) unseenWarning(own, live *roster.Bundle) string {
+	own = f.seen().OwnBeside(own, live)
 	changes := ops.Unseen(own, live)
 	if len(changes) == 0 {
 		return ""

@@ -94,7 +94,8 @@ func (c *statusCommand) survey(ctx context.Context, client ops.Client, given, ow
 
 // rosterWarnings names the changes that the operator has not seen. It remembers her roster, or a renewal of it.
 func (f dirFlag) rosterWarnings(s *ops.Survey, own *roster.Bundle) []string {
-	live, unseen := s.Found(), unseenWarning(own, s.Bundle)
+	own = f.seen().OwnBeside(own, s.Bundle)
+	live, unseen := s.Found(), f.unseenWarning(own, s.Bundle)
 	// Every later roster has to follow the one that is remembered. A renewal with another lineage may be a thief's.
 	if unseen == "" && s.Bundle.Roster.LastChange() == own.Roster.LastChange() {
 		own = s.Bundle

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -149,6 +150,7 @@ type Health struct {
 	*Bridge
 	Count
 	Counted bool // its gate has answered, so Count is a measurement
+	Called  bool // the desk has tried the bridge itself
 	Verdict Verdict
 	Problem string // with it or its gate, if any
 }
@@ -162,6 +164,8 @@ func (p Prober) Check(ctx context.Context, pool []*Bridge, tryAll bool) []Health
 	inParallel(found, func(h *Health) {
 		if tryAll || h.Verdict == Deserted {
 			p.Call(ctx, h)
+		} else if !h.Counted && h.Use != Retired {
+			h.Verdict = Down // for all that is known, since it leads to a gate that does not answer
 		}
 	})
 	return found
@@ -232,6 +236,7 @@ func (p Prober) Call(ctx context.Context, h *Health) {
 	if h.Use == Retired {
 		return
 	}
+	h.Called = true
 	if err := p.try(ctx, h.Bridge); err != nil {
 		h.Verdict, h.Problem = Down, cmp.Or(h.Problem, fmt.Sprintf("the bridge %s: %v", h.Host, err))
 	}
@@ -273,14 +278,26 @@ func Total(found []Health) (all Count) {
 	return all
 }
 
-// AllDeserted warns if the bridges have lost their links all together. None then stands out as blocked, though all may be.
-func AllDeserted(found []Health) []string {
+// Quiet warns if bridges have lost their links and too few are left in use to compare them with. None then stands
+// out as blocked, though all may be. It is an alarm if some people have no other way.
+func (l *Ledger) Quiet(found []Health) (warning string, isAlarm bool) {
 	all := Total(found)
-	if !all.fallen() {
-		return nil
+	unexplained := func(h Health) bool { return h.Use != Retired && h.Verdict != Down && h.fallen() && !h.Collapsed }
+	if !all.fallen() && !slices.ContainsFunc(found, unexplained) {
+		return "", false
 	}
-	return []string{fmt.Sprintf("the bridges together have %d of their usual %d links: they may all be blocked or down, "+
-		"unless their people are asleep or reach the relays directly again", all.Links, all.Usual)}
+	warning = fmt.Sprintf("the bridges together have %d of their usual %d links: most or all of them may be blocked or down, "+
+		"unless their people are asleep or reach the relays directly again", all.Links, all.Usual)
+	bound := 0
+	for _, person := range l.People {
+		if person.Only {
+			bound++
+		}
+	}
+	if bound == 0 || !all.fallen() {
+		return warning, false
+	}
+	return fmt.Sprintf("%s. People who may use only bridges, and so may be cut off: %d", warning, bound), true
 }
 
 // Warnings says which bridges and gates need an operator, each thing once.

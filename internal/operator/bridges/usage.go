@@ -77,6 +77,10 @@ func usual(hours map[int64]Range, hour int64) (links int) {
 	for ago := int64(1); ago <= rememberedDays; ago++ {
 		links = max(links, hours[hour-ago*day].Low)
 	}
+	// A whole day without its links is no night, at whatever hours it used to have them.
+	if week := (Count{Links: highest(hours, hour-day+1, hour), Usual: highest(hours, 0, hour)}); week.fallen() {
+		return week.Usual
+	}
 	if highest(hours, hour-2*day, hour-day-1) < leastToJudge {
 		links = max(links, highest(hours, hour-day, hour))
 	}

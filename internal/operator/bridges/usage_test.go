@@ -41,6 +41,16 @@ func TestWhenABridgeLooksBlocked(t *testing.T) {
 	}
 }
 
+func TestABlockInABridgesFirstHoursIsNotForgottenOnTheNextDay(t *testing.T) {
+	usage := make(Usage)
+	for hour := range rememberedDays * day {
+		links := map[gate.Entrance]int{"a": 45 * oneIf(hour < 3)}
+		if count := usage.Note(links, noon.Add(time.Duration(hour)*time.Hour))["a"]; count.fallen() != (hour >= 3) {
+			t.Fatalf("in hour %d it has %+v", hour, count)
+		}
+	}
+}
+
 func TestNoBridgeLooksBlockedWhenAllFallQuiet(t *testing.T) {
 	for name, busy := range map[string]func(hour int) bool{
 		"at night":                func(hour int) bool { return hour%day < 16 },

@@ -118,15 +118,39 @@ func TestBridgesThatAllFallQuietAreWarnedOfAndNotCalled(t *testing.T) {
 	}
 }
 
-func TestQuietBridgesRaiseNoAlarmWhileTheirPeopleAreConnected(t *testing.T) {
+// The same devices have made each bridge's peak, and the relays still count them as connected.
+func TestTheLastBlockedBridgeRaisesTheLoudestWarning(t *testing.T) {
 	r := newRoom(t)
-	for _, c := range r.dealBridges(0) {
-		c.links.Store(0)
-	}
+	all := r.dealBridges(0)
+	r.ledger.People["amina"].Only = true
+	all[0].links.Store(0)
+	all[1].links.Store(0)
+	all[2].links.Store(usualLinks - 1)
 	r.open(r.Bundle)
 	r.shows("#adoption", "roster 1 2 2")
-	r.shows("#bridges", `(unknown \S+ 0 24 .*){3}`)
-	r.lacks("#alarms", "bridge")
+	r.shows("#bridges", `in use \S+ 23 24`)
+	r.shows("#alarms", "the bridges together have 23 of their usual 72 links")
+	all[2].links.Store(0)
+	r.shows("#alarms .alarm", "the bridges together have 0 of their usual 72 links.* only bridges.*: 1")
+}
+
+func TestAnIdleBridgeIsCalledOnlyIfTheOperatorAsks(t *testing.T) {
+	for _, calls := range []bool{false, true} {
+		t.Run(fmt.Sprint(calls), func(t *testing.T) {
+			r := newRoom(t)
+			for _, c := range r.dealBridges(0) {
+				c.down.Store(true)
+				c.links.Store(0)
+			}
+			r.adjust = func(c *Console) { c.CallsBridges = calls }
+			r.open(r.Bundle)
+			if calls {
+				r.shows("#bridges", `(down \S+ 0 24 .*){3}`)
+			} else {
+				r.shows("#uncalled", "may be down.*--call-bridges")
+			}
+		})
+	}
 }
 
 func TestABridgeThatWasSeenDownIsNotCalledBlockedWhenItIsBack(t *testing.T) {
@@ -175,5 +199,5 @@ func TestTheLinksOfADeadGateAreUnknown(t *testing.T) {
 	c.stopGate()
 	r.open(r.Bundle)
 	r.shows("#alarms", "the gate at "+c.Gate.Address)
-	r.shows("#bridges", "unknown "+c.Host+" unknown unknown")
+	r.shows("#bridges", "down "+c.Host+" unknown unknown")
 }

@@ -52,6 +52,8 @@ type Console struct {
 	// Dealt, if set, returns the desk's ledger of bridges, and Prober what asks how they are doing.
 	Dealt  func() (*bridges.Ledger, error)
 	Prober func(*roster.Bundle) bridges.Prober
+	// CallsBridges has it call every bridge, as the command does, and not only those that are deserted.
+	CallsBridges bool
 	// Flags are those that the commands which the page suggests need, such as --roster FILE.
 	Flags string
 
@@ -69,6 +71,7 @@ type Console struct {
 // findings are never changed once they are here, only replaced.
 type findings struct {
 	survey *ops.Survey
+	downAt map[string]time.Time // when two relays of a cell were last seen down
 
 	census    *ops.Census
 	countedOn *ops.Survey // the one with which that census began
@@ -76,8 +79,22 @@ type findings struct {
 
 	warnings []string
 	lookedOn *ops.Survey // the one that they are about
+	looked   time.Time   // when that look began
 
 	bridges bridgeFindings
+
+	unchecked bool // a check has not been made since a reader came
+}
+
+func (f *findings) noteSurvey(s *ops.Survey) {
+	downAt := make(map[string]time.Time)
+	for i, cell := range s.Cells {
+		downAt[cell.Name] = f.downAt[cell.Name]
+		if down := slices.DeleteFunc(slices.Clone(s.Seats(i)), func(r ops.RelayState) bool { return !isDown(r) }); len(down) > 1 {
+			downAt[cell.Name] = s.Taken
+		}
+	}
+	f.survey, f.downAt = s, downAt
 }
 
 // New returns a console. It shows devices if the client has an enroller's key. It has no guard of
@@ -115,7 +132,7 @@ func (c *Console) Watch(ctx context.Context, b *roster.Bundle) {
 	})
 	for ctx.Err() == nil {
 		c.client.Watch(ctx, b, false, func(s *ops.Survey) bool {
-			c.update(func(f *findings) { f.survey = s })
+			c.update(func(f *findings) { f.noteSurvey(s) })
 			b = onward.Swap(nil)
 			return b == nil
 		})
@@ -216,14 +233,14 @@ func warningsAreOutdated(known findings) bool {
 
 // lookOut looks twice before it shows a new warning, since relays and mirrors differ while a roster is being published.
 func (c *Console) lookOut(ctx context.Context, known findings) {
-	s := known.survey
+	s, began := known.survey, wallClock()
 	warnings := c.Lookout(ctx, s)
 	isNew := func(warning string) bool { return !slices.Contains(known.warnings, warning) }
 	if slices.ContainsFunc(warnings, isNew) && live.Sleep(ctx, publishTime) {
 		c.update(func(f *findings) { s = f.survey })
 		warnings = c.Lookout(ctx, s)
 	}
-	c.update(func(f *findings) { f.warnings, f.lookedOn = warnings, s })
+	c.update(func(f *findings) { f.warnings, f.lookedOn, f.looked = warnings, s, began })
 }
 
 // read returns what a reader may be shown. A census from before the chores stopped says nothing of who is connected now.
@@ -238,6 +255,8 @@ func (c *Console) read() findings {
 	if known.census != nil && known.census.Taken.Before(c.resumed) && !now.Before(c.resumed) {
 		known.census = nil
 	}
+	isOld := func(t time.Time) bool { return t.IsZero() || t.Before(c.resumed) && !now.Before(c.resumed) }
+	known.unchecked = c.Lookout != nil && isOld(known.looked) || c.Dealt != nil && isOld(known.bridges.asked)
 	return known
 }
 

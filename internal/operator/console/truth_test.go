@@ -310,3 +310,17 @@ func TestAnOfflinePersonIsStillKnownAfterANewCellTakesHerMailbox(t *testing.T) {
 	r.is(typing("amina"))
 	r.shows("#found", "amina "+cell+` unknown; its former relays last saw it \d+ (s|min) ago at least 1 `)
 }
+
+func TestNobodyIsCalledOfflineWhoseRelaysHaveJustReturned(t *testing.T) {
+	r := newRoom(t)
+	r.open(r.Bundle)
+	r.shows("#adoption", "roster 1 2 2")
+	r.is(typing("amina"))
+	r.stop("c01-a", "c01-b", "c01-c")
+	r.shows("#found", "unknown; last seen")
+	for _, relay := range r.Relays {
+		r.Resume(relay)
+	}
+	r.shows("#found", "offline|just returned")
+	r.lacks("#found", "offline")
+}

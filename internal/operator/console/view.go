@@ -20,6 +20,8 @@ const (
 	listedFound  = 8
 	// A survey is made several times a second, so one that is older shows a console that was stopped.
 	staleAfter = 5 * time.Second
+	// returnTime is how long a device that is online may take to find that its relays are back.
+	returnTime = time.Minute
 )
 
 // A view is what the page shows.
@@ -29,6 +31,7 @@ type view struct {
 	Flags       string
 	Now         time.Time
 	Stale       bool
+	Unchecked   bool // the checks that dial afresh have not been made for this reader
 
 	Survey   *ops.Survey // nil at the very start
 	Roster   *roster.Roster
@@ -55,6 +58,8 @@ type view struct {
 	Found      []person // the first few
 	FoundCount int
 	Invited    []invitation // the first few who match, and have not joined
+
+	downAt map[string]time.Time
 }
 
 // A group is devices that are not known to hold the roster, for one reason.
@@ -86,7 +91,7 @@ func newView(known findings, now time.Time) *view {
 		return new(view)
 	}
 	// The wall clock runs on while a laptop sleeps.
-	v := &view{Survey: s, Roster: s.Bundle.Roster, Now: now.Round(0)}
+	v := &view{Survey: s, Roster: s.Bundle.Roster, Now: now.Round(0), Unchecked: known.unchecked, downAt: known.downAt}
 	v.Stale, v.Left = v.Ago(s.Taken) > staleAfter, v.Roster.Expires.Sub(now)
 	v.Expiring, v.Expiry = v.Left < ops.ExpiryMargin, ops.ExpiryWarning(v.Roster.Version, v.Roster.Expires, s.Taken)
 	v.addCells()
@@ -284,6 +289,8 @@ func (v *view) Presence(d ops.Device) string {
 		return "connected; last heard " + seen
 	case d.Seen.IsZero():
 		return "unknown; its present relays have not heard from it" // it may be online with those that they replaced
+	case v.Census.Taken.Sub(v.downAt[d.Cell]) < returnTime:
+		return "unknown, since its relays have just returned; last seen " + seen
 	}
 	return "offline; last seen " + seen
 }

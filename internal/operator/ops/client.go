@@ -47,7 +47,8 @@ type Client struct {
 	MostListed    int      // zero means DefaultMostListed
 	FormerMirrors []string // that earlier rosters name; Publish hands the next one to them too
 
-	down map[roster.Key]error // the relays that are not dialled, and why
+	down          map[roster.Key]error // the relays that are not dialled, and why
+	outerDoorOnly bool
 }
 
 // WithoutDown returns a client that does not dial the relays that a survey found down, so that they hold up no other's answer.

@@ -3,7 +3,9 @@ package ops_test
 import (
 	"context"
 	"net"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tideline.example/driftwood/internal/operator/ops"
@@ -45,8 +47,46 @@ func TestAnAddressThatIsShutIsNamed(t *testing.T) {
 	b := n.Sign(func(r *roster.Roster) {
 		r.Cells[0].Relays[0].Addresses = append(r.Cells[0].Relays[0].Addresses, stopped.Addresses[0])
 	})
-	shut := c.ShutAddresses(t.Context(), c.Survey(t.Context(), b))
+	shut := c.ShutAddresses(t.Context(), c.Survey(t.Context(), b)).Warnings(b.Roster)
 	if len(shut) != 1 || !strings.HasPrefix(shut[0], "c01-a does not answer at "+stopped.Addresses[0]) {
 		t.Errorf("got %q", shut)
+	}
+}
+
+func TestARoutersWordThatItHasNoRouteIsNoExcuse(t *testing.T) {
+	n, c := start(t, 1)
+	const withdrawn = "127.0.0.1:1"
+	b := n.Sign(func(r *roster.Roster) {
+		r.Cells[0].Relays[0].Addresses = append(r.Cells[0].Relays[0].Addresses, withdrawn)
+	})
+	c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == withdrawn {
+			return nil, syscall.ENETUNREACH
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	if shut := c.ShutAddresses(t.Context(), c.Survey(t.Context(), b)).Warnings(b.Roster); len(shut) != 1 || !strings.Contains(shut[0], withdrawn) {
+		t.Errorf("got %v", shut)
+	}
+}
+
+func TestARelayThatAnswersOnlyAtItsInnerDoorIsShut(t *testing.T) {
+	n, c := start(t, 1)
+	b := n.Sign(func(r *roster.Roster) { r.InnerDoor = 1 })
+	s, relay := c.Survey(t.Context(), b), b.Roster.Cells[0].Relays[0]
+	host, port, _ := net.SplitHostPort(relay.Addresses[0])
+	outer, _ := strconv.Atoi(port)
+	c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		switch address {
+		case relay.Addresses[0]:
+			<-ctx.Done()
+		case net.JoinHostPort(host, strconv.Itoa(outer+1)):
+			address = relay.Addresses[0]
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	c.Patience = ops.DefaultPatience // all of which the shut port takes
+	if shut := c.ShutAddresses(t.Context(), s); !shut.Covers(relay) {
+		t.Errorf("got %v", shut)
 	}
 }

@@ -11,10 +11,12 @@ func (s *Survey) Outage(cells []string) string {
 	if len(cells) == len(s.Cells) {
 		return text
 	}
-	var links int64
-	for _, relay := range s.Relays {
-		links += relay.Status.StandsInFor
+	// A device listens at two or three relays of one cell, so each cell's busiest relay has no device twice.
+	var devices int64
+	for cell := range s.Cells {
+		seats := s.Seats(cell)
+		devices += max(seats[0].Status.StandsInFor, seats[1].Status.StandsInFor, seats[2].Status.StandsInFor)
 	}
 	return fmt.Sprintf("%s Other cells pass it on while sender and recipient are both connected, except to new and restored phones. "+
-		"Devices that get their mail that way now: about %d.", text, (links+1)/2) // each listens at two relays
+		"Devices that get their mail that way now: at least %d.", text, devices)
 }

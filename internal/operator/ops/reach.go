@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -63,28 +65,69 @@ func (m MirrorState) Fault(newest *roster.Bundle) string {
 	return ""
 }
 
-// ShutAddresses names the addresses at which a relay does not answer, though it does at another.
+// Shut has the listed addresses at which a relay does not answer, though it does at another or at its inner door.
 // Some devices may reach only those.
-func (c Client) ShutAddresses(ctx context.Context, s *Survey) []string {
+type Shut map[door]error
+
+type door struct {
+	relay   roster.Key
+	address string
+}
+
+// ShutAddresses calls each address of the relays that are up, on the port that the roster gives.
+func (c Client) ShutAddresses(ctx context.Context, s *Survey) Shut {
 	var targets []target
 	for i, t := range seated(s.Bundle.Roster) {
-		if !s.Relays[i].Up || len(t.Addresses) == 1 {
+		if !s.Relays[i].Up || len(t.Addresses) == 1 && s.Bundle.Roster.InnerDoor == 0 {
 			continue
 		}
 		for _, address := range t.Addresses {
 			targets = append(targets, target{Relay: roster.Relay{Name: t.Name, Key: t.Key, Addresses: []string{address}}})
 		}
 	}
+	c.outerDoorOnly = true
 	rosters := newTracker(s.Bundle)
 	errs := c.fanOut(ctx, targets, func([]target) bool { return false }, func(ctx context.Context, i int) error {
 		return c.visit(ctx, rosters, targets[i].Relay, false, func(*session) error { return nil })
 	})
-	var shut []string
+	shut := make(Shut)
 	for i, err := range errs {
-		// This machine may have no IPv6 at all, which says nothing of the relay.
-		if err != nil && !errors.Is(err, syscall.ENETUNREACH) {
-			shut = append(shut, fmt.Sprintf("%s does not answer at %s: %v", targets[i].Name, targets[i].Addresses[0], err))
+		if address := targets[i].Addresses[0]; err != nil && !(errors.Is(err, syscall.ENETUNREACH) && lacksRoute(ctx, address)) {
+			shut[door{targets[i].Key, address}] = err
 		}
 	}
 	return shut
+}
+
+// lacksRoute reports whether this machine itself has no way to an address, as when it has no IPv6, which says
+// nothing of the relay. A router's refusal gives the same error, but connecting a UDP socket sends no packet.
+func lacksRoute(ctx context.Context, address string) bool {
+	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ENETUNREACH)
+}
+
+// Covers reports whether none of a relay's addresses is open.
+func (shut Shut) Covers(relay roster.Relay) bool {
+	return !slices.ContainsFunc(relay.Addresses, func(address string) bool { return shut[door{relay.Key, address}] == nil })
+}
+
+// Warnings names each address, in the roster's order.
+func (shut Shut) Warnings(r *roster.Roster) (warnings []string) {
+	for _, t := range seated(r) {
+		for _, address := range t.Addresses {
+			err := shut[door{t.Key, address}]
+			if err == nil {
+				continue
+			}
+			warning := fmt.Sprintf("%s does not answer at %s: %v", t.Name, address, err)
+			if shut.Covers(t.Relay) {
+				warning += ". Only its inner door answers, which browsers and devices on filtered networks cannot use"
+			}
+			warnings = append(warnings, warning)
+		}
+	}
+	return warnings
 }

@@ -62,6 +62,22 @@ func (dir Seen) Accept(b *roster.Bundle) error {
 	return writeNote(dir.Path(b), b.Bytes())
 }
 
+// Offer notes a roster that the operator is about to hand out. Relays hold it long before her command
+// has heard from the last of them, and it may never end. Unlike a noted roster, this one may be discarded.
+func (dir Seen) Offer(b *roster.Bundle) error { return writeNote(dir.offerPath(b), b.Bytes()) }
+
+func (dir Seen) offerPath(b *roster.Bundle) string { return dir.Path(b) + ".offered" }
+
+// OwnBeside returns the last offered roster in place of own, if the live one is that or has followed it.
+func (dir Seen) OwnBeside(own, live *roster.Bundle) *roster.Bundle {
+	data, _ := os.ReadFile(dir.offerPath(live)) // without it, nothing counts as offered
+	offered, err := roster.Parse(data)
+	if err != nil || offered.Rank() <= own.Rank() || !(Found{Bundle: live, Held: true}).BearsOut(offered) {
+		return own
+	}
+	return offered
+}
+
 // Own returns the newer of the last seen roster, which may be nil, and a file that the operator
 // has given. A file from a stale signer does not count.
 func Own(last, given *roster.Bundle) *roster.Bundle {

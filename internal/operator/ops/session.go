@@ -132,6 +132,9 @@ func innerDoorOf(relay roster.Relay, r *roster.Roster) uint16 {
 }
 
 func (c Client) connect(ctx context.Context, relay roster.Relay, innerDoor uint16) (*live.Conn, error) {
+	if c.outerDoorOnly {
+		innerDoor = 0
+	}
 	return live.ConnectWith(ctx, c.Dial, c.Key, host.Route{Key: relay.Key, Addresses: relay.Addresses, InnerDoor: innerDoor})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/web/site"
 )
@@ -31,6 +31,14 @@ const seizedSite = `If you did not do that, follow "Seized site" in web-site.md`
 type SiteState struct {
 	Alarms   []string
 	Warnings []string // it could not be checked, or lacks something
+}
+
+// Fault is nil only if the site was found right.
+func (s SiteState) Fault() error {
+	if all := slices.Concat(s.Alarms, s.Warnings); all != nil {
+		return errors.New(text.Safe(all[0]))
+	}
+	return nil
 }
 
 // A siteCheck is one look at a site.
@@ -51,12 +59,11 @@ func (c Client) Site(ctx context.Context, b *roster.Bundle) SiteState {
 	}
 	s := &siteCheck{Client: c, address: b.Roster.Web.Site, web: c.web(), notes: c.SiteNotes.of(b)}
 	defer s.web.CloseIdleConnections()
-	release := s.release(ctx, b)
-	if release != nil {
-		s.checkFront(ctx, release)
-	}
+	list, front := s.fetchOwnFiles(ctx)
+	release, others := s.release(list, b)
+	s.checkFront(front, release, others)
 	s.Alarms = append(s.Alarms, s.notes.foreign(s.address)...)
-	if len(s.Alarms)+len(s.Warnings) == 0 {
+	if s.Fault() == nil {
 		s.checkFiles(ctx, release)
 	}
 	return s.SiteState
@@ -76,45 +83,44 @@ func (s *siteCheck) note(err error) {
 	}
 }
 
-// A served is a site's answer, with as much of its body as can be right.
-type served struct {
-	*http.Response
-	body []byte
-}
+// frontFiles are those that a browser runs unchecked.
+var frontFiles = [...]string{site.Installer, site.Worker}
 
-func (s *siteCheck) get(ctx context.Context, path string, most int, header http.Header) (served, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.address+"/"+path, nil)
-	if err != nil {
-		return served{}, err
-	}
-	maps.Copy(request.Header, header)
-	response, err := s.web.Do(request)
-	if err != nil {
-		return served{}, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, int64(most)+1))
-	return served{response, body}, err
-}
-
-// release returns the one that the site should serve, or nil if that is not known.
-func (s *siteCheck) release(ctx context.Context, b *roster.Bundle) *site.Release {
-	known, _ := site.Open(s.notes.release(), b.Head().Root)
+// fetchOwnFiles asks for all at once, so that a site cannot hide one by holding another back.
+func (s *siteCheck) fetchOwnFiles(ctx context.Context) (list served, front [len(frontFiles)]served) {
 	ctx, cancel := s.withPatience(ctx)
 	defer cancel()
-	answer, err := s.get(ctx, site.ReleaseFile, site.MaxNote, nil)
-	if err != nil {
-		s.warn("cannot be checked, and nobody may be able to install or update the app: %v", err)
-		return nil
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	fresh := http.Header{"Cache-Control": {"no-cache"}}
+	fetches.Go(func() { list = s.get(ctx, site.ReleaseFile, site.MaxNote, fresh) })
+	for i, name := range frontFiles {
+		fetches.Go(func() { front[i] = s.get(ctx, strings.TrimSuffix(name, site.Installer), site.MaxNote, fresh) })
+	}
+	return
+}
+
+// release returns the one that the site should serve, or nil if that is not known. It also returns the
+// front files of a served list that was once signed and does not count, which has an alarm of its own.
+func (s *siteCheck) release(answer served, b *roster.Bundle) (_ *site.Release, others []site.File) {
+	known, _ := site.Open(s.notes.release(), b.Head().Root)
+	s.checkHeaders(answer)
+	if answer.err != nil {
+		s.warn("cannot be checked, and nobody may be able to install or update the app: %v", answer.err)
+		return known, nil
+	}
+	for _, record := range b.Records {
+		if signed, err := site.Open(answer.body, record.Root); err == nil && answer.StatusCode == http.StatusOK {
+			others = signed.Front
+		}
 	}
 	offered, err := site.Open(answer.body, b.Head().Root)
-	byFormerRoot := slices.ContainsFunc(b.Records, func(r *roster.Record) bool { _, err := site.Open(answer.body, r.Root); return err == nil })
 	switch {
 	case answer.StatusCode == http.StatusNotFound && known != nil:
 		s.alarm("no longer has release %d, or any other", known.Number)
 	case answer.StatusCode != http.StatusOK:
 		s.warn("has no release (%s): have it serve the folder that driftwood-root site writes", answer.Status)
-	case errors.Is(err, site.ErrNotSigned) && byFormerRoot:
+	case errors.Is(err, site.ErrNotSigned) && others != nil:
 		s.alarm("serves a release of a root that has been replaced, so its files are not watched until you run driftwood-root site again")
 	case err != nil:
 		s.alarm("serves a list of files that is no release: %v", err)
@@ -122,39 +128,50 @@ func (s *siteCheck) release(ctx context.Context, b *roster.Bundle) *site.Release
 		s.alarm("serves a release that is signed for %s", offered.Site)
 	case known == nil || offered.Number > known.Number:
 		s.note(s.notes.keepRelease(answer.body, offered))
-		return offered
+		return offered, nil
 	case offered.Number < known.Number || !slices.Equal(offered.Files, known.Files) || !slices.Equal(offered.Front, known.Front):
 		s.alarm("has gone from release %d to another numbered %d, which installed apps refuse. If the signer was restored, run driftwood-root site --number %d",
 			known.Number, offered.Number, known.Number+1)
 		s.note(s.notes.vouch(offered))
-		return offered
+		return offered, nil
 	}
-	return known
+	return known, others
 }
 
-// checkFront looks at the files that a browser runs unchecked. Whoever has changed one for a moment may
-// hold devices for good, so the alarm is kept in the folder, and outlasts the change.
-func (s *siteCheck) checkFront(ctx context.Context, release *site.Release) {
-	for _, file := range release.Front {
-		ctx, cancel := s.withPatience(ctx)
-		answer, err := s.get(ctx, strings.TrimSuffix(file.Name, site.Installer), site.MaxNote, http.Header{"Cache-Control": {"no-cache"}})
-		cancel()
+// checkFront takes any front file for foreign that no known release lists. Whoever has changed one for
+// a moment may hold devices for good, so the alarm is kept in the folder, and outlasts the change.
+func (s *siteCheck) checkFront(front [len(frontFiles)]served, release *site.Release, others []site.File) {
+	for i, answer := range front {
+		name := frontFiles[i]
+		isServed := func(file site.File) bool { return file.Name == name && file.Is(answer.body) }
 		switch {
-		case err != nil:
-			s.warn("cannot be checked: %v", err)
-		case answer.Header.Get("Clear-Site-Data") != "":
-			s.keepAlarm("the header Clear-Site-Data, which erases web devices", nil)
-		case answer.StatusCode/100 == 3:
-			s.keepAlarm(fmt.Sprintf("a redirect in place of %s", file.Name), nil)
-		case answer.StatusCode != http.StatusOK:
-			s.warn("does not serve %s (%s)", file.Name, answer.Status)
-		case file.Is(answer.body):
-		case s.notes.wasSigned(answer.body):
-			s.warn("serves the %s of another release than %d: copy all of the folder there", file.Name, release.Number)
-		default:
-			s.keepAlarm(fmt.Sprintf("a file %s that the root has not signed, which can take web devices over", file.Name), answer.body)
+		case !s.checkHeaders(answer):
+		case answer.err != nil:
+			if s.Warnings == nil {
+				s.warn("cannot be checked: %v", answer.err)
+			}
+		case answer.StatusCode/100 == 3 || answer.Header.Get("Refresh") != "":
+			s.keepAlarm(fmt.Sprintf("a redirect in place of %s", name), nil)
+		case answer.StatusCode/100 != 2:
+			if release != nil {
+				s.warn("does not serve %s (%s)", name, answer.Status)
+			}
+		case release != nil && slices.ContainsFunc(release.Front, isServed), slices.ContainsFunc(others, isServed):
+		case !s.notes.wasSigned(answer.body):
+			s.keepAlarm(fmt.Sprintf("a file %s that the root has not signed, which can take web devices over", name), answer.body)
+		case release != nil:
+			s.warn("serves the %s of another release than %d: copy all of the folder there", name, release.Number)
 		}
 	}
+}
+
+// checkHeaders reports whether an answer leaves the app's storage alone.
+func (s *siteCheck) checkHeaders(answer served) bool {
+	erases := answer.Response != nil && answer.Header.Get("Clear-Site-Data") != ""
+	if erases {
+		s.keepAlarm("the header Clear-Site-Data, which erases web devices", nil)
+	}
+	return !erases
 }
 
 func (s *siteCheck) keepAlarm(what string, body []byte) {
@@ -169,22 +186,25 @@ func (s *siteCheck) checkFiles(ctx context.Context, release *site.Release) {
 	defer cancel()
 	before, now := s.notes.versions(), make(map[string]http.Header)
 	var changed, lacking []string
+	var broken error
 	var fetches errgroup.Group
 	fetches.SetLimit(6)
 	for _, file := range release.Files {
 		fetches.Go(func() error {
 			path := file.Path()
-			answer, err := s.get(ctx, path, file.Size, before[path])
+			answer := s.get(ctx, path, file.Size, before[path])
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			switch {
+			case answer.err != nil && ctx.Err() == nil:
+				broken, now[path] = answer.err, before[path]
 			case answer.Response == nil || answer.StatusCode == http.StatusNotModified:
 				now[path] = before[path]
 			case answer.StatusCode != http.StatusOK:
 				lacking = append(lacking, file.Name)
-			case err == nil && !file.Is(answer.body):
+			case answer.err == nil && !file.Is(answer.body):
 				changed = append(changed, file.Name)
-			case err == nil || ctx.Err() != nil:
+			default:
 				now[path] = unlessChanged(answer.Header)
 			}
 			return nil
@@ -197,23 +217,10 @@ func (s *siteCheck) checkFiles(ctx context.Context, release *site.Release) {
 	if slices.Sort(lacking); lacking != nil {
 		s.warn("lacks files of release %d, so nobody can install it: %s", release.Number, someOf(lacking))
 	}
+	if broken != nil {
+		s.warn("breaks off files of release %d, so nobody may be able to install it: %v", release.Number, broken)
+	}
 	if !maps.EqualFunc(before, now, func(a, b http.Header) bool { return maps.EqualFunc(a, b, slices.Equal) }) {
 		s.note(s.notes.keepVersions(now))
 	}
-}
-
-// unlessChanged returns the headers that ask for a file only if it is no longer the one that came with these.
-func unlessChanged(came http.Header) http.Header {
-	ask := make(http.Header)
-	if tag := came.Get("ETag"); tag != "" {
-		ask.Set("If-None-Match", tag)
-	}
-	// A file that was written within the second of that answer could change again under the same date.
-	modified, err := http.ParseTime(came.Get("Last-Modified"))
-	if date, _ := http.ParseTime(came.Get("Date")); err == nil && !date.After(modified) {
-		return nil
-	} else if err == nil {
-		ask.Set("If-Modified-Since", came.Get("Last-Modified"))
-	}
-	return ask
 }

@@ -1,6 +1,7 @@
 package ops_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/x509"
 	"io"
@@ -14,6 +15,8 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"github.com/andybalholm/brotli"
 
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/ops/opstest"
@@ -31,6 +34,8 @@ type watchedSite struct {
 	bundle    *roster.Bundle
 	client    ops.Client
 	erases    atomic.Bool
+	breaks    string // the path whose connection is dropped
+	redirects bool
 	sent      atomic.Int64 // of the app's files
 }
 
@@ -42,6 +47,22 @@ func newWatchedSite(t *testing.T) *watchedSite {
 		}
 		if strings.HasPrefix(r.URL.Path, "/files/") && r.Header.Get("If-Modified-Since") == "" {
 			w.sent.Add(1)
+		}
+		if packed, err := os.ReadFile(filepath.Join(w.dir, r.URL.Path+site.Packed)); err == nil && strings.Contains(r.Header.Get("Accept-Encoding"), "br") {
+			out.Header().Set("Content-Encoding", "br")
+			out.Write(packed)
+			return
+		}
+		if r.URL.Path == w.breaks {
+			panic(http.ErrAbortHandler)
+		}
+		if r.URL.Path == "/" && w.redirects {
+			http.Redirect(out, r, "/elsewhere", http.StatusFound)
+			return
+		}
+		if entries, _ := os.ReadDir(w.dir); len(entries) == 0 {
+			http.NotFound(out, r)
+			return
 		}
 		http.FileServer(http.Dir(w.dir)).ServeHTTP(out, r)
 	}))
@@ -160,4 +181,65 @@ func TestTheAppsFilesAreFetchedOnlyWhenTheyChange(t *testing.T) {
 	w.publish(1, "one")
 	w.must(os.Remove(paths[0]))
 	w.says("", "lacks files")
+}
+
+func TestAForeignFrontFileIsAnAlarmWhateverBecameOfTheRelease(t *testing.T) {
+	for name, c := range map[string]struct {
+		seize          func(*watchedSite)
+		alarm, warning string
+	}{
+		"none, at a new desk": {func(w *watchedSite) {
+			w.overwrite("sw.js")
+			w.must(os.Remove(filepath.Join(w.dir, "release")))
+		}, "a file sw.js", "has no release"},
+		"none, and a redirect": {func(w *watchedSite) {
+			w.redirects = true
+			w.must(os.Remove(filepath.Join(w.dir, "release")))
+		}, "a redirect", "has no release"},
+		"held back": {func(w *watchedSite) {
+			w.says("", "")
+			w.breaks = "/release"
+			w.overwrite("index.html")
+		}, "a file index.html", "cannot be checked"},
+		"only for those who take Brotli": {func(w *watchedSite) {
+			w.must(os.WriteFile(filepath.Join(w.dir, "sw.js.br"), packed("changed"), 0o644))
+		}, "a file sw.js", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWatchedSite(t)
+			w.publish(1, "one")
+			c.seize(w)
+			w.says(c.alarm, c.warning)
+		})
+	}
+}
+
+func TestATrueFrontFileRaisesNoLastingAlarmOnceItsReleaseIsSeen(t *testing.T) {
+	w := newWatchedSite(t)
+	w.publish(1, "one")
+	w.breaks = "/release"
+	w.says("sw.js", "cannot be checked")
+	w.breaks = ""
+	w.says("", "")
+}
+
+func packed(plain string) []byte {
+	var out bytes.Buffer
+	w := brotli.NewWriter(&out)
+	w.Write([]byte(plain))
+	w.Close()
+	return out.Bytes()
+}
+
+func TestTheAppsFilesAreCheckedAsABrowserGetsThem(t *testing.T) {
+	w := newWatchedSite(t)
+	w.publish(1, "one")
+	programs, _ := filepath.Glob(filepath.Join(w.dir, "files/*.wasm"))
+	w.must(os.WriteFile(programs[0]+site.Packed, packed("one"), 0o644))
+	w.says("", "")
+	w.overwrite("files/*.br")
+	w.says("device.wasm", "")
+	w.must(os.Remove(programs[0] + site.Packed))
+	w.breaks = "/files/" + filepath.Base(programs[0])
+	w.says("", "breaks off")
 }

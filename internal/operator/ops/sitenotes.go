@@ -25,10 +25,10 @@ type siteNotes string
 
 // The kinds of file in it. The last two are followed by a hash.
 const (
-	releaseNote   = "release"  // the highest that the site has served
-	versionsNote  = "versions" // of the app's files, when they were found right
-	signedPrefix  = "signed-"  // the root has signed an installer or a service worker with this hash
-	foreignPrefix = "alarm-"   // the site has served one with this hash
+	releaseNote   = "release" // the highest that the site has served
+	versionsNote  = "copies"  // the versions of the app's files that browsers get, when they were found right
+	signedPrefix  = "signed-" // the root has signed an installer or a service worker with this hash
+	foreignPrefix = "alarm-"  // the site has served one with this hash
 )
 
 func (dir SiteNotes) of(b *roster.Bundle) siteNotes {
