@@ -84,15 +84,18 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 	var backup *roster.Bundle
 	var outage atomic.Bool // of the mirrors
 	siteDir := t.TempDir()
+	writeSite := func(address string) {
+		app := fstest.MapFS{"index.html": {}, site.Program: {}}
+		if err := site.Write(siteDir, app, site.Terms{Site: address, Number: 1}, n.Authority.Root); err != nil {
+			t.Error(err)
+		}
+	}
 	changes := map[string]func(*roster.Roster){
 		"site": func(r *roster.Roster) {
 			server := httptest.NewServer(http.FileServer(http.Dir(siteDir)))
 			t.Cleanup(server.Close)
 			r.Web.Site = server.URL
-			app := fstest.MapFS{"index.html": {}, site.Program: {}}
-			if err := site.Write(siteDir, app, site.Terms{Site: server.URL, Number: 1}, n.Authority.Root); err != nil {
-				t.Error(err)
-			}
+			writeSite(server.URL)
 		},
 		"no-web":      func(r *roster.Roster) { r.Web = roster.Web{} },
 		"short-lived": func(r *roster.Roster) { r.Expires = r.Issued.Add(48 * time.Hour) },
@@ -116,9 +119,9 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			t.Cleanup(server.Close)
 			r.Mirrors = []string{server.URL + "/roster"}
 		},
-		"https-site": func(r *roster.Roster) { r.Web.Site = "https://" + n.Relays["c01-a"].Addresses[0] },
-		"no-mirror":  func(r *roster.Roster) { r.Mirrors = nil },
-		"add-desk2":  func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
+		"authority": func(r *roster.Roster) { r.Web.Authority = "https://" + n.Relays["c01-a"].Addresses[0] + "/dir" },
+		"no-mirror": func(r *roster.Roster) { r.Mirrors = nil },
+		"add-desk2": func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
 		"add-stranger": func(r *roster.Roster) {
 			r.Enrollers = append(r.Enrollers, roster.KeyOf(rostertest.NewKey(rand.Reader)))
 		},
@@ -200,6 +203,12 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			ts.Check(err)
 			for _, relay := range n.Relays {
 				relay.Skew.Store(int64(ahead))
+			}
+		},
+		// site empty|whole
+		"site": func(ts *testscript.TestScript, _ bool, args []string) {
+			if ts.Check(os.RemoveAll(siteDir)); args[0] == "whole" {
+				writeSite(n.Bundle.Roster.Web.Site)
 			}
 		},
 		// deface changes the site's service worker.

@@ -11,7 +11,6 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -29,7 +28,7 @@ func remarkOnCertificates(ctx context.Context, client ops.Client, r *roster.Rost
 	}
 }
 
-// browserAddresses says which of the relays' addresses an invitation to the web app may name. It sends nobody to a site that may be in other hands, or that she must not be seen to call.
+// browserAddresses says which of the relays' addresses an invitation to the web app may name. It sends nobody to a site that was not just found right, or that she must not be seen to call.
 func (e *enroller) browserAddresses(ctx context.Context, notes ops.SiteNotes, names []string) (usable func(address string) bool, err error) {
 	web := e.bundle.Roster.Web
 	if web.Site == "" {
@@ -52,12 +51,8 @@ func (e *enroller) browserAddresses(ctx context.Context, notes ops.SiteNotes, na
 	}
 	client := e.client
 	client.SiteNotes = notes
-	state := client.Site(ctx, e.bundle)
-	if len(state.Alarms) > 0 {
-		return nil, errors.New(text.Safe(state.Alarms[0]))
-	}
-	for _, warning := range state.Warnings {
-		cli.Remarkf("Warning: %s.", text.Safe(warning))
+	if err := client.Site(ctx, e.bundle).Fault(); err != nil {
+		return nil, err
 	}
 	return client.Certificates(ctx, e.bundle.Roster).Usable, nil
 }
