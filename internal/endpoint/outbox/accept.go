@@ -183,6 +183,9 @@ func (o *Outbox) enter(to string, p parcel) *message {
 		m.newFor = card.KeyID()
 	}
 	o.sealNext(s)
+	if s.turn.Waits() { // the letters before this one may now have an earlier turn
+		o.transmitter.giveTurn(s)
+	}
 	o.hurryMarks(s)
 	o.parts.Moved(to)
 	return m

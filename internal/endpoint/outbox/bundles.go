@@ -66,32 +66,36 @@ func (x *transmitter) mayBundle(m *message, f *wire.Upload) bool {
 
 // fellows takes the turns of the letters that can go with a first one. It looks at no window, or bundles would shrink
 // to the size of the last answer. So it takes no more than one long letter's bytes, unless far more is in flight.
-func (x *transmitter) fellows(first departure, p priority) []departure {
+func (x *transmitter) fellows(first departure) []departure {
 	room := max(wire.MaxPart, x.window.Flying()/2)
 	if x.links.Budget().ThinForMail() {
 		room = pace.Small
 	}
 	most := wire.MostUnpacked / (len(first.frame.Letter.Seal) + letter.SharedOverhead) * 7 / 8
 	all := []departure{first}
-	x.turns[p].TakeWhile(func(s *stream) bool {
-		m := s.nextUpload()
-		if m == nil {
-			s.inTurn[p] = false
-			return true
+	turns := &first.stream.send.streams
+	for looks := pace.LooksATurn; turns.Len() > 0 && looks > 0; {
+		s := turns.First()
+		if s == first.stream {
+			break
 		}
-		if m == first.message || !m.inCrowd || m.salt != first.salt || room <= 0 || len(all) >= most {
-			return false
+		m := x.nextInTurn(s)
+		if m == nil {
+			looks--
+			continue
+		}
+		if !m.inCrowd || m.salt != first.salt || room <= 0 || len(all) >= most {
+			break
 		}
 		// A letter that must be sealed again is left to its own turn.
 		frame := &wire.Upload{Before: m.beforeAck, Former: m.formerAck()}
 		_, sound := x.outbox.storedLetter(m, &frame.Letter)
 		if !sound || x.outbox.hasStaleKey(m) || !x.mayBundle(m, frame) || !letter.Together(&first.frame.Letter, &frame.Letter) {
-			return false
+			break
 		}
 		all, room = append(all, departure{m, frame, x.entry(s)}), room-letter.BundledSize(&frame.Letter)
-		s.inTurn[p] = false
-		return true
-	})
+		s.turn.Leave()
+	}
 	return all
 }
 

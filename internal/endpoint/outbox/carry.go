@@ -136,7 +136,7 @@ func (x *transmitter) forgetFlights(s *stream, first, last uint64) {
 	from, _ := s.flightOf(first)
 	to, _ := s.flightOf(last + 1)
 	for _, f := range s.flights[from:to] {
-		x.window.Abandon(f.Flight)
+		x.abandon(f)
 	}
 	s.flights = slices.Delete(s.flights, from, to)
 }

@@ -65,7 +65,7 @@ func (x *transmitter) sendCopies(q *copyQueue, rank int) {
 
 // wayForCopy returns the copy's path, or nil if it is not worth sending, and its stream's flights up to its own.
 func (x *transmitter) wayForCopy(c pendingCopy) (*links.Path, []flight) {
-	if x.turns[ahead].Len() > 1 || x.turns[c.stream.priority()].Len() > 1 { // others wait for the link, as in a post to many, so it has no time to spare
+	if x.othersWait(c.stream) { // others wait for the link, as in a post to many, so it has no time to spare
 		return nil, nil
 	}
 	s := c.stream

@@ -68,7 +68,8 @@ func (o *Outbox) CountReceipts() {
 // there is a new way to it.
 func (o *Outbox) Wake(cell string) {
 	x := o.transmitter
-	delete(x.silentCells, cell)
+	x.cell(cell).silent = false
+	x.heardFrom(x.cell(cell))
 	for _, s := range o.active {
 		lacksRoom := s.phase() == blocked && s.cramped > 1 // owners that were only catching up will take it now
 		if s.wait.tries > 1 && !lacksRoom && o.env.CellOf(s.to).Name == cell {

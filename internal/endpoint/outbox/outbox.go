@@ -122,7 +122,7 @@ func New(env *env.Env, parts Parts) *Outbox {
 		boxes:   recent.New[string, *box](keptBoxes),
 		streams: make(map[string]*stream), waiting: make(map[uint64]*message), byID: make(map[wire.ID]*message),
 	}
-	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, silentCells: make(map[string]bool)}
+	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, cells: make(map[string]*cell)}
 	o.dater = dater{env: env, links: parts.Links, members: parts.MembersClock, resume: o.Resume}
 	o.claimer, o.sharer = newClaimer(o), newSharer(o)
 	o.inquirer = &inquirer{env: env, links: parts.Links, outbox: o, asked: make(map[uint64]*inquiry)}

@@ -25,7 +25,7 @@ func (o *Outbox) Backlogs() iter.Seq[Backlog] {
 				if m.row.Fields.Automatic() {
 					continue
 				}
-				if !yield(Backlog{s.to, time.UnixMilli(m.row.SentMs), m.shown == report.Saved || s.reason != "", s.urgent > 0}) {
+				if !yield(Backlog{s.to, time.UnixMilli(m.row.SentMs), m.shown == report.Saved || s.reason != "", s.priority() < ordinary}) {
 					return
 				}
 				break

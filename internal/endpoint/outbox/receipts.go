@@ -155,7 +155,7 @@ func (x *transmitter) landFlights(s *stream, first, last uint64) {
 	from, _ := s.flightOf(first)
 	to, _ := s.flightOf(last + 1)
 	for _, f := range s.flights[from:to] {
-		x.window.Land(f.Flight, x.env.Now())
+		x.land(f)
 	}
 	s.flights = slices.Delete(s.flights, from, to)
 }
@@ -197,7 +197,7 @@ func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
 	for len(s.flights) > 0 && s.flights[0].pos <= upTo {
 		landed = s.flights[0]
 		s.flights = pace.Shift(s.flights)
-		x.window.Land(landed.Flight, now)
+		x.land(landed)
 		x.clear(landed)
 	}
 	s.cramped = max(s.cramped-1, 0)
@@ -216,8 +216,9 @@ func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
 		x.links.Answered(p)
 	}
 	x.links.TellPreference()
-	if cell := x.env.CellOf(s.to).Name; x.silentCells[cell] {
-		x.outbox.Wake(cell)
+	c := x.cellOf(s)
+	if x.heardFrom(c); c.silent {
+		x.outbox.Wake(c.name)
 	}
 }
 

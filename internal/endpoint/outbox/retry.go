@@ -130,7 +130,7 @@ func (x *transmitter) nextWay(s *stream, ways []*links.Path) *links.Path {
 // device's own relays work, the two cells may be cut apart, and the mail needs another way.
 func (x *transmitter) suspectCell(s *stream) {
 	cell := x.env.CellOf(s.to)
-	x.silentCells[cell.Name] = true
+	x.cellOf(s).silent = true
 	if s.wait.latest.at-s.wait.since >= timers.DetourAfter && x.fresh.Vouched() {
 		x.links.Detour(cell)
 	}
@@ -144,6 +144,7 @@ func (x *transmitter) takeRejection(f *wire.Rejected) {
 		return
 	}
 	s, w := m.stream, &m.stream.wait
+	x.heardFrom(x.cellOf(s))
 	m.needsTags = m.needsTags || f.Reason == wire.Busy || f.Reason == wire.BadProof || f.Reason == wire.TooOld
 	if f.Reason == wire.TooOld {
 		x.outbox.sharer.canvass.doubt(m)

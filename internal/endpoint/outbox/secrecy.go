@@ -76,7 +76,7 @@ func (o *Outbox) considerAsking(m *message, ack *wire.Answer) {
 // Moving reports whether any letter or file is on its way to the owners, or waits for its turn.
 func (o *Outbox) Moving() bool {
 	x := o.transmitter
-	return x.window.Flying()+x.turns[ahead].Len()+x.turns[ordinary].Len() > 0 || o.claimer.uploads.Moving()
+	return x.outstanding()+x.inTurn(ordinary) > 0 || o.claimer.uploads.Moving()
 }
 
 // isOfKeyLetter reports whether a frame answers an ask or a grant, for which nobody waits.

@@ -163,13 +163,8 @@ func (h *sharer) resume() {
 
 // serve starts on the batches that are due, for as long as few letters wait for the link.
 func (h *sharer) serve() {
-	turns := &h.outbox.transmitter.turns
 	h.batches = slices.DeleteFunc(h.batches, func(b *batch) bool {
-		waiting := h.sealing
-		for p := range b.priority + 1 {
-			waiting += turns[p].Len()
-		}
-		if waiting >= mostAhead {
+		if h.sealing+h.outbox.transmitter.waitingIn(b.priority, b.messages[0].row.Post) >= mostAhead {
 			return false
 		}
 		if due := h.dueAt(&b.gathering, h.canvass.busy()); due > h.env.Now() {

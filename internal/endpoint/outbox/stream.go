@@ -31,7 +31,7 @@ type stream struct {
 	queue    []*message // those that are neither acknowledged nor set aside, by position
 	enclosed []*message // those that have claims, by position; they may outlast their letters
 
-	urgent int // how many of its messages are
+	pressing [priorities]int // how many of its messages have each
 
 	sealed  uint64
 	durable uint64 // on disk too, so they may leave
@@ -112,22 +112,6 @@ func (o *Outbox) streamTo(name string) *stream {
 		o.streams[name] = s
 	}
 	return s
-}
-
-// A priority orders the streams' uploads.
-type priority uint8
-
-const (
-	ahead priority = iota // it holds an urgent message
-	ordinary
-	priorities
-)
-
-func (s *stream) priority() priority {
-	if s.urgent > 0 {
-		return ahead
-	}
-	return ordinary
 }
 
 func (s *stream) empty() bool { return len(s.queue)+len(s.enclosed) == 0 }
@@ -220,9 +204,7 @@ func (o *Outbox) track(m *message) {
 	if m.stage < acknowledged {
 		s.queue, o.byID[m.ref.ID] = append(s.queue, m), m
 	}
-	if m.row.Fields.Urgent() {
-		s.urgent++
-	}
+	s.pressing[m.priority()]++
 	o.claimer.track(m)
 	if len(m.claims) > 0 {
 		s.enclosed = append(s.enclosed, m)
@@ -246,9 +228,7 @@ func (o *Outbox) untrack(m *message) {
 	s := m.stream
 	o.dequeue(m)
 	s.enclosed = without(s.enclosed, m)
-	if m.row.Fields.Urgent() {
-		s.urgent--
-	}
+	s.pressing[m.priority()]--
 	for _, c := range m.claims {
 		o.claimer.forget(c)
 	}

@@ -58,7 +58,7 @@ func (x *transmitter) takeSyncing(f *wire.Syncing) {
 	for len(s.flights) > 0 && s.flights[0].pos <= y.byTwo() {
 		landed := s.flights[0]
 		s.flights = pace.Shift(s.flights)
-		x.window.Land(landed.Flight, now)
+		x.land(landed)
 		x.clear(landed)
 		s.wait.firstTry = cmp.Or(s.wait.firstTry, &landed) // its receipts will show how slow the owners are
 	}

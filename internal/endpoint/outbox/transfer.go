@@ -30,8 +30,10 @@ type transfer struct {
 	chase   *chase // nil unless an ack has overtaken an earlier one
 
 	alarm  host.Alarm
-	inTurn [priorities]bool // it is among the streams that take turns to upload
-	line   line             // that it is in, since its deadline has passed
+	turn   pace.Turn[*stream] // to upload
+	send   *send              // in which it has that turn
+	line   line               // that it is in, since its deadline has passed
+	inLine pace.Place[*stream]
 }
 
 // A wait is what has happened since the stream last made progress.
@@ -75,6 +77,7 @@ type flight struct {
 	copies   []*links.Path // that its copies took, in order
 	copiedAt time.Duration // when the last of them left
 	untimed  bool          // another letter of its bundle stands for it
+	parkedAt *cell         // nil while it counts in the window
 }
 
 // A phase is what a stream waits for.

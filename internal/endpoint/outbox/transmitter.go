@@ -24,8 +24,10 @@ type transmitter struct {
 	outbox *Outbox
 
 	window       pace.Window
-	turns        [priorities]pace.Turns[*stream] // that have letters to upload
-	lines        [lines][]*stream
+	rotas        [priorities]rota // of the streams that have letters to upload
+	cells        map[string]*cell
+	parked       int                     // bytes, for all cells
+	lines        [lines]pace.Line[*cell] // those that have streams in each
 	firstRetries pace.Ration
 	nextFlush    host.Alarm
 	polling      polling
@@ -33,8 +35,8 @@ type transmitter struct {
 	copies       [2]copyQueue // for the second way and the third
 	halted       bool         // the gate, the links or the want of the time stopped something
 
-	silentCells map[string]bool // that have lately answered through no path
 	repeatBytes uint64
+	looks       int // at streams in their turns, by which tests count the work
 }
 
 // A line holds the streams whose deadline has passed. The earlier lines go first.
@@ -70,12 +72,9 @@ func (x *transmitter) proceed(s *stream) {
 
 // review gives the stream a turn if it has letters to upload, and sets its alarm.
 func (x *transmitter) review(s *stream) {
-	if p := s.priority(); !s.inTurn[p] && s.nextUpload() != nil {
-		s.inTurn[p] = true
-		x.turns[p].Add(s)
-	}
+	x.giveTurn(s)
 	if deadline, waits := x.deadline(s); waits {
-		s.alarm.NoLater(x.env.Host, deadline, func() { x.expire(s) })
+		s.alarm.NoLater(x.env.Host, x.nextLook(s, deadline), func() { x.expire(s) })
 	} else {
 		s.alarm.Stop()
 	}
@@ -141,7 +140,7 @@ func (x *transmitter) isLate(s *stream) bool {
 	if waits && deadline <= x.env.Now() {
 		return true
 	}
-	s.line = noLine
+	s.leaveLine()
 	x.review(s)
 	return false
 }
@@ -149,7 +148,14 @@ func (x *transmitter) isLate(s *stream) bool {
 // expire puts a stream in line when its alarm has gone off.
 func (x *transmitter) expire(s *stream) {
 	if !x.isLate(s) {
+		if x.isOvertaken(s) {
+			x.park(s)
+			x.flush()
+		}
 		return
+	}
+	if !s.wait.hurried { // which says nothing of its cell
+		x.park(s)
 	}
 	var l line
 	switch phase := s.phase(); {
@@ -164,9 +170,7 @@ func (x *transmitter) expire(s *stream) {
 	default:
 		l = firstRetries
 	}
-	if s.line != l {
-		s.line, x.lines[l] = l, append(x.lines[l], s)
-	}
+	x.joinLine(s, l)
 	if len(s.flights) > 0 && s.queue[len(s.queue)-1].inCrowd { // the rest of its bundle is late too, and can go with it
 		x.nextFlush.NoLater(x.env.Host, x.env.Now(), x.flush)
 	} else {
@@ -176,7 +180,7 @@ func (x *transmitter) expire(s *stream) {
 
 // flush is the one place from which retries, polls and uploads leave.
 func (x *transmitter) flush() {
-	waiting := x.turns[ahead].Len()+x.turns[ordinary].Len() > 0 || slices.ContainsFunc(x.lines[:], func(l []*stream) bool { return len(l) > 0 })
+	waiting := x.inTurn(ordinary) > 0 || slices.ContainsFunc(x.lines[:], func(l pace.Line[*cell]) bool { return l.Len() > 0 })
 	if !waiting || !x.mayUpload() {
 		return
 	}
@@ -186,49 +190,58 @@ func (x *transmitter) flush() {
 		x.serve(l)
 	}
 	x.servePolls()
-	now := x.env.Now()
-	for p := range priorities {
-		peek := func(s *stream) (has, small bool) {
-			m := s.nextUpload()
-			s.inTurn[p] = m != nil
-			return m != nil, m != nil && len(s.flights) < pace.SmallAtOnce && m.row.TextSize() <= pace.Small
-		}
-		upload := func(s *stream) { x.upload(s, p) }
-		for x.turns[p].Len() > 0 && x.hasRoom(p) && x.turns[p].ServeSome(1, &x.window, now, peek, upload) > 0 {
-		}
-		if at := x.window.HeldUntil(); at > now && x.turns[p].Len() > 0 {
-			x.nextFlush.NoLater(x.env.Host, at, x.flush)
-		}
-	}
+	x.serveRotas()
 	x.outbox.sharer.resume()
 }
 
 // hasRoom lets a lone letter pass those that were given up. If it is urgent it passes the search too, since it may be a call for help.
 func (x *transmitter) hasRoom(p priority) bool {
-	if x.window.Flying()*x.bundling.gain > mostUnpacked {
+	if x.outstanding()*x.bundling.gain > mostUnpacked && x.window.Flying() > 0 {
 		return false
 	}
-	return x.window.Flying() == 0 && (p == ahead || !x.links.Yielding()) || x.links.HasRoom(budget.Letters, &x.nextFlush, x.flush)
+	return x.outstanding() == 0 && (p < ordinary || !x.links.Yielding()) || x.links.HasRoom(budget.Letters, &x.nextFlush, x.flush)
 }
 
 // serve retries the streams of a line, for as long as the line's budget lasts.
 func (x *transmitter) serve(l line) {
-	for s := x.firstDue(l); s != nil; s = x.firstDue(l) {
-		if l != urgent && !x.mayRetry(s) {
+	for passed := 0; passed < x.lines[l].Len(); {
+		s := x.firstDue(l)
+		if s == nil || l != urgent && !x.mayRetry(s) {
 			return
 		}
 		if wait := x.budget(l); wait > 0 {
 			x.nextFlush.NoLater(x.env.Host, x.env.Now()+wait, x.flush)
 			return
 		}
+		if l == laterRetries && !x.mayTry(x.lines[l].First()) {
+			x.lines[l].Rotate()
+			passed++
+			continue
+		}
 		x.serveFirst(l)
 	}
 }
 
+func (s *stream) leaveLine() {
+	s.line = noLine
+	s.inLine.Leave()
+}
+
+// joinLine puts a stream behind those of its own cell. The cells take turns.
+func (x *transmitter) joinLine(s *stream, l line) {
+	c := x.cellOf(s)
+	s.line = l
+	c.lines[l].Join(&s.inLine, s)
+	x.lines[l].Join(&c.inLines[l], c)
+}
+
 // firstDue drops the streams at a line's head that have since moved on. It returns nil if none is left.
 func (x *transmitter) firstDue(l line) *stream {
-	for ; len(x.lines[l]) > 0; x.lines[l] = pace.Shift(x.lines[l]) {
-		if s := x.lines[l][0]; s.line == l && x.isLate(s) {
+	for x.lines[l].Len() > 0 {
+		c := x.lines[l].First()
+		if s := c.lines[l].First(); s == nil {
+			c.inLines[l].Leave()
+		} else if x.isLate(s) {
 			return s
 		}
 	}
@@ -236,8 +249,9 @@ func (x *transmitter) firstDue(l line) *stream {
 }
 
 func (x *transmitter) serveFirst(l line) {
-	s := x.lines[l][0]
-	s.line, x.lines[l] = noLine, pace.Shift(x.lines[l])
+	s := x.lines[l].First().lines[l].First()
+	s.leaveLine()
+	x.lines[l].Rotate()
 	if s.phase() == awaitingAck {
 		x.poll(s)
 	} else {
@@ -287,5 +301,7 @@ func (x *transmitter) rest(s *stream) {
 	x.abandonFlights(s, 0)
 	s.alarm.Stop()
 	s.endChase()
-	s.transfer = transfer{inTurn: s.inTurn}
+	s.leaveLine()
+	s.turn.Leave()
+	s.transfer = transfer{}
 }

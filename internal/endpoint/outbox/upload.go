@@ -12,6 +12,9 @@ import (
 // uploadOverhead is about what a letter costs on the link beyond its seal.
 const uploadOverhead = links.UploadOverhead
 
+// claimBytes is about what the offer of a claim costs.
+const claimBytes = 200
+
 // entry is the path for the stream's next letter. A letter follows those in flight, since by another
 // way it could overtake them and be rejected for the gap.
 func (x *transmitter) entry(s *stream) *links.Path {
@@ -32,12 +35,12 @@ func (o *Outbox) uploadOf(m *message) *wire.Upload {
 }
 
 // upload sends the next letter of a stream that has its turn, with any that can share its frame.
-func (x *transmitter) upload(s *stream, turn priority) {
+func (x *transmitter) upload(s *stream) {
 	d := departure{message: s.nextUpload(), path: x.entry(s)}
 	switch d.frame = x.outbox.uploadOf(d.message); {
 	case d.frame == nil:
 	case x.mayBundle(d.message, d.frame):
-		x.uploadTogether(x.fellows(d, turn))
+		x.uploadTogether(x.fellows(d))
 	default:
 		x.bundling.gain = 0
 		x.uploadSingly(d)
@@ -66,7 +69,8 @@ func (x *transmitter) uploadSingly(d departure) {
 		p.Send(frame)
 	}
 	size := len(frame.Letter.Seal)
-	s.flights = append(s.flights, flight{Flight: x.window.Launch(size+uploadOverhead, x.env.Now()), pos: m.pos, path: p})
+	// The claims go beside the letter, and a team's photos have thousands, so they take room in the window too.
+	s.flights = append(s.flights, flight{Flight: x.window.Launch(size+uploadOverhead+len(m.claims)*claimBytes, x.env.Now()), pos: m.pos, path: p})
 	if size > pace.SmallSealed {
 		x.links.Budget().NoteBulk()
 	} else if !retrying && s.cramped == 0 && m.row.TextSize() <= pace.Small && !s.hasBacklog() {
@@ -105,7 +109,7 @@ func (x *transmitter) rewind(s *stream, from uint64) {
 
 func (x *transmitter) abandonFlights(s *stream, from uint64) {
 	for len(s.flights) > 0 && s.flights[len(s.flights)-1].pos >= from {
-		x.window.Abandon(s.flights[len(s.flights)-1].Flight)
+		x.abandon(s.flights[len(s.flights)-1])
 		s.flights = s.flights[:len(s.flights)-1]
 	}
 }

@@ -18,12 +18,12 @@ func TestAWindowLeavesInBurstsOnlyWhereItCouldOverflowTheBuffer(t *testing.T) {
 		w := Window{LinkTrip: c.timeout * 3 / 4}
 		var turns Turns[int]
 		w.Fit(c.rate, c.timeout)
-		turns.Add(text)
+		turns.Add(new(Turn[int]), text)
 		var now time.Duration
 		bursts := 0
 		for ; w.Open(); bursts++ {
 			now = max(now, w.HeldUntil())
-			turns.Serve(&w, now, func(int) (bool, bool) { return true, false }, func(size int) { w.Launch(size, now) })
+			serveAll(&turns, &w, now, func(int) (bool, bool) { return true, false }, func(size int) { w.Launch(size, now) })
 		}
 		if bursts != c.bursts || now > c.timeout || w.Flying() != text*textsAWindow {
 			t.Errorf("%+v: %d bytes left in %d bursts and %v", c, w.Flying(), bursts, now)

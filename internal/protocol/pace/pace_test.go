@@ -77,15 +77,15 @@ func TestASmallLetterPassesAFullWindow(t *testing.T) {
 	var sent []string
 	left := map[string]int{"photo": 100, "text": 1}
 	serve := func() {
-		turns.Serve(&w, 0, func(name string) (bool, bool) { return left[name] > 0, name == "text" }, func(name string) {
+		serveAll(&turns, &w, 0, func(name string) (bool, bool) { return left[name] > 0, name == "text" }, func(name string) {
 			left[name]--
 			sent = append(sent, name)
 			w.Launch(map[string]int{"photo": wire.MaxPart, "text": 300}[name], 0)
 		})
 	}
-	turns.Add("photo")
+	turns.Add(new(Turn[string]), "photo")
 	serve()
-	turns.Add("text")
+	turns.Add(new(Turn[string]), "text")
 	serve()
 	if !slices.Equal(sent, []string{"photo", "photo", "text"}) {
 		t.Errorf("sent %v", sent)
@@ -166,10 +166,10 @@ func TestSmallLettersThatKeepTheWindowFullLeaveALargeOneItsShare(t *testing.T) {
 	var turns Turns[int]
 	var flights []Flight
 	sent := make(map[int]int)
-	turns.Add(wire.MaxPart)
-	turns.Add(400)
+	turns.Add(new(Turn[int]), wire.MaxPart)
+	turns.Add(new(Turn[int]), 400)
 	for range 2000 {
-		turns.Serve(&w, 0, func(size int) (bool, bool) { return true, size <= Small }, func(size int) {
+		serveAll(&turns, &w, 0, func(size int) (bool, bool) { return true, size <= Small }, func(size int) {
 			flights, sent[size] = append(flights, w.Launch(size, 0)), sent[size]+size
 		})
 		if w.Flying() > 2*leastWindow+wire.MaxPart {

@@ -53,6 +53,7 @@ type Window struct {
 	flyingLong int              // of those bytes, in letters that are not small
 	quickest   [2]time.Duration // of short and of long letters, which a thin link carries slower
 	ProgressAt time.Duration
+	owed       int // bytes of small letters that have passed it while it was full; see Serve
 	slowParts  int // that have landed late in a row, though the window is at its least
 
 	rate         int // see Fit
@@ -71,21 +72,21 @@ const landingsARetry, mostRetries = 16, 32
 // MayRetry allows an overtaken flight a retry, if enough others have landed to pay for it. So
 // such retries add a sixteenth to an overload at most.
 func (w *Window) MayRetry(f Flight) bool {
-	may := w.overtaken(f) && w.earned >= landingsARetry
+	may := w.Overtaken(f) && w.earned >= landingsARetry
 	if may {
 		w.earned -= landingsARetry
 	}
 	return may
 }
 
-// overtaken reports whether a flight that left later has landed. Then f waits in no queue of
+// Overtaken reports whether a flight that left later has landed. Then f waits in no queue of
 // this link, and is more likely lost than slow.
-func (w *Window) overtaken(f Flight) bool { return f.At < w.newestAt }
+func (w *Window) Overtaken(f Flight) bool { return f.At < w.newestAt }
 
 // Due is when one of this window's flights is late.
 func (w *Window) Due(f Flight, retryTimeout time.Duration) time.Duration {
 	due := f.DueAt(retryTimeout, w.rate, w.ProgressAt)
-	if w.overtaken(f) {
+	if w.Overtaken(f) {
 		due = min(due, Flight{At: f.At + w.newestTook, Size: f.Size}.DueAt(retryTimeout, w.rate, 0))
 	}
 	return due
@@ -197,13 +198,16 @@ func (w *Window) Land(f Flight, now time.Duration) {
 	}
 	w.count(f, -1)
 	w.ProgressAt, w.earned = now, min(w.earned+1, landingsARetry*mostRetries)
-	if !w.overtaken(f) {
+	if !w.Overtaken(f) {
 		w.newestAt, w.newestTook = f.At, delay
 	}
 }
 
 // Abandon stops counting a flight that will not be confirmed.
 func (w *Window) Abandon(f Flight) { w.count(f, -1) }
+
+// Readmit undoes Abandon.
+func (w *Window) Readmit(f Flight) { w.count(f, 1) }
 
 // Size is how many bytes may be in flight.
 func (w *Window) Size() int {

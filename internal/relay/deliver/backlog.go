@@ -41,8 +41,8 @@ func (b *backlogs) await(f *Feed) {
 }
 
 func (b *backlogs) add(f *Feed) {
-	if !f.inLine {
-		f.inLine, b.line = true, append(b.line, f)
+	if !f.rationed {
+		f.rationed, b.line = true, append(b.line, f)
 	}
 }
 
@@ -53,7 +53,7 @@ func (b *backlogs) serve(h host.Host) {
 			return
 		}
 		f := b.line[0]
-		b.line, f.inLine = pace.Shift(b.line), false
+		b.line, f.rationed = pace.Shift(b.line), false
 		if f.stopped {
 			continue
 		}

@@ -9,3 +9,6 @@ func (all *Feeds) Limit(watches, postponed int) {
 
 // Totals is what counts against those.
 func (all *Feeds) Totals() (watches, postponed int) { return all.watches, all.postponed }
+
+// Looks counts the times that a feed has looked for a stream's next letter.
+func (all *Feeds) Looks() int { return all.looks }

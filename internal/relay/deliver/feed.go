@@ -26,6 +26,7 @@ type Feeds struct {
 
 	watches, postponed         int // in all feeds
 	mostWatches, mostPostponed int
+	looks                      int // for streams' next letters, by which tests count the work
 
 	// arriving is the letter that is being stored, which is pushed without being read back.
 	arriving    *wire.Letter
@@ -47,11 +48,13 @@ type Feed struct {
 	version uint64 // of the device's roster
 	stopped bool
 
-	keyNoticeAt time.Duration // of the last ask or grant, or when the feed started; see keyletters.go
+	quickest time.Duration // of the retry timeouts that the device has given on this link
 
 	pusher
 	copier  copier
 	watcher watcher
+	quiet   quietLine
+	sweeps  sweeps
 
 	youngAlarm   host.Alarm
 	onYoungAlarm func() // reviewYoung, made once
@@ -65,7 +68,7 @@ type stream struct {
 	asked  []wire.Ref // to be pushed whatever the rank and the order
 	wanted bool       // the device asked for those itself, and may lack their card
 	flying int        // letters that are pushed and not yet answered
-	inTurn bool       // it is among the feed's turns
+	turn   pace.Turn[*stream]
 
 	postponed map[wire.Ref]bool       // the device has these, and cannot take them yet
 	heldBack  map[wire.Ref]bool       // the last letters that were passed for following one of those
@@ -73,8 +76,7 @@ type stream struct {
 	resume    host.Alarm              // goes back for them once a postponed letter is answered
 	search    host.Alarm              // goes on with a long search for a letter that is not held back
 
-	quiet      host.Alarm // waits for an idle link, for an ask or a grant
-	keyNotices int        // sent since
+	keyNotice
 
 	notices
 }
@@ -85,17 +87,14 @@ func (st *stream) ended() bool { return st.queue.Len() == 0 }
 func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) *Feed {
 	f := &Feed{all: all, host: all.node.Host, link: link, prefer: prefer, version: all.node.Keeper.PeerVersion(link)}
 	f.onYoungAlarm = f.reviewYoung
-	f.window.LinkTrip = prefer.RetryTimeout
+	f.window.LinkTrip, f.quickest = prefer.RetryTimeout, prefer.RetryTimeout
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	f.mailbox = all.mail.Open(to, f)
-	f.backlog, f.keyNoticeAt = f.mailbox.Bytes(), f.host.Now()
-	for _, q := range f.mailbox.Queues() {
-		st := f.stream(q)
-		f.shelve(st)
+	f.backlog, f.quiet.noticeAt = f.mailbox.Bytes(), f.host.Now()
+	f.sweep(&f.sweeps.start, func(st *stream) {
 		f.watchFront(st, f.host.Now())
 		f.enqueue(st)
-	}
-	f.pump()
+	})
 	return f
 }
 
@@ -106,8 +105,12 @@ func (f *Feed) Stop() {
 	f.watcher.alarm.Stop()
 	f.copier.alarm.Stop()
 	f.nextBurst.Stop()
+	f.quiet.alarm.Stop()
+	f.sweeps.stop()
 	for _, q := range f.mailbox.Queues() {
-		f.stream(q).stopAlarms()
+		if st, begun := q.Progress.(*stream); begun {
+			st.end()
+		}
 		q.Progress = nil
 	}
 	f.all.watches -= len(f.watcher.watches)
@@ -116,12 +119,14 @@ func (f *Feed) Stop() {
 	f.mailbox.Close()
 }
 
-func (st *stream) stopAlarms() {
+func (st *stream) end() {
+	st.turn.Leave()
+	st.quiet.Leave()
 	st.resume.Stop()
 	st.search.Stop()
 	st.voidSearch.Stop()
 	st.wake.Stop()
-	st.quiet.Stop()
+	st.nextKeyNotice.Stop()
 }
 
 // Prefer takes the device's new ranking of this relay.
@@ -130,16 +135,13 @@ func (f *Feed) Prefer(prefer wire.Prefer) {
 		f.mailbox.Age()
 	}
 	promoted, wasThin := prefer.Rank == 0 && !f.leads(), f.isThin()
-	f.prefer = prefer
+	f.prefer, f.quickest = prefer, min(f.quickest, prefer.RetryTimeout)
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	if wasThin && !f.isThin() {
 		f.endQuietWaits()
 	}
 	if promoted {
-		for _, q := range f.mailbox.Queues() {
-			f.enqueue(f.stream(q))
-		}
-		f.pump()
+		f.sweep(&f.sweeps.promotion, f.enqueue)
 	}
 	f.reviewYoung()
 	f.checkWatches()
@@ -160,7 +162,9 @@ func (f *Feed) Waiting() (waiting bool, progressAt time.Duration) {
 
 func (f *Feed) stream(q *mailbox.Queue) *stream {
 	if q.Progress == nil {
-		q.Progress = &stream{queue: q}
+		st := &stream{queue: q}
+		q.Progress = st
+		f.shelve(st)
 	}
 	return q.Progress.(*stream)
 }
@@ -221,7 +225,7 @@ func (f *Feed) Removed(q *mailbox.Queue, e mailbox.Entry) {
 		st.resume.NoLater(f.host, now+wire.CopyDelay, func() { f.goOn(st) })
 	}
 	if st.ended() {
-		st.stopAlarms()
+		st.end()
 	} else if st.tryAfresh() {
 		f.watchFront(st, now)
 	}

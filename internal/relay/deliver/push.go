@@ -1,7 +1,6 @@
 package deliver
 
 import (
-	"math"
 	"slices"
 
 	"tideline.example/driftwood/internal/platform/recent"
@@ -16,15 +15,15 @@ import (
 type pusher struct {
 	window     pace.Window
 	nextBurst  host.Alarm
-	turns      pace.Turns[*stream] // those that may have something to push
+	turns      [classes]pace.Turns[*stream] // those that may have something to push
 	flights    map[wire.Ref]pace.Flight
 	mostAtOnce int // flights, since their map was made
 	boxes      *recent.Map[box, struct{}]
 	granted    int // large letters that a standby may still push, since the device last asked
 	postponed  int // letters, in all streams
 
-	backlog int64 // bytes that waited when the feed started, less those pushed since
-	inLine  bool  // among the backlogs
+	backlog  int64 // bytes that waited when the feed started, less those pushed since
+	rationed bool  // among the backlogs
 }
 
 const (
@@ -44,57 +43,6 @@ const (
 func sizeOf(e mailbox.Entry) int { return e.Size - mailbox.LetterOverhead/2 }
 
 func isText(e mailbox.Entry) bool { return e.Size <= pace.SmallSealed+mailbox.LetterOverhead }
-
-func (f *Feed) enqueue(st *stream) {
-	if !st.inTurn && (f.leads() || len(st.asked) > 0) {
-		st.inTurn = true
-		f.turns.Add(st)
-	}
-}
-
-// pump pushes one letter from each stream in turn, while the window has room.
-func (f *Feed) pump() {
-	if f.isThronged() {
-		f.nextBurst.NoLater(f.host, f.host.Now()+min(f.prefer.RetryTimeout/8, timers.PushTogether), f.pumpNow)
-	} else {
-		f.pumpNow()
-	}
-}
-
-// isThronged reports whether many senders' letters wait for a slow link that is full, as a roll call's answers do. If each ack let
-// one more go, each would have a packet and a TLS record of its own, which are a quarter of a short letter.
-func (f *Feed) isThronged() bool {
-	const throng = 32
-	return len(f.flights) >= throng && f.turns.Len() >= throng && !f.window.Open() && pace.Transfer(wire.MaxPart, f.rate()) > timers.PushTogether/4
-}
-
-func (f *Feed) pumpNow() {
-	if f.hasBacklog() {
-		f.all.backlogs.await(f)
-	} else {
-		f.pushSome(math.MaxInt)
-	}
-}
-
-// pushSome returns how many letters it pushed.
-func (f *Feed) pushSome(most int) int {
-	var next mailbox.Entry
-	var asked bool
-	now := f.host.Now()
-	pushed := f.turns.ServeSome(most, &f.window, now, func(st *stream) (has, small bool) {
-		next, asked = f.nextAsked(st)
-		has = asked
-		if !has && f.leads() {
-			next, has = f.nextInOrder(st)
-		}
-		st.inTurn = has
-		return has, sizeOf(next) <= pace.Small && st.flying < pace.SmallAtOnce
-	}, func(st *stream) { f.push(st, next, asked) })
-	if at := f.window.HeldUntil(); at > now && f.turns.Len() > 0 {
-		f.nextBurst.NoLater(f.host, at, f.pump)
-	}
-	return pushed
-}
 
 func (f *Feed) isFlying(ref wire.Ref) bool {
 	_, flying := f.flights[ref]
@@ -226,7 +174,9 @@ func (f *Feed) dropIfAnswered(st *stream, e mailbox.Entry) bool {
 
 func (f *Feed) endFlight(st *stream, ref wire.Ref) {
 	delete(f.flights, ref)
-	st.flying--
+	if st.flying--; st.flying == pace.SmallAtOnce-1 && st.turn.Waits() {
+		f.enqueue(st) // its next letter may pass a full window again
+	}
 	if len(f.flights) == 0 && f.mostAtOnce > 8 { // maps never shrink
 		f.flights, f.mostAtOnce = nil, 0
 	}

@@ -73,9 +73,9 @@ func (f *Feed) FollowDevice() {
 		return
 	}
 	f.version = version
-	for _, q := range f.mailbox.Queues() {
-		if st := f.stream(q); len(st.postponed) > 0 || len(st.shelved) > 0 {
-			f.Resume(q)
+	f.sweep(&f.sweeps.roster, func(st *stream) {
+		if len(st.postponed) > 0 || len(st.shelved) > 0 {
+			f.Resume(st.queue)
 		}
-	}
+	})
 }

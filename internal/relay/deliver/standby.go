@@ -2,6 +2,7 @@ package deliver
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -18,6 +19,7 @@ type watcher struct {
 	watches       []watch
 	alarm         host.Alarm
 	stepIns       pace.Ration
+	steppedAt     time.Duration
 	needlessUntil time.Duration // see AnsweredAgain
 	rescued       int           // bytes pushed unasked since the last answer
 }
@@ -60,8 +62,8 @@ func (f *Feed) retryTimeout() time.Duration {
 
 func (f *Feed) watch(st *stream, e mailbox.Entry, from time.Duration) {
 	w := &f.watcher
-	if f.awaitsQuiet(e) {
-		f.awaitQuiet(st, max(f.quietAt(), f.host.Now()+time.Duration(f.prefer.Rank)*f.quietSpell()))
+	if e.Ref.IsKeyLetter() {
+		f.awaitQuiet(st)
 		return
 	}
 	if st.watches > 0 && f.all.watches >= f.all.mostWatches {
@@ -117,10 +119,30 @@ func (st *stream) front(most int) (letters []mailbox.Entry) {
 	return letters
 }
 
+// leadMayLag reports whether a standby should judge letters by their age. A lead that lags still makes steady progress, so a busy
+// mailbox's letters would never count as late. On a slow link that is as it should be. The overload itself lengthens the
+// device's timeout, so only its shortest shows the link.
+func (f *Feed) leadMayLag() bool {
+	return f.all.node.MateLags() && !f.leads() && f.quickest < timers.OverloadedStandby
+}
+
+func (f *Feed) exceedsWindow() bool { return f.mailbox.Bytes() > int64(2*f.window.Size()) }
+
+// noticeNewestLate is for such a lead, when more waits than its window holds. The device mostly has the oldest letters, whose acks the lead has yet to read, and only
+// one that it lacks makes it turn here.
+func (f *Feed) noticeNewestLate(besides *stream) {
+	watches, now := f.watcher.watches, f.host.Now()
+	late := sort.Search(len(watches), func(i int) bool { return f.due(watches[i]) > now })
+	for _, w := range slices.Backward(watches[max(late-noticesAtOnce, 0):late]) {
+		if e, waits := w.stream.queue.Find(w.ref); waits && w.stream != besides && !w.stream.follows(e) {
+			f.offer(w.stream, []mailbox.Entry{e})
+			return
+		}
+	}
+}
+
 func (f *Feed) due(w watch) time.Duration {
-	// A lead that lags still makes steady progress, so a busy mailbox's letters would never count as late.
-	// On a slow link that is as it should be.
-	if f.all.node.MateLags() && !f.leads() && f.prefer.RetryTimeout < timers.OverloadedStandby {
+	if f.leadMayLag() {
 		return w.At + time.Duration(f.prefer.Rank)*timers.LaggingOwner
 	}
 	return w.DueAt(f.retryTimeout(), f.rate(), f.window.ProgressAt)
@@ -134,11 +156,16 @@ func (f *Feed) takeWatch() watch {
 	return first
 }
 
-func (f *Feed) dropMetWatches() {
-	for w := &f.watcher; len(w.watches) > 0; {
+// dropMetWatches reports whether the first watch is left unmet. If many are met, it goes on in another turn.
+func (f *Feed) dropMetWatches() (unmet bool) {
+	for w, looks := &f.watcher, pace.LooksATurn; len(w.watches) > 0; looks-- {
+		if looks == 0 {
+			w.alarm.Set(f.host, f.host.Now()+timers.Breather, f.checkWatches)
+			return false
+		}
 		st := w.watches[0].stream
 		if _, waits := st.queue.Find(w.watches[0].ref); waits {
-			return
+			return true
 		}
 		f.takeWatch()
 		if !st.ended() && st.watches == 0 && !st.wake.IsSet() {
@@ -146,15 +173,12 @@ func (f *Feed) dropMetWatches() {
 		}
 	}
 	f.watcher.alarm.Stop()
+	return false
 }
 
 func (f *Feed) checkWatches() {
 	now := f.host.Now()
-	for steps := 0; ; {
-		f.dropMetWatches()
-		if len(f.watcher.watches) == 0 {
-			return
-		}
+	for steps := 0; f.dropMetWatches(); {
 		w := f.watcher.watches[0]
 		due, resting := f.due(w), now < w.stream.backedOffUntil
 		if steps == noticesAtOnce || (due <= now && !resting && !f.mayStepIn()) {
@@ -166,9 +190,12 @@ func (f *Feed) checkWatches() {
 		}
 		f.takeWatch()
 		if !resting {
+			f.watcher.steppedAt = now
 			f.stepIn(w)
 			f.backOff(w.stream)
-			steps++
+			if steps++; steps == 1 && f.leadMayLag() && f.exceedsWindow() {
+				f.noticeNewestLate(w.stream)
+			}
 		}
 	}
 }
@@ -178,6 +205,10 @@ func (f *Feed) checkWatches() {
 // relay's ration, so that no other relay can use that up and then withhold.
 func (f *Feed) mayStepIn() bool {
 	now := f.host.Now()
+	// Each needless notice brings an ack for all three owners. A liar can make steps seem needless, so it only spaces them out.
+	if now < min(f.watcher.needlessUntil, f.watcher.steppedAt+timers.NeedlessStepIn) && f.all.node.Overloaded() && !f.exceedsWindow() {
+		return false
+	}
 	if f.watcher.stepIns.Take(now, timers.DeviceStepIn, 2) {
 		return true
 	}
@@ -199,7 +230,7 @@ func (f *Feed) stepIn(w watch) {
 		return
 	}
 	f.watcher.rescued, f.granted = f.watcher.rescued+bytes, largeForAWant
-	for _, e := range slices.DeleteFunc(st.front(mostAsked), f.awaitsQuiet) {
+	for _, e := range slices.DeleteFunc(st.front(mostAsked), isKeyLetter) {
 		st.ask(e.Ref)
 	}
 	f.enqueue(st)
@@ -219,7 +250,7 @@ func (f *Feed) sendNotice(st *stream, late wire.Ref) {
 		letters = append(letters, e)
 	}
 	slices.SortFunc(letters, func(a, b mailbox.Entry) int { return a.Ref.Compare(b.Ref) })
-	f.offer(st, slices.DeleteFunc(slices.Compact(letters), f.awaitsQuiet))
+	f.offer(st, slices.DeleteFunc(slices.Compact(letters), isKeyLetter))
 }
 
 func (f *Feed) offer(st *stream, letters []mailbox.Entry) {

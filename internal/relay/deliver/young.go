@@ -32,7 +32,7 @@ func (f *Feed) TakeYoung(y *mailbox.Young, behind bool) bool {
 }
 
 func (f *Feed) hasRoomNow(now time.Duration) bool {
-	return f.turns.Len() == 0 && !f.hasBacklog() && f.window.Open() && f.window.HeldUntil() <= now
+	return f.inLine(mail) == 0 && !f.hasBacklog() && f.window.Open() && f.window.HeldUntil() <= now
 }
 
 func (f *Feed) pushYoung(y *mailbox.Young, behind bool, now time.Duration) {
@@ -93,7 +93,7 @@ func (f *Feed) YoungAcked(y *mailbox.Young) {
 	if f.mailbox.Young(0) == nil {
 		f.youngAlarm.Stop()
 	}
-	if f.turns.Len() > 0 {
+	if f.inLine(unawaited) > 0 {
 		f.pump()
 	}
 }

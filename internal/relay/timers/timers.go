@@ -114,6 +114,8 @@ const (
 	// device and for all of them together.
 	DeviceStepIn = time.Second
 	RelayStepIn  = time.Second / 200
+	// NeedlessStepIn is the longest gap between those for one device, in an overload in which they bring only repeats.
+	NeedlessStepIn = 3 * time.Second
 )
 
 // RowRead is about how long it takes to look for one row of the store.
