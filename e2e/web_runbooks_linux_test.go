@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,6 +16,8 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"github.com/andybalholm/brotli"
 
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -63,7 +66,11 @@ func newWebRehearsal(t *testing.T, build func(dir string) error, machines ...str
 }
 
 func TestTheRunbooksForTheWebApp(t *testing.T) {
-	app := fstest.MapFS{"index.html": {}, "device.wasm": {Data: []byte("one\n")}, "device.wasm.br": {Data: []byte("packed")}}
+	var packed bytes.Buffer
+	packer := brotli.NewWriter(&packed)
+	packer.Write([]byte("one\n"))
+	packer.Close()
+	app := fstest.MapFS{"index.html": {}, "device.wasm": {Data: []byte("one\n")}, "device.wasm.br": {Data: packed.Bytes()}}
 	r, authority := newWebRehearsal(t, func(dir string) error { return os.CopyFS(dir, app) }, "new-app")
 	if r == nil {
 		return
