@@ -1,22 +1,14 @@
 package mobile
 
 import (
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/device"
-	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
-	"tideline.example/driftwood/internal/protocol/nameplate"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
-
-func publish(t *testing.T, n *dt.Network, c *card.Card) {
-	dt.Check(ops.Client{Key: n.Enroller, Patience: dt.Patience}.PublishCards(dt.Context(t), n.Bundle, []*card.Card{c}))
-}
 
 func openSeat(t *testing.T, n *dt.Network, name string, role card.Role) *Device {
 	seat, _ := openAs(t, n, name, role)
@@ -24,15 +16,10 @@ func openSeat(t *testing.T, n *dt.Network, name string, role card.Role) *Device 
 }
 
 func openAs(t *testing.T, n *dt.Network, name string, role card.Role) (*Device, *card.Card) {
-	dir := filepath.Join(t.TempDir(), name)
-	request := dt.Must(card.ParseRequest(dt.Must(device.Init(dir, name))))
-	draft := dt.Must(holder.Read(name, nil, n.Bundle.Roster).Enrol(request, holder.Leave{Role: role}, time.Now()))[0]
-	pass := card.Pass{Card: card.Reissue(n.Bundle.Roster.Network, n.Enroller, draft, draft.Serial), Bundle: n.Bundle}
-	publish(t, n, pass.Card)
-	dt.Check(device.Join(dir, pass.Bytes(), n.Bundle.Fingerprint()))
+	dir, own := n.FolderAs(name, role)
 	d := dt.Must(Open(dir, ""))
 	t.Cleanup(func() { d.Close() })
-	return d, pass.Card
+	return d, own
 }
 
 func TestDispatchersPhonesShareARollCall(t *testing.T) {
@@ -83,10 +70,7 @@ func TestAPhoneCallsForHelpAndADispatchersPhoneTakesAndClosesTheCall(t *testing.
 	if _, err := her.Call("", nil); err == nil {
 		t.Error("a phone with no duty address has called")
 	}
-	network := n.Bundle.Roster.Network
-	plate := nameplate.Sign(network, n.Enroller, "amina", "", time.Now().Truncate(time.Second))
-	contents := nameplate.Contents{Plate: plate, Profile: nameplate.Profile{Duty: []string{"security"}}, HasProfile: true}
-	publish(t, n, card.Reissue(network, n.Enroller, dt.Must(contents.Record(hers, [32]byte(plate.Sig[:]))), 0))
+	n.Describe(hers, time.Now(), "", "security")
 	desk.Listen(heard)
 	only := func(h *Help, what string, holds func(*HelpCall) bool) (call *HelpCall) {
 		t.Helper()

@@ -34,8 +34,12 @@ func (e *Endpoint) ConfirmKey(name, key string, done func(error)) {
 		e.index.Changed(contact.Name)
 	}
 	for _, d := range contact.Devices {
-		if strings.EqualFold(d.Key, strings.TrimSpace(key)) {
-			name = d.Name
+		if !strings.EqualFold(d.Key, strings.TrimSpace(key)) {
+			continue
+		}
+		if name = d.Name; contact.KeyChanged && !d.New { // it is not the key that is in question
+			done(report.ErrOtherKey)
+			return
 		}
 	}
 	if contact.Name == e.people.Own() {

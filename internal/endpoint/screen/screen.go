@@ -5,6 +5,7 @@
 package screen
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,7 +65,20 @@ func (s *Screen) Choose(address string, blocks bool) error {
 	}
 	s.note(address, chosen)
 	s.Index.Changed(address)
+	for _, t := range s.Teams.List() {
+		if inviter(t) == address {
+			s.Index.Changed(t.ID)
+		}
+	}
 	return nil
+}
+
+// inviter is whoever is behind a team that the user has yet to accept. It is empty for any other.
+func inviter(t report.Team) string {
+	if t.State != report.Invited {
+		return ""
+	}
+	return cmp.Or(t.AddedBy, t.Manager)
 }
 
 func (s *Screen) note(id string, chosen choice) {
@@ -166,7 +180,7 @@ func (s *Screen) takePost(m *rows.Message, id team.ID) (isSpared bool) {
 // Annotate says whether a conversation is blocked, or a request.
 func (s *Screen) Annotate(c *report.Conversation) {
 	switch chosen := s.choiceOn(c.ID); {
-	case chosen == blocked:
+	case chosen == blocked, inviter(c.Team) != "" && s.IsBlocked(inviter(c.Team)):
 		c.Blocked, c.Unread = true, 0
 	case c.Order == 0:
 	case c.Team.ID != "":

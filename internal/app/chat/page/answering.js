@@ -6,7 +6,7 @@ import { arrange, box, button, element, text } from "./dom.js";
 import { fill } from "./format.js";
 import { keepLive, readRollCall } from "./live.js";
 import { isLocked } from "./lock.js";
-import { who } from "./names.js";
+import { nameOf, who } from "./names.js";
 import { ending, heading, origin } from "./origin.js";
 import { sleep } from "./pace.js";
 import { placeField } from "./place.js";
@@ -65,10 +65,11 @@ export function question(roll, hasCalled = false) {
     update: (made) => arrange(made, [
       { key: ["from", display_name, desk_name, started, time_by], make: () => box("", box("line", text("speaker", words.rollCall), who(caller, display_name, desk_name)), origin(roll)) },
       roll.revoked && { key: ["revoked"], make: () => box("reason", words.phoneRevoked) },
+      roll.quiet && { key: ["quiet"], make: () => box("reason", fill(words.noAuthority, { name: nameOf(caller, display_name, desk_name) })) },
       hasCalled && { key: ["called"], make: () => box("reason", words.calledElsewhere) },
       state !== "open" && { key: [state], make: () => box("", ending(roll)) },
       { key: ["text", roll.text], make: () => textBody(roll.text) },
-      { key: ["verdicts"], make: () => verdicts(roll), update: (buttons) => followOwed(buttons, roll) },
+      { key: ["verdicts", roll.quiet], make: () => verdicts(roll), update: (buttons) => followOwed(buttons, roll) },
     ]),
   };
 }
@@ -94,7 +95,7 @@ function verdicts(roll) {
     try {
       await answer(roll, state);
     } catch (error) {
-      const mustWait = error instanceof Refusal && error.code === "help_call_open"; // giving it again would not help
+      const mustWait = error instanceof Refusal && ["help_call_open", "help_elsewhere"].includes(error.code); // giving it again would not help
       [pending, progress.textContent] = ["", mustWait ? explain(error) : fill(words.answerFailed, { reason: explain(error) })];
       if (!made.isConnected) toast(progress.textContent);
       return;
@@ -106,7 +107,8 @@ function verdicts(roll) {
     if (state === "help") addDetails(roll);
   };
   /** @type {HTMLElement} */
-  const made = box("verdicts", button(words.iAmSafe, () => say("safe"), "solid"), button(words.iNeedHelp, () => say("help"), "solid danger"), progress);
+  const made = box(roll.quiet ? "buttons" : "verdicts",
+    button(words.iAmSafe, () => say("safe"), roll.quiet ? "plain" : "solid"), button(words.iNeedHelp, () => say("help"), roll.quiet ? "plain" : "solid danger"), progress);
   return made;
 }
 

@@ -52,7 +52,8 @@ import { host } from "./host.js";
  *   shared_by?: string, as_of?: string, stale?: boolean, no_alarm?: boolean,
  *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, quiet?: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {{id: string, from: string, device: string, desk_name?: string, mine: boolean, revoked?: boolean, to: string[], text?: string, location?: Place,
- *   since: string, state: "not_sent" | "saved" | "delivered" | "taken" | "closed", ringing?: boolean, by?: string, by_name?: string, reply?: string}} HelpCall
+ *   since: string, updated: string, withheld?: string[], hindrance?: "no_duty" | "no_dispatcher" | "expired" | "revoked", put_away?: boolean,
+ *   state: "not_sent" | "saved" | "delivered" | "taken" | "closed", ringing?: boolean, by?: string, by_name?: string, reply?: string, at?: string}} HelpCall
  * @typedef {{colleagues: {name: string, desk_name: string, job?: string, station?: string}[], more: boolean}} Found
  * @typedef {Record<string, string | number | undefined>} Query
  */

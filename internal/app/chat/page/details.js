@@ -37,15 +37,15 @@ const isIn = ({ state }) => state === "accepted" || state === "invited";
 export function notice(conversation, eraseDraft) {
   const { id, team, draft } = conversation;
   const name = nameOf(id, conversation.display_name, conversation.desk_name);
-  if (conversation.blocked) return box("notice", fill(words.blockedNote, { name }), button(words.unblock, () => choose(id, "accept")));
-  if (conversation.key_changed) return box("notice", fill(words.keyChanged, { name }), button(words.checkKey, () => checkKey(conversation)));
-  const accept = () => attempt(() => post(`${teamPath(id)}/accept`));
+  const person = team ? (team.added_by ?? team.manager) : id; // who is behind it
+  if (conversation.blocked) return box("notice", fill(words.blockedNote, { name: team ? person : name }), button(words.unblock, () => choose(person, "accept")));
+  const [accept, block] = [() => attempt(() => post(`${teamPath(id)}/accept`)), button(words.block, () => choose(person, "block"))];
   if (team?.state === "invited") {
-    return box("notice", fill(words.invited, { name: team.added_by ?? team.manager }), box("buttons", button(words.accept, accept), button(words.leave, () => leave(id))));
+    return box("notice", fill(words.invited, { name: person }), conversation.request && ` ${fill(words.noAuthority, { name: person })}`,
+      box("buttons", button(words.accept, accept), button(words.leave, () => leave(id)), conversation.request && block));
   }
-  if (conversation.request && !team) {
-    return box("notice", fill(words.requestNote, { name }), box("buttons", button(words.accept, () => choose(id, "accept")), button(words.block, () => choose(id, "block"))));
-  }
+  if (conversation.request && !team) return box("notice", fill(words.requestNote, { name }), box("buttons", button(words.accept, () => choose(id, "accept")), block));
+  if (conversation.key_changed) return box("notice", fill(words.keyChanged, { name }), button(words.checkKey, () => checkKey(conversation)));
   if (team?.doubts) return doubtNotice(team, team.doubts[0]);
   if (canWrite(conversation)) return box("");
   const askToErase = () => confirmSheet(words.deleteDraft, words.deleteUnsent, async () => eraseDraft());
@@ -77,6 +77,9 @@ export async function openDetails(conversation, deleted, ...more) {
   const { id } = conversation;
   /** @type {Team[]} */
   const [team] = conversation.team && isIn(conversation.team) ? await call(teamPath(id)) : [];
+  /** @type {Contact[]} */
+  const known = team ? await call("v1/contacts") : [];
+  const deskNames = new Map(known.map(({ name, desk_name }) => [name, desk_name]));
   const managing = !!team?.managers.includes(status.name);
   const about = box("", conversation.desk_name && fact(words.deskName, conversation.desk_name));
   sheet(nameOf(id, conversation.display_name, conversation.desk_name), about,
@@ -86,12 +89,12 @@ export async function openDetails(conversation, deleted, ...more) {
       managing && ["team", words.editTeam, () => editTeam(team)],
       managing && ["close", words.disband, () => confirmSheet(words.disband, words.disbandNote, () => erase(teamPath(id)))],
       team && !managing && ["close", words.leave, () => leave(id)],
-      !conversation.team && !conversation.blocked && id !== status.address && ["cancelled", words.block, () => choose(id, "block")],
+      !conversation.team && !conversation.blocked && id !== status.address && !status.duty?.includes(id) && ["cancelled", words.block, () => choose(id, "block")],
       ["delete", words.deleteConversation, () => confirmSheet(words.delete, words.deleteConversationNote, () => eraseConversation(id).then(deleted).then(() => go("")))],
     ),
     team && box("members",
       element("h3", {}, `${headcount(team)} · ${fill(words.managedBy, { name: team.managers.join(", ") })}`),
-      ...(team.members ?? []).map(({ name, display_name }) => personRow({ id: name, name: display_name }, () => go(name)))));
+      ...(team.members ?? []).map(({ name, display_name }) => personRow({ id: name, name: display_name, deskName: deskNames.get(name) }, () => go(name)))));
   if (conversation.team || conversation.key_changed) return;
   /** @type {Contact[]} */
   const contacts = await call(address("v1/contacts", { match: id }));

@@ -1,6 +1,7 @@
 // Writes sentences, numbers and times as the user's locale does.
 
 import { mailOf } from "./api.js";
+import { nameOf } from "./names.js";
 import { locale, words } from "./words.js";
 
 /** @import {Message, Place} from "./api.js" */
@@ -183,7 +184,7 @@ export function kindOf(attachment, location) {
 }
 
 /** @param {Message} message */
-export const author = (message) => (!message.incoming?.to && message.incoming?.from) || words.you;
+export const author = ({ incoming, desk_name }) => (incoming && !incoming.to ? nameOf(incoming.from, desk_name, desk_name) : words.you);
 
 /**
  * A manager belongs to the team, listed or not.

@@ -7,6 +7,7 @@ import { lookOf, stateOf } from "./message.js";
 import { avatar, who } from "./names.js";
 import { paced } from "./pace.js";
 import { linkTo, route } from "./route.js";
+import { status } from "./status.js";
 import { words } from "./words.js";
 
 /** @import {Conversation} from "./api.js" */
@@ -88,13 +89,14 @@ export class List {
           requests ? fill(words.requests, { n: requests }) : words.blockedMark),
       },
       ...(this.#showsAside ? this.#aside : []).map((conversation) => row(conversation.id, [conversation], () => summary(conversation, 0))),
+      this.#showsAside && this.#aside.length > 0 && { key: ["divider"], make: () => element("hr", {}) },
       this.#isRead && !this.conversations.length && !this.#aside.length && !stranded.size && { key: [], make: () => element("p", { className: "hint" }, words.noConversations) },
       ...[...stranded.values()].map(({ to, id, body, failure }) => row(to, [id, failure], () => box("lines",
         box("line", who(to)), box("line", speaker(failure ? words.notSentMark : words.unconfirmedMark, true), text("last", firstLine(body) || words.message))))),
       ...this.conversations.filter(({ id }) => !stranded.has(id)).map((conversation) => {
         const { id, last, unsent = 0 } = conversation;
         const stuck = unsent - this.sender.countMoving(id);
-        return row(id, [conversation, stuck > 0 && stuck, last && briefly(timeOf(last))], () => summary(conversation, stuck));
+        return row(id, [conversation, status.duty?.includes(id), stuck > 0 && stuck, last && briefly(timeOf(last))], () => summary(conversation, stuck));
       }),
     ]);
   }
@@ -131,7 +133,7 @@ function preview({ team, last, draft, unread, request, blocked }, stuck) {
 function summary(conversation, stuck) {
   const { id, display_name, last, unread } = conversation;
   return box("lines",
-    box("line", who(id, display_name, conversation.desk_name), last && text("when", briefly(timeOf(last)))),
+    box("line", who(id, display_name, conversation.desk_name), status.duty?.includes(id) && text("duty-desk", words.dutyDesk), last && text("when", briefly(timeOf(last)))),
     box("line", ...preview(conversation, stuck),
       unread > 0 && element("span", { className: "unread", ariaLabel: count(words.unread, unread) }, number(unread))));
 }

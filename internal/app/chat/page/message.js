@@ -6,7 +6,7 @@ import { nearbyNote, whereabouts } from "./camp.js";
 import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.js";
 import { arrange, box, button, element, icon, iconButton, text } from "./dom.js";
 import { clock, fill, inOwnWords, kindOf, moment, timeOf } from "./format.js";
-import { tinted, who } from "./names.js";
+import { tinted, who, whoIs } from "./names.js";
 import { belonging } from "./origin.js";
 import { openPost } from "./post.js";
 import { go } from "./route.js";
@@ -90,10 +90,9 @@ function body(message) {
 /** @param {Message} message */
 function quotation({ conversation, quote }) {
   if (!quote) return box("quote absent", words.quoteGone);
-  const name = quote.from === status.address ? words.you : quote.from;
   const file = quote.file_name ? { name: quote.file_name, type: quote.file_type ?? "" } : undefined;
   return element("button", { className: "quote", onclick: () => go(conversation, quote.order) },
-    text("who", name), text("last", inOwnWords(quote.rollcall, quote.body) || kindOf(file, quote.has_location)), quote.rollcall && belonging(quote.rollcall));
+    quote.from === status.address ? text("who", words.you) : whoIs(quote.from), text("last", inOwnWords(quote.rollcall, quote.body) || kindOf(file, quote.has_location)), quote.rollcall && belonging(quote.rollcall));
 }
 
 /**

@@ -2,7 +2,7 @@
 // without the name that the operator has given the device, and neither can push that out of sight. Only a name that
 // the desk has signed ever comes first, and it does so where the device's name was drawn at random.
 
-import { isTeam } from "./api.js";
+import { call, conversationPath, isTeam } from "./api.js";
 import { element, icon, text } from "./dom.js";
 
 /** @param {string} id */
@@ -26,7 +26,18 @@ export function who(id, displayName = id, deskName = "") {
 }
 
 /**
- * The same, for a sentence or a notification, which may be cut at its end.
+ * Makes a person's label where only her id is at hand. It gains the desk's name for her once the device has given that.
+ * @param {string} id
+ */
+export function whoIs(id) {
+  const label = who(id);
+  const rename = (/** @type {{desk_name?: string}[]} */ [{ desk_name }]) => desk_name && label.replaceWith(who(id, desk_name, desk_name));
+  if (!isTeam(id)) call(conversationPath(id)).then(rename, () => {});
+  return label;
+}
+
+/**
+ * Says the same as who, for a sentence or a notification, which may be cut at its end.
  * @param {string} id
  * @param {string} [displayName]
  * @param {string} [deskName]

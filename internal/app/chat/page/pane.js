@@ -134,7 +134,7 @@ export class Pane {
   /** @param {Conversation} conversation */
   #draw(conversation) {
     const { id, display_name: name, desk_name, team, key_changed, draft } = conversation;
-    const note = [team && headcount(team), protectionMark(this.#withDoubt(conversation))].filter(Boolean).join(" · ");
+    const note = [team && headcount(team), status.duty?.includes(id) && words.dutyDesk, protectionMark(this.#withDoubt(conversation))].filter(Boolean).join(" · ");
     this.#earlyHeading.replaceWith(this.#heading);
     arrange(this.#heading, [
       { key: [], make: () => avatar(id) },

@@ -5,7 +5,7 @@ import { seek } from "./content.js";
 import { offerDirectory } from "./directory.js";
 import { box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
 import { boundary, briefly, fill, firstLine, gist, inOwnWords, timeOf } from "./format.js";
-import { avatar, nameOf, who } from "./names.js";
+import { avatar, nameOf, who, whoIs } from "./names.js";
 import { belonging } from "./origin.js";
 import { sleep } from "./pace.js";
 import { findExactly, findPeople, personRow } from "./people.js";
@@ -151,7 +151,7 @@ function hitRow(message, typed) {
   return element("button", { type: "button", className: "row hit", value: `${id}/${order}`, onclick },
     avatar(id),
     box("lines",
-      box("line", isFromPeer ? who(id, display_name, desk_name) : who(id), text("when", briefly(timeOf(message)))),
+      box("line", isFromPeer ? who(id, display_name, desk_name) : whoIs(id), text("when", briefly(timeOf(message)))),
       !isFromPeer && box("line by", incoming && !incoming.to ? who(incoming.from, display_name, desk_name) : text("who", words.you)),
       element("bdi", { className: "last" }, ...excerpt),
       incoming?.unlisted && box("remark", words.unlisted),

@@ -129,7 +129,7 @@ function row(id, person) {
     reason && text("hint", fromDevice(reason)),
     person.calling && box("reason", words.callingDesk),
     report && box(state === "reported_safe" ? "said" : "said earlier",
-      text("when", fill(words.reportedBy, { name: report.by_name || report.by, when: dated(Date.parse(report.time)) })), textBody(report.how)),
+      text("when", fill(words.reportedBy, { name: report.by_name ? `${report.by_name} (${report.by})` : report.by, when: dated(Date.parse(report.time)) })), textBody(report.how)),
     ...answers.toReversed().map((answer) => said(answer, isCurrent(answer))),
     lastCheck(person) && box("when checked", lastCheck(person)),
     (report || (state !== "safe" && state !== "help")) && box("buttons",

@@ -7,6 +7,7 @@ import { count, day, fill, followZone, timeOf } from "./format.js";
 import { messagePart } from "./message.js";
 import { nameOf } from "./names.js";
 import { paced } from "./pace.js";
+import { status } from "./status.js";
 import { Timeline } from "./timeline.js";
 import { isUncovered } from "./touch.js";
 import { unsentPart } from "./unsent.js";
@@ -186,7 +187,7 @@ export class Thread {
         newDay && note("day", today, message.order),
         gapNote(id, gapsBefore.get(message), message.order),
         message === firstUnread && (i > 0 || !hasOlder) && note("divider", count(words.unread, unread), 0),
-        message.incoming?.key_changed && note("new-key", fill(words.newKey, { name: nameOf(message.incoming.from, message.display_name, message.desk_name) }), message.order),
+        message.incoming?.key_changed && note("new-key", newDevice(message), message.order),
         messagePart(message, !newDay && previous.incoming?.from === message.incoming?.from, this.context),
       ];
     });
@@ -229,3 +230,9 @@ function gapNote(id, gaps, order) {
  * @returns {Part}
  */
 const note = (kind, content, order) => ({ key: [kind, content, order], make: () => element("li", { className: `note ${kind}` }, content) });
+
+/** @param {Message} message the first from some device */
+function newDevice({ incoming, display_name, desk_name }) {
+  const { from = "", device = from } = incoming ?? {};
+  return from === status.address ? fill(words.ownNewDevice, { device }) : fill(words.newKey, { name: nameOf(from, display_name, desk_name) });
+}
