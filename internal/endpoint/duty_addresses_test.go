@@ -220,3 +220,15 @@ func TestNoBlockAppliesToHerDutyAddresses(t *testing.T) {
 	w.inject(north, w.a, []byte("Where are you?"), label.ExpiresIn(time.Hour))
 	w.awaitPost("Where are you?", w.a)
 }
+
+func TestSheIsNotShownATakeThatAThiefsCloseHasEndedAtTheDesk(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("two injured")
+	w.a.Kill()
+	w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, true))
+	w.awaitCall(report.HelpClosed, sim.Soon, w.seats()...)
+	w.revoke(w.first[1])
+	w.Await("a ring", minute, ring(w.first[0]))
+	w.a.Start()
+	w.awaitCall(report.HelpDelivered, 10*second, w.a)
+}

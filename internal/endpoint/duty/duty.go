@@ -240,6 +240,7 @@ func (s *Set) dropWords(seat string, hasEnded func(wire.KeyID) bool) {
 				c.repeatedMs = 0 // the seat may only have been waiting to be adopted, and will then say it again
 			}
 			s.save(c)
+			s.env.Host.After(0, func() { s.disclaim(c) }) // the outbox has yet to follow the card
 			s.tendWithin(0)
 		}
 	}

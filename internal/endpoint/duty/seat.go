@@ -272,6 +272,15 @@ func (s *Set) tell(c *call, names ...string) {
 	}
 }
 
+// disclaim says that this seat has no word on an open call. A thief's close may have ended its take here, and never have reached the others.
+// A word on a version that nobody has takes the place of the last.
+func (s *Set) disclaim(c *call) {
+	if s.IsSeat() && s.isOpen(c) && c.wordOf(s.self()) == nil {
+		nobodys := id{0xff}
+		s.sendOnce(&note{isWord: true, version: version{nobodys, nobodys}, caller: c.device}, s.audience(c))
+	}
+}
+
 // sendOnce passes over a device for which the same note is on its way.
 func (s *Set) sendOnce(n *note, names []string) {
 	if len(names) == 0 || s.outbox.MayKeep(len(n.text), len(names)) != nil {

@@ -55,7 +55,10 @@ func (w *watches) changeEnroller() {
 	if w.theft != nil {
 		return
 	}
-	retires := w.OneIn(2)
+	retires, hadProfile := w.OneIn(2), make(map[*Device]bool)
+	for _, d := range w.callers {
+		hadProfile[d] = d.Up() && slices.Equal(d.Status().Duty, w.desksOf[d.Identity.Name])
+	}
 	old := roster.KeyOf(w.ChangeEnroller(retires))
 	w.Publish()
 	w.Run(w.Between(time.Second, 2*time.Minute))
@@ -70,7 +73,8 @@ func (w *watches) changeEnroller() {
 	}
 	w.PublishCards(adopted...)
 	for _, d := range w.callers {
-		if w.OneIn(2) {
+		// No device can keep a profile that it has never had, or that a restore may yet take from it.
+		if w.OneIn(2) || !hadProfile[d] || w.backups[d].Disk != nil {
 			w.giveDesks(d, w.desksOf[d.Identity.Name])
 		}
 	}
