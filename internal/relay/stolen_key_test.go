@@ -134,6 +134,41 @@ func TestABurnSettlesAndKeepsTheMailBehindAnAckThatItsSignerHasRewritten(t *test
 	}
 }
 
+func TestNewOwnersSettleThoughTheAckOfAFilesTextIsRewritten(t *testing.T) {
+	for _, daysBefore := range []wire.Day{0, 1} {
+		for _, revoked := range []bool{false, true} {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			to.Kill()
+			m := from.SendFile(to, sim.PhotoSize)
+			n.AwaitSaved(time.Minute, m)
+			from.Destroy()
+			n.Lossy = true
+			thief := sim.Steal(n, to)
+			taken := thief.Ack(from.Card.Name, m.Letters[0].Ref)
+			later := &wire.Acknowledge{Answer: taken.Answer}
+			taken.Answer.Day -= daysBefore
+			thief.Say(thief.SignAnswer(taken))
+			later.Answer.Kind, later.Answer.Serial = wire.FileCame, taken.Answer.Serial+1
+			if later = thief.SignAnswer(later); revoked {
+				n.PublishCards(to.Revoke())
+				n.Run(sim.Soon)
+				seized := relayOutside(n, to)
+				seized.Kill()
+				for _, owner := range to.Home() {
+					sim.DialAs(n, seized.Key, owner).Say(later)
+				}
+				seized.Start()
+			} else {
+				thief.Say(later)
+			}
+			n.Burn(to.Home()[0])
+			n.Publish()
+			sim.AwaitSettled(n)
+			sim.ReplaceHome(n, to)
+		}
+	}
+}
+
 func TestALetterThatALiarCallsAnOrphanGetsNoReceiptBeforeTheOneThatItNames(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Kill()

@@ -46,10 +46,7 @@ class Staff(Brief):
                 if any(folder in self.phone(life) for folder, _, _ in self.got.get(key, [])):
                     self.counts["gaps owed"] += 1
                     if not any(g["from"] in (sender, person(sender)) for g in self.final[life]["gaps"]):
-                        took = min(t for folder, t, _ in self.got[key] if folder in self.phone(life))
-                        passed = any(a < took < b for f in self.faults("outage") for a, b, _ in self.spans(f["who"])) and not any(
-                            m.get("device", m["from"]) == sender for pos, (_, m) in self.box[life].items() if pos not in self.inherited[life])
-                        self.judge(passed and "it passed a cell that was down, and its gap waits for that sender's next message", "a restored device lacks mail, and names no gap", case)
+                        self.judge(None, "a restored device lacks mail, and names no gap", case)
                 elif key in self.got or not {"saved", "delivered"} & set(said):
                     unknown = gone and self.name(life) not in knew[key] and self.lives[self.line(life)[-1]]["kind"] != "first"
                     unsaved = gone and "saved" not in said and self.name(life) not in knew[key]
@@ -108,7 +105,8 @@ class Staff(Brief):
             for m in [m for m in e["rows"] if any(f["state"] != "complete" for f in m.get("attachments", []))]:
                 sender = self.requests[m["tag"]]["life"]
                 limit = "a file's sender has ended" if self.ended[sender] < NEVER and "saved" not in self.said[m["tag"], person(self.name(e["life"]))] else \
-                    "a restored device lacks a file" if m["pos"] in self.inherited[e["life"]] else None
+                    "a lost store had answered for a file, which the restored one shows as lost" if m["pos"] in self.inherited[e["life"]] and all(
+                        f["state"] in ("complete", "lost") for f in m["attachments"]) else None
                 self.judge(limit, "a file never came", (e["life"], m["pos"], m["tag"], sender, [(f["state"], f.get("reason")) for f in m["attachments"]]))
 
     def homes(self, name, since, until):

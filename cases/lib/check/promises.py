@@ -254,6 +254,8 @@ class Findings:
                     broken["MAIL-1/MSG-2 twice in one inbox"].append(what)
                 elif lives[b]["t"] < ended:
                     self.limits["mail came to both running copies"].append(what)
+                elif not held[b][pb][1].get("may_repeat") and lives[b].get("how", "replacement") in ("restore", "replacement"):
+                    broken["BAK-4 mail came again with no mark"].append(what)
                 elif told > ended - 1 and lives[b]["kind"] == "replacement" and self.requests[key[0]]["files"]:
                     self.limits["mail came again to a replacement; the old phone lacked a file of it"].append(what)
                 else:
