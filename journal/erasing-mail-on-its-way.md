@@ -40,4 +40,4 @@ And it cut a cell's power before a new card was on disk, so relays said that the
 Three planted faults were each caught within 20 seeds: no gap for a notice in 2, no start of the other copies' lives in 12, and a text that stays in all 20.
 `TestASeizedFolderGivesAwayNothingThatWasErasedOnItsWay` reads all that a running device's files give with their key, and tries every offset as the salt.
 
-A message that was delivered only nearby, and is then erased, is still not sent again if that phone proves stolen. That is as before.
+A message that was delivered only nearby, and is then erased, is still not sent again if that phone proves stolen, but [both ends are told](bugs/an-erased-text-that-a-thief-took-left-no-trace.md).

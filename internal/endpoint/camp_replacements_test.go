@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -94,4 +95,32 @@ func TestMailWhoseAckWasLostWithTheFormerPhoneComesToTheNext(t *testing.T) {
 		uplink.Heal()
 		s.AwaitReceived(3*minute, m)
 	})
+}
+
+func TestBothEndsAreToldOfAnErasedTextThatOnlyAStolenPhoneTookNearby(t *testing.T) {
+	for _, isStolen := range []bool{true, false} {
+		inCamp(t, sim.Config{Cells: 2}, 2, func(s *stage, _ *sim.Camp, uplink *sim.Cut) {
+			from, to := s.Devices[0], s.Devices[1]
+			m := from.Send(to, 100)
+			s.awaitShown(report.Delivered, 5*second, m)
+			from.Unwatched = true
+			s.On(from, func() { from.Endpoint.DeleteSent(1, s.Must) })
+			if listed := from.Endpoint.Outbox(0, 9); len(listed) > 0 || hasOnDisk(from, string(m.Body())) {
+				t.Errorf("its text is on the disk, or the outbox lists %+v", listed)
+			}
+			if isStolen {
+				from.Kill()
+				to = breaks["replaced"](to, sim.Backup{})
+				to.Unwatched = true
+			}
+			uplink.Heal()
+			s.Run(minute)
+			from.Start()
+			if !isStolen {
+				s.Await("its last row to go", 5*minute, func() bool { return from.Row(rows.PositionKey(rows.OutboxTable, 1)) == nil })
+				return
+			}
+			s.Await("both ends to be told", 5*minute, func() bool { return len(to.Gaps()) == 1 && outgoing(from, 1).State == report.Abandoned })
+		})
+	}
 }

@@ -130,7 +130,7 @@ func (o *Outbox) noticeSalt(erased wire.ID) letter.Salt {
 	return letter.Salt(mac.Sum(nil))
 }
 
-// leaveStub follows the end of an erased message that is given up. Its row is all that stays, to show that.
+// leaveStub takes all but its row from an erased message that has ended. That stays to show that it was given up, or in case it will be.
 func (o *Outbox) leaveStub(m *message, row *rows.Message) {
 	for _, blob := range row.Fields.Blobs() {
 		o.parts.Shelf.Release(blob)

@@ -16,7 +16,7 @@ func (o *Outbox) Delete(pos uint64) error {
 	case !found || pos > o.synced:
 		return report.ErrNoMessage
 	case m == nil || !m.stream.has(m):
-		if o.remove(pos, &row); !o.eraseCopies(row.Copies) {
+		if o.discard(pos, &row); !o.eraseCopies(row.Copies) {
 			return report.ErrHidden
 		}
 		return nil
@@ -66,9 +66,6 @@ func (o *Outbox) remove(pos uint64, row *rows.Message) {
 	o.env.Store.Delete(rows.PositionKey(rows.OutboxTable, pos))
 	if isReached {
 		o.ledger().add(pos)
-	}
-	if s := o.streams[row.Peer]; s != nil && s.keeping != nil {
-		o.env.Store.Delete(keptKey(row.Peer, pos))
 	}
 	o.forgetFate(row)
 	for _, blob := range row.Fields.Blobs() {
@@ -146,7 +143,7 @@ func (o *Outbox) Expire(pos uint64) {
 		o.erase(m)
 		row = m.row
 	} else {
-		o.remove(pos, &row)
+		o.discard(pos, &row)
 	}
 	o.eraseCopies(row.Copies)
 	o.env.Store.Sync(func() { o.env.Notify(report.Event{Kind: report.Expired, Outgoing: o.describeRow(pos, &row)}) })

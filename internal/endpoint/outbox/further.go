@@ -172,6 +172,9 @@ func (o *Outbox) describeSend(m *message) report.Outgoing {
 
 // isListed leaves out a copy, unless it has yet to be saved and its lead's state does not show that.
 func (o *Outbox) isListed(pos uint64, row *rows.Message) bool {
+	if row.Erased && row.Delivered { // see discard
+		return false
+	}
 	if row.Lead == 0 {
 		return true
 	}
@@ -204,7 +207,7 @@ func (o *Outbox) eraseCopies(positions []uint64) (blank bool) {
 			o.erase(m)
 			blank = blank && m.row.Blank
 		} else if row, found := o.rowAt(pos); found {
-			o.remove(pos, &row)
+			o.discard(pos, &row)
 		}
 	}
 	return blank

@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -19,7 +20,8 @@ import (
 // A neighbour's ack may be a thief's: in a camp nobody hears that a key has ended. So a message that is delivered nearby is
 // kept until two owners count its acks. If the key ends first, it is queued again for the name's next phone.
 //
-// Such a message has ended like any other, and only its waiting row is kept. So deleting it, or the end of its life, erases it.
+// Such a message has ended like any other, and only its waiting row is kept.
+// Deleting it, or the end of its life, erases its text, and a gap then takes its place at the next phone.
 
 // A keeping is the questions about one name's kept messages. They go through those in order, and then start again.
 type keeping struct {
@@ -39,6 +41,22 @@ func keptKey(to string, pos uint64) []byte {
 func (o *Outbox) keep(m *message) {
 	record.Put(o.env.Store, keptKey(m.row.Peer, m.pos), m)
 	o.watchKept(m.stream, m.toKey)
+}
+
+// discard erases a message that has ended. Of one that is kept, a blank row stays unlisted until the owners count its acks.
+func (o *Outbox) discard(pos uint64, row *rows.Message) {
+	m := &message{pos: pos, row: *row}
+	if !record.Get(o.env.Store, keptKey(row.Peer, pos), m) {
+		o.remove(pos, row)
+		return
+	}
+	stub := *row
+	stub.Erased = true
+	o.stopLife(pos, &stub)
+	o.leaveStub(m, &stub)
+	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, pos), &stub)
+	m.salt = letter.Salt{}
+	record.Put(o.env.Store, keptKey(row.Peer, pos), m)
 }
 
 func (o *Outbox) watchKept(s *stream, key wire.KeyID) {
