@@ -24,34 +24,37 @@ func (e *Endpoint) SetTimer(conversation string, life time.Duration) error {
 	if life != 0 && (life < time.Second || life > label.LongestLife) {
 		return report.ErrBadLife
 	}
-	timer, self := e.index.Timer(conversation), e.env.Identity.Name
+	timer := e.index.Timer(conversation)
 	others, note := []string{conversation}, label.TimerNote{}
 	if id, isTeam := team.ParseID(conversation); isTeam {
-		shown := e.teams.Describe(id)
-		if !slices.Contains(shown.Managers, self) {
+		if !e.teams.Manages(id, e.env.Identity.Name) {
 			return e.setOwnTimer(conversation, timer, life)
 		}
-		others, note.Team = shown.Everyone(), conversation
-	}
-	if e.outbox.MayKeep(0, len(others)) != nil {
-		others = nil // a full disk must not keep a timer off; they hear of it with the next message
+		others, note.Team = e.teams.Describe(id).Everyone(), conversation
 	}
 	// The time puts it above settings that a restored phone has forgotten, and the count above those of a faster clock.
 	note.Setting = label.Setting{Life: life, Version: max(timer.Version+1, uint64(e.timerTime().UnixMilli()))}
 	e.index.SetTimer(conversation, index.Timer{Setting: note.Setting, By: e.people.Own(), Since: wire.DateOf(e.timerTime())})
+	e.tellTimer(conversation, note, others)
+	return nil
+}
+
+func (e *Endpoint) tellTimer(conversation string, note label.TimerNote, others []string) {
+	if e.outbox.MayKeep(0, len(others)) != nil {
+		return // a full disk must not keep a timer off; they hear of it with the next message
+	}
 	for _, address := range lists.Without(slices.Clone(others), e.people.Own()) {
 		for _, name := range e.people.Devices(address) {
 			e.outbox.TellTimer(name, note)
 		}
 	}
-	for i, siblings := 0, e.people.Readers(); i < len(siblings) && others != nil; i++ {
+	for _, sibling := range e.people.Readers() {
 		if note.Team != "" {
-			e.outbox.TellTimer(siblings[i], note)
+			e.outbox.TellTimer(sibling, note)
 		} else {
-			e.outbox.TellTimer(siblings[i], note, label.Field{Kind: label.OwnCopy, Value: []byte(conversation)})
+			e.outbox.TellTimer(sibling, note, label.Field{Kind: label.OwnCopy, Value: []byte(conversation)})
 		}
 	}
-	return nil
 }
 
 func (e *Endpoint) setOwnTimer(conversation string, timer index.Timer, life time.Duration) error {
@@ -70,31 +73,48 @@ func (e *Endpoint) timerTime() time.Time {
 	return e.env.Keeper.Latest()
 }
 
-// heedTimer comes before a message is acted on. It takes the setting that the message tells of. If its sender knew
-// only an older one, or runs a release without them, the message gets the timer here.
+// heedTimer comes before a message is acted on. It takes the setting that the message tells of.
 func (e *Endpoint) heedTimer(m *rows.Message) {
 	note, told := m.Fields.Timer()
-	conversation, maySet := cmp.Or(m.To, m.Person()), true
 	id, inTeam := team.ParseID(note.Team)
 	if ref, isPost := m.Fields.Team(label.Post); isPost {
 		id, inTeam = ref.ID, true
 	}
-	if inTeam {
-		conversation, maySet = e.teams.Spelled(id).String(), told && slices.Contains(e.teams.Describe(id).Managers, m.Peer)
-	}
-	timer := e.index.Timer(conversation)
-	isInReach := note.Version < uint64(e.timerTime().Add(label.LongestLife).UnixMilli()) // or nobody could outbid it
-	switch {
-	case told && maySet && isInReach && note.Version > 0 && note.Replaces(timer.Setting):
-		e.index.SetTimer(conversation, index.Timer{Setting: note.Setting, By: m.Person(), Since: wire.DateOf(e.timerTime()), Own: timer.Own})
-	case note.Version >= timer.Version || m.Fields.Automatic() || m.Fields.Has(label.RollCall):
+	switch conversation := cmp.Or(m.To, m.Person()); {
+	case inTeam:
+		e.heedTeamsTimer(m, e.teams.Spelled(id))
+	case told && e.isInReach(note.Setting) && note.Replaces(e.index.Timer(conversation).Setting):
+		e.adoptTimer(conversation, note.Setting, m.Person())
 	default:
-		if timer.Since != 0 && m.FirstWritten() > timer.Since { // it may have been on its way for days
-			m.TimerLife = timer.Life
-		}
-		if (told || timer.Life != 0) && !m.IsOwnCopy() {
-			e.remindOfTimer(m.Peer, conversation, timer.Setting)
-		}
+		e.imposeTimer(m, conversation)
+	}
+}
+
+// isInReach is false for a setting that nobody has made, or that nobody could outbid.
+func (e *Endpoint) isInReach(s label.Setting) bool {
+	return s.Version > 0 && s.Version < uint64(e.timerTime().Add(label.LongestLife).UnixMilli())
+}
+
+func (e *Endpoint) adoptTimer(conversation string, setting label.Setting, by string) {
+	timer := e.index.Timer(conversation)
+	if timer.By = by; timer.Setting != setting {
+		timer.Setting, timer.Since = setting, wire.DateOf(e.timerTime())
+	}
+	e.index.SetTimer(conversation, timer)
+}
+
+// imposeTimer gives a message its conversation's timer, if its sender knew only an older one.
+func (e *Endpoint) imposeTimer(m *rows.Message, conversation string) {
+	timer := e.index.Timer(conversation)
+	note, told := m.Fields.Timer()
+	if note.Version >= timer.Version || m.Fields.Automatic() || m.Fields.Has(label.RollCall) {
+		return
+	}
+	if timer.Since != 0 && m.FirstWritten() > timer.Since { // it may have been on its way for days
+		m.TimerLife = timer.Life
+	}
+	if (told || timer.Life != 0) && !m.IsOwnCopy() {
+		e.remindOfTimer(m.Peer, conversation, timer.Setting)
 	}
 }
 
@@ -102,8 +122,7 @@ func (e *Endpoint) heedTimer(m *rows.Message) {
 func (e *Endpoint) remindOfTimer(name, conversation string, setting label.Setting) {
 	note := label.TimerNote{Setting: setting}
 	if id, isTeam := team.ParseID(conversation); isTeam {
-		shown := e.teams.Describe(id)
-		if !slices.Contains(shown.Managers, e.env.Identity.Name) || !slices.Contains(shown.Everyone(), e.cards.AddressOf(name)) {
+		if !e.teams.Manages(id, e.env.Identity.Name) || !slices.Contains(e.teams.Describe(id).Everyone(), e.cards.AddressOf(name)) {
 			return
 		}
 		note.Team = conversation

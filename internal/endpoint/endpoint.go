@@ -71,6 +71,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -131,6 +132,7 @@ type Endpoint struct {
 	screen     screen.Screen
 	finder     finder.Set
 	rollCalls  RollCalls
+	bids       bids
 }
 
 // New loads an endpoint from its store and starts dialling.
@@ -188,6 +190,7 @@ func New(config Config) (*Endpoint, error) {
 	if salvaged || restored {
 		e.inbox.History().Rewound(restored)
 	}
+	e.loadBids()
 	e.expiry.Start()
 	e.inbox.Files().SetLimit(cmp.Or(config.FetchLimit, e.Settings().FetchLimit))
 	e.inbox.ReadKept()
@@ -288,7 +291,8 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	})
 	e.openPeople(counts)
 	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{
-		Devices: e.people.Others, Trusts: e.screen.Trusts, Screens: e.screen.Enforces, Joined: e.index.Raise, Saved: e.rollCalls.AuthorityChanged,
+		Devices: e.people.Others, Trusts: e.screen.Trusts, Screens: e.screen.Enforces, Joined: e.index.Raise,
+		Saved: func(id team.ID) { e.upholdTimer(id); e.authorityChanged() }, Judged: e.authorityChanged,
 		AskForEnd: func() func() (over, shown bool) { return e.inbox.AskForEnd() },
 		Inbox: func() teams.Inbox {
 			return teams.Inbox{

@@ -36,6 +36,12 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 	}
 }
 
+// authorityChanged follows anything that may change who manages the user's teams, or whom she has blocked.
+func (e *Endpoint) authorityChanged() {
+	e.judgeBids()
+	e.rollCalls.AuthorityChanged()
+}
+
 // Screen has the user's blocks.
 func (e *Endpoint) Screen() *screen.Screen { return &e.screen }
 

@@ -106,6 +106,9 @@ const (
 	ReportedTable     = 0xcf // id, and name of one who is reported safe
 )
 
+// TimerBidTable has the settings of teams' timers that have yet to be judged, by their sender's name and the team's id.
+const TimerBidTable = 0xe5
+
 // The directory's tables of display names.
 const (
 	ProfileTable   = 0xca // one row

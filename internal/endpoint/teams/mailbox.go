@@ -97,14 +97,19 @@ func (s *Set) read() {
 	s.env.After(&r.look, 0, s.goOnReading)
 }
 
-// hasReadPast reports whether a reading has ended since some news came, and otherwise begins one. Mail also piles up behind
+// readsPast reports whether a reading has ended since some mail came, and otherwise begins one. Mail also piles up behind
 // an open link, while the program is paused or the link is slow.
-func (s *Set) hasReadPast(n *news) bool {
-	if r := &s.reading; r.caughtUp && r.endedAt < n.cameAt && s.links.Connected() {
+func (s *Set) readsPast(cameAt time.Duration) bool {
+	r := &s.reading
+	switch {
+	case !s.links.Connected():
+	case r.caughtUp && r.endedAt < cameAt:
 		r.caughtUp, r.firstPos, r.quietSince = false, s.hooks.Inbox().Last, s.env.Now()
 		s.read()
+	case !r.caughtUp && !r.running:
+		s.read()
 	}
-	return s.reading.caughtUp
+	return r.caughtUp
 }
 
 func (s *Set) goOnReading() {

@@ -72,10 +72,11 @@ const (
 
 // needs is what some news was last found to wait for.
 type needs struct {
-	signers []string   // two relays' word on whether their keys have ended
-	sender  bool       // the same for its sender
-	reading bool       // the end of the mailbox
-	parent  *team.Hash // a change that it follows
+	signers    []string   // two relays' word on whether their keys have ended
+	sender     bool       // the same for its sender
+	reading    bool       // the end of the mailbox
+	dismissals bool       // and the judging of any that were in it
+	parent     *team.Hash // a change that it follows
 }
 
 func (n *news) Code(c *wire.Coder) {
@@ -105,6 +106,7 @@ func (n *news) row() []byte { return rows.PositionKey(rows.TeamNewsTable, n.numb
 type newsroom struct {
 	kept       []*news // by number; read by load
 	reviewing  bool
+	isAwaited  bool          // see AreCurrent
 	pouchAt    time.Duration // when relays' replies to a pouch last came, or zero
 	nextReview host.Alarm
 	restsUntil *recent.Map[string, time.Duration] // by sender
@@ -183,7 +185,7 @@ func (s *Set) awaitsOtherMail(question *news) bool {
 		s.reviewAt(s.env.Now() + readingLook)
 		return true
 	}
-	isUnread := question.patient && s.isManagedByAnother(h) && h.has(question.from) && !s.hasReadPast(question)
+	isUnread := question.patient && s.isManagedByAnother(h) && h.has(question.from) && !s.readsPast(question.cameAt)
 	return isUnread || slices.ContainsFunc(s.newsOf(h.ref.ID), isChange)
 }
 
@@ -280,7 +282,7 @@ func (s *Set) judgeAllBut(skip func(*news) bool, steps int) {
 		return
 	}
 	s.reviewing = true
-	defer func() { s.reviewing = false }()
+	defer func() { s.reviewing = false; s.tellAwaited() }()
 	for n := s.nextNews(skip); n != nil; n = s.nextNews(skip) {
 		if steps <= 0 {
 			s.reviewAt(s.env.Now() + time.Millisecond)
@@ -344,7 +346,8 @@ func (s *Set) waits(n *news) bool {
 		return false
 	case n.needs.sender && isStale(n.from):
 		s.lookUp(n.from, n.from)
-	case !n.needs.reading || s.hasReadPast(n):
+	case n.needs.reading && !s.readsPast(n.cameAt):
+	case !n.needs.dismissals || !s.awaitsDismissals():
 		return false
 	}
 	s.reviewAt(s.env.Now() + time.Second)
@@ -420,7 +423,7 @@ func (s *Set) hurry(typed string) {
 // Busy reports whether some news will be judged as soon as the relays have answered.
 func (s *Set) Busy() bool {
 	s.load()
-	return slices.ContainsFunc(s.kept, func(n *news) bool { return n.standing == unjudged && (!n.isQuestion() || s.links.Connected()) })
+	return s.isAwaited || slices.ContainsFunc(s.kept, func(n *news) bool { return n.standing == unjudged && (!n.isQuestion() || s.links.Connected()) })
 }
 
 // Judging is Busy for one team. A stranger's news does not count, unless it may be the first list.

@@ -116,7 +116,8 @@ func (s *Set) needsOf(h *held, n *news, fresh []*team.Change) (needed needs) {
 	}
 	// The one relay that has brought the news may have left out the end of its sender's key.
 	needed.sender = h.open() && !from.Ended && slices.ContainsFunc(fresh, (*team.Change).Gives)
-	needed.reading = h.isShared() && slices.ContainsFunc(fresh, (*team.Change).Takes)
+	needed.dismissals = h.list.Changes == nil && h.state != report.Accepted && s.mayLoseAuthority()
+	needed.reading = needed.dismissals || (h.isShared() && slices.ContainsFunc(fresh, (*team.Change).Takes))
 	return needed
 }
 

@@ -32,7 +32,8 @@ type Hooks struct {
 	AskForEnd func() func() (over, shown bool) // of the mailbox; see inbox.Inbox.AskForEnd
 	Devices   func(address string) []string    // that get its mail, but for this one
 	Screens   func() bool                      // accepting a team gives its managers authority
-	Saved     func()                           // so who has that may have changed
+	Saved     func(team.ID)                    // so who has that may have changed
+	Judged    func()                           // see AreCurrent
 }
 
 // Inbox is how far the device's mail has come.
@@ -272,7 +273,7 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	if h.open() && !wasOpen {
 		s.hooks.Joined(list.String())
 	}
-	s.hooks.Saved()
+	s.hooks.Saved(list.ID)
 	s.prefetch()
 	s.notify(list.ID)
 	for _, n := range s.newsOf(list.ID) {
