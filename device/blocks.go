@@ -11,12 +11,12 @@ import (
 var ErrNotBlockable = report.ErrNotBlockable
 
 // Block keeps a person's new mail out of the inbox. It stays in her conversation, which is marked Blocked, for 30 days.
-// She is not told. Her posts to teams still come, as do calls for help and dispatchers' roll calls.
+// She is not told, and the user's other devices are. Her posts to teams still come, as do calls for help and dispatchers' roll calls.
 func (c Conversations) Block(ctx context.Context, name string) (Conversation, error) {
 	return c.write(ctx, name, func(_ *index.Index, id string) error { return c.d.core.Screen().Choose(id, true) })
 }
 
-// Accept ends a block, and makes a person's conversation no Request.
+// Accept ends a block, and makes a person's conversation no Request. The mail that was blocked then enters the inbox.
 func (c Conversations) Accept(ctx context.Context, name string) (Conversation, error) {
 	return c.write(ctx, name, func(_ *index.Index, id string) error { return c.d.core.Screen().Choose(id, false) })
 }

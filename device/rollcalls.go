@@ -39,7 +39,8 @@ type (
 	//
 	// Any other has its caller's
 	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
-	// has Seen it, her Answers, and the Delivery of the last.
+	// has Seen it, her Answers, and the Delivery of the last. A caller who HearsHelp gets what she says in a call for help, so a form
+	// should name him. One who is Blocked gets no text and no location. HelpDue says that her call is about to be given as an answer.
 	RollCall = rollcall.Call
 	// RollCallMark says of a message which Kind of part it is, and has its roll call's ID, Caller, Topic, Team, when that
 	// Started, and its State now.

@@ -44,6 +44,8 @@ type RollCall struct {
 	CallerRevoked         bool   // answers wait for the caller's next phone
 	Owed                  bool   // the user should answer
 	Quiet                 bool   // its caller has no authority here, so raise no alarm
+	Blocked               bool   // the user has blocked its caller, who gets no text and no location
+	HearsHelp             bool   // its caller gets what she says in a call for help, so name him on that form
 	AnsweredOn            string // another of her devices, if she has answered there
 	HelpElsewhere         bool   // only that one can end her call for help
 	Answers               *AnswerList
@@ -64,7 +66,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: int64(r.Asked), Mine: r.Mine,
 		Help: in(device.Help), NotReached: in(device.NotReached), Reached: in(device.Reached), Seen: in(device.Seen),
 		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown), LateHelp: r.LateHelp,
-		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked, Quiet: r.Quiet,
+		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked, Quiet: r.Quiet, Blocked: r.Blocked, HearsHelp: r.HearsHelp,
 		Owed: r.Owed, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Answers: answerList(r.Answers...), Delivery: delivery,
 		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
 		SharedBy: r.SharedBy, AsOf: millis(r.AsOf), Stale: r.Stale, ReportedSafe: in(device.ReportedSafe), NoAlarm: r.NoAlarm,

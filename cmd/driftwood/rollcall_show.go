@@ -143,6 +143,9 @@ func shownRollCall(r localapi.RollCall) string {
 	} else if r.AnsweredOn != "" {
 		shown += "\n    you have answered on " + r.AnsweredOn
 	}
+	if r.Blocked && len(r.Answers) > 0 {
+		shown += "\n    you have blocked its caller, who gets no text and no location"
+	}
 	if r.Owed {
 		shown += "\n    you owe an answer: driftwood rollcall answer " + r.ID + " safe (or help)"
 	}

@@ -32,7 +32,8 @@ type sosCommand struct {
 }
 
 func (sosCommand) Help() string {
-	return "While your call is open, a text or a location adds to it. With neither, it rings everywhere again.\n\n" +
+	return "While your call is open, a text or a location adds to it. With neither, it rings everywhere again. " +
+		"It also goes to each dispatcher, and each manager of yours, whose roll call is open, unless you have blocked that person.\n\n" +
 		cli.Example("driftwood sos", `driftwood sos "two injured" --location 33.5138,36.2765`)
 }
 
@@ -56,6 +57,7 @@ func (c *sosCommand) Run(ctx context.Context) error {
 				return err
 			}
 			c.remark(last)
+			remarkOnHearers(ctx, client)
 		}
 		for !isFarEnough() && !hasNoDuty() && time.Now().Before(deadline) && err == nil {
 			time.Sleep(helpPoll)
@@ -91,6 +93,16 @@ func (c *sosCommand) Run(ctx context.Context) error {
 	return cli.WithStatus(cli.TimedOut, errors.New("no dispatcher has taken the call: use the radio too. It goes on whenever the device is connected, as with 'driftwood run'"))
 }
 
+// remarkOnHearers names those who get her words beside her duty addresses. A failure must not end the wait for a dispatcher.
+func remarkOnHearers(ctx context.Context, client *localapi.Client) {
+	calls, _ := getAll[localapi.RollCall](ctx, client, "/v1/rollcalls")
+	for _, r := range calls {
+		if r.HearsHelp {
+			cli.Remarkf("It also goes to %s, whose roll call %.4s is open.", r.Caller, r.ID)
+		}
+	}
+}
+
 // answersPatience bounds the wait for the roll calls, once the call itself has come far enough.
 const answersPatience = 30 * time.Second
 
@@ -99,7 +111,7 @@ func awaitHelpAnswers(ctx context.Context, client *localapi.Client, patience tim
 	for deadline := time.Now().Add(patience); ; time.Sleep(helpPoll) {
 		untold = nil
 		err = localapi.Each(ctx, client, http.MethodGet, "/v1/rollcalls", nil, func(r localapi.RollCall) error {
-			if n := len(r.Answers); !r.Mine && !r.Revoked && n > 0 && r.Answers[n-1].State == "help" && r.Delivery == device.Queued.String() {
+			if n := len(r.Answers); !r.Mine && !r.Revoked && (r.HelpDue || n > 0 && r.Answers[n-1].State == "help" && r.Delivery == device.Queued.String()) {
 				untold = append(untold, r.Caller)
 			}
 			return nil

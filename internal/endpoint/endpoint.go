@@ -176,7 +176,8 @@ func New(config Config) (*Endpoint, error) {
 	}
 	e.assemble(config, counts)
 	e.finder = finder.Set{Env: e.env, Links: e.links, Cards: e.cards, Outbox: e.outbox, Persons: &e.people}
-	e.screen = screen.Screen{Env: e.env, Cards: e.cards, Index: e.index, Teams: e.teams, Persons: &e.people, Duty: e.duty}
+	e.screen = screen.Screen{Env: e.env, Cards: e.cards, Index: e.index, Teams: e.teams, Persons: &e.people, Duty: e.duty, Outbox: e.outbox}
+	e.screen.Release, e.screen.Changed = e.release, e.authorityChanged
 	e.rollCalls.Open(e.mail())
 	if salvaged {
 		e.outbox.Salvage()
@@ -204,6 +205,7 @@ func New(config Config) (*Endpoint, error) {
 		e.teams.Start()
 		e.people.Start()
 		e.duty.Start()
+		e.screen.Start()
 		e.nearby.FollowCamp()
 		e.pouches.Review()
 	}
@@ -292,7 +294,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	e.openPeople(counts)
 	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{
 		Devices: e.people.Others, Trusts: e.screen.Trusts, Screens: e.screen.Enforces, Joined: e.index.Raise,
-		Saved: func(id team.ID) { e.upholdTimer(id); e.authorityChanged() }, Judged: e.authorityChanged,
+		Saved: func(id team.ID) { e.upholdTimer(id); e.screen.FollowTeam(id); e.authorityChanged() }, Judged: e.authorityChanged,
 		AskForEnd: func() func() (over, shown bool) { return e.inbox.AskForEnd() },
 		Inbox: func() teams.Inbox {
 			return teams.Inbox{
@@ -310,6 +312,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.people.WentBack()
 			e.teams.WentBack()
 			e.duty.WentBack()
+			e.screen.WentBack()
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
 		},

@@ -20,6 +20,7 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 		Joined: func(address, name string) {
 			e.teams.NewDevice(address, name)
 			e.duty.Restate(name)
+			e.screen.Restate(name)
 			e.rollCalls.Joined(address, name)
 		},
 		Changed: func(address string) {
@@ -40,6 +41,11 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 func (e *Endpoint) authorityChanged() {
 	e.judgeBids()
 	e.rollCalls.AuthorityChanged()
+}
+
+// release lets a blocked message into the inbox, under its conversation's timer.
+func (e *Endpoint) release(pos uint64) {
+	e.inbox.Release(pos, func(m *rows.Message) { e.imposeTimer(m, m.Conversation()) })
 }
 
 // Screen has the user's blocks.
@@ -77,7 +83,7 @@ func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
 	e.duty.Take(m, by)
 	e.teams.TakeAcceptance(m, by)
 	e.rollCalls.Take(m, by)
-	e.screen.Take(m, func() report.RollCallMark { return e.rollCalls.Mark(m, false) })
+	e.screen.Take(m, by, func() report.RollCallMark { return e.rollCalls.Mark(m, false) })
 }
 
 func (e *Endpoint) ended(pos uint64, m *rows.Message) {

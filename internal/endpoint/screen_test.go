@@ -1,7 +1,6 @@
 package endpoint_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +56,7 @@ func TestBlockedMailIsDeliveredHiddenAndErasedButACallForHelpRings(t *testing.T)
 	for _, d := range []*sim.Device{w.b, seat} {
 		w.On(d, func() { w.Must(d.Endpoint.Screen().Choose(w.a.Address(), true)) })
 		d.Hear = func(e report.Event) {
-			if e.Kind == report.Received && string(e.Incoming.Body) != "HELP" && string(e.Incoming.Body) != "sorry" {
+			if e.Kind == report.Received && string(e.Incoming.Body) != "HELP" {
 				t.Errorf("%s was told of %q", d, e.Incoming.Body)
 			}
 		}
@@ -73,13 +72,11 @@ func TestBlockedMailIsDeliveredHiddenAndErasedButACallForHelpRings(t *testing.T)
 	if c := w.b.Endpoint.Conversation(w.a.Address()); !c.Blocked || c.Unread != 0 || len(w.b.Endpoint.Inbox(0, 9)) != 0 || len(seat.Endpoint.Inbox(0, 9)) != 1 {
 		t.Errorf("it shows %+v", c)
 	}
-	w.On(w.b, func() { w.Must(w.b.Endpoint.Screen().Choose(w.a.Address(), false)) })
-	w.deliver(w.a, w.b, "sorry")
 	for range 31 {
 		w.Renew()
 		w.Publish()
 		w.Run(minute)
 		w.Skip(24 * time.Hour)
 	}
-	w.Await("the blocked mail to be erased", time.Hour, func() bool { return slices.Equal(conversationAt(w.b, w.a.Address()), []string{"sorry"}) })
+	w.Await("the blocked mail to be erased", time.Hour, func() bool { return conversationAt(w.b, w.a.Address()) == nil })
 }

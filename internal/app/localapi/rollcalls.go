@@ -48,7 +48,10 @@ type RollCall struct {
 	NotAsked    []string `json:"not_asked,omitempty"` // they have joined its team since
 
 	Owed          bool     `json:"owed"`
-	Quiet         bool     `json:"quiet,omitempty"` // its caller has no authority here
+	Quiet         bool     `json:"quiet,omitempty"`      // its caller has no authority here
+	Blocked       bool     `json:"blocked,omitempty"`    // the user has blocked its caller
+	HearsHelp     bool     `json:"hears_help,omitempty"` // its caller gets what the user says in a call for help
+	HelpDue       bool     `json:"help_due,omitempty"`   // her call for help is about to be given as an answer
 	Seen          bool     `json:"seen"`
 	Answers       []Answer `json:"answers,omitempty"`
 	Delivery      string   `json:"delivery,omitempty"`       // of the last of those
@@ -148,7 +151,7 @@ func rollCallOf(r device.RollCall) RollCall {
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
 		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, Alerts: r.Alerts, NotAsked: r.NotAsked,
-		SharedBy: r.SharedBy, AsOf: r.AsOf.UTC(), Stale: r.Stale, NoAlarm: r.NoAlarm,
+		SharedBy: r.SharedBy, AsOf: r.AsOf.UTC(), Stale: r.Stale, NoAlarm: r.NoAlarm, Blocked: r.Blocked, HearsHelp: r.HearsHelp, HelpDue: r.HelpDue,
 		Owed: r.Owed, Quiet: r.Quiet, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine || r.SharedBy != "" {

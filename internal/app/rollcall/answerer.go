@@ -32,6 +32,12 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	if other, isHelp := s.elsewhere(c); isHelp && !help && !needsHelp(c, p) {
 		return fmt.Errorf("%w (%s)", ErrHelpElsewhere, other)
 	}
+	told, where := text, place
+	if s.hasBlocked(c) && (text != "" || place != nil) {
+		if told, where = "", nil; !help || len(s.Duty.Addresses()) == 0 {
+			return ErrBlocked
+		}
+	}
 	if !help {
 		s.Duty.EndWithoutDesk()
 		if _, isCalling := s.Duty.Calling(); isCalling {
@@ -39,7 +45,7 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 		}
 	}
 	p.byCall = help && len(s.Duty.Addresses()) > 0
-	if err := s.give(c, p, help, text, place); err != nil || !p.byCall {
+	if err := s.give(c, p, help, told, where); err != nil || !p.byCall {
 		return err
 	}
 	if _, err := s.Duty.Call(text, place); err != nil {

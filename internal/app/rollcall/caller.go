@@ -164,9 +164,10 @@ func (s *Set) RemindOf(typed, question string, names []string) error {
 		return err
 	}
 	var silent []*peer
-	folded, overlaid := s.foldsOf(c).byAddress, s.overlay(s.ownTable(c)).states
+	folded, t := s.foldsOf(c).byAddress, s.ownTable(c)
 	for p := range s.peers(c, "") {
-		hasCalledSince := overlaid[p.person()] == Seen && !p.revoked
+		first, _ := t.rows.find(p.person())
+		hasCalledSince := t.doubtBeside(first) != NoDoubt && !t.concerns[first.name].isCalling && !p.revoked
 		if open && (hasCalledSince || (p.silent() && (p.doubt() != NoDoubt || !folded[p.person()].hasAnswered()))) {
 			silent = append(silent, p)
 		}
@@ -279,8 +280,8 @@ func (s *Set) Delete(typed string) error {
 		return err
 	case m != nil:
 		return s.deleteMirror(m, false)
-	case c.mine && s.phase(c) != Open && c.counts[Help] > 0:
-		return fmt.Errorf("%w: %d of the %d", ErrNeedsHelp, c.counts[Help]+s.foldsOf(c).shift[Help], c.rows())
+	case c.mine && s.phase(c) != Open && s.countsOf(c)[Help] > 0:
+		return fmt.Errorf("%w: %d of the %d", ErrNeedsHelp, s.countsOf(c)[Help], c.rows())
 	case s.mends(c) && needsHelp(c, s.peer(c, c.caller)):
 		return fmt.Errorf("%w: you do, and this device could not say so again to a caller who has lost that", ErrNeedsHelp)
 	}

@@ -1,8 +1,10 @@
 package rollcall
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"time"
 
@@ -74,14 +76,18 @@ func (f *feed) first(line int) (name string, found bool) {
 
 // feedRow follows a change to a row.
 func (s *Set) feedRow(c *call, p *peer, before State) {
+	s.oweRow(c, p, p.state == Help || (before == Safe && p.state != Safe))
+	if p.state == Help { // a short command may end at any moment
+		s.shareAfter(c, 0)
+	}
+}
+
+func (s *Set) oweRow(c *call, p *peer, isUrgent bool) {
 	for _, f := range c.feeds {
 		if f.owed != nil {
 			now, _ := s.nowMs()
-			f.owe(p.person(), p.state == Help || (before == Safe && p.state != Safe), now)
+			f.owe(p.person(), isUrgent, now)
 		}
-	}
-	if p.state == Help { // a short command may end at any moment
-		s.shareAfter(c, 0)
 	}
 }
 
@@ -102,11 +108,33 @@ func (s *Set) feedAll() {
 		if !c.mine || c.rumoured || c.deleted {
 			continue
 		}
+		s.followConcerns(c)
 		for _, seat := range s.colleagues() {
 			// A call that is long over goes to no new seat, but a late call for help must reach those that have it.
 			if f := s.feedOf(c, seat); (s.mends(c) || f.next > 0) && (f.pos == 0 || !s.isUnderWay(f.pos)) {
 				s.sendBatch(c, f)
 			}
+		}
+	}
+}
+
+// followConcerns sends again each row that a call to the desk, or waiting mail, has put in doubt or has ceased to.
+func (s *Set) followConcerns(c *call) {
+	if !c.concernsChanged || !s.mends(c) || len(s.colleagues()) == 0 {
+		return
+	}
+	t, was := s.ownTable(c), c.doubtedBeside
+	c.concernsChanged, c.doubtedBeside = false, make(map[string]bool)
+	for name := range t.concerns {
+		if first, _ := t.rows.find(name); first.shown == Safe {
+			c.doubtedBeside[name] = t.doubtBeside(first) != NoDoubt
+		}
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(c.doubtedBeside))))) {
+		if before, isKnown := was[name]; !isKnown || before != c.doubtedBeside[name] {
+			p := s.peer(c, name)
+			s.savePeer(c, p)
+			s.oweRow(c, p, c.doubtedBeside[name])
 		}
 	}
 }
@@ -210,7 +238,7 @@ func (s *Set) fill(c *call, f *feed, b *batch) {
 			}
 		}
 	}
-	room, o := noteRoom-len(wire.Marshal(nil, b))-3*binary.MaxVarintLen64, s.overlay(s.ownTable(c))
+	room, t := noteRoom-len(wire.Marshal(nil, b))-3*binary.MaxVarintLen64, s.ownTable(c)
 	for range batchSize {
 		name, found := f.first(0)
 		if !found {
@@ -218,12 +246,14 @@ func (s *Set) fill(c *call, f *feed, b *batch) {
 				return
 			}
 		}
-		// A seat that is new, or restored, may never hear of a call to the desk that has been closed.
-		p, spokeMs := s.named(s.person(c, name)), o.spokeMs[name]
-		if p.State == Safe && spokeMs != 0 && !p.hasAnsweredSince(spokeMs) {
-			p.State, p.Doubt = Seen, MailWaiting
+		p := s.named(s.person(c, name))
+		first, _ := t.rows.find(name)
+		state, doubt := p.State.unless(t.doubtBeside(first)) // that seat may lack her call to the desk, and may never hear of one that is closed
+		p.State, p.Doubt = state, cmp.Or(doubt, p.Doubt)
+		if doubt != NoDoubt && c.doubtedBeside != nil {
+			c.doubtedBeside[name] = true
 		}
-		row := shareRow(p, max(s.alarmedMs(c, name), spokeMs), recordOf(s.rowsOf(c, name)))
+		row := shareRow(p, t.lastAlarmMs(first), recordOf(s.rowsOf(c, name)))
 		encoded := wire.Marshal(nil, &row)
 		if len(encoded) > room {
 			return

@@ -16,7 +16,7 @@ import (
 
 // A call to a duty desk and an answer "help" are one thing said to different people, so each brings the other. While her call is
 // open she answers "help" in every open roll call. Her phone may be dead by then, so a dispatcher's table also shows the calls
-// that its own device has: see overlay.go.
+// that its own device has: see safe.go.
 
 // ErrCallOpen refuses a "safe" that a duty desk would not hear.
 var ErrCallOpen = fmt.Errorf("%w: your call for help is open until a dispatcher closes it, so first tell the duty desk that you are safe", ErrInvalid)
@@ -34,16 +34,17 @@ func (s *Set) helpChanged() {
 func (s *Set) followHelp() {
 	open, isCalling := s.Duty.Calling()
 	for _, c := range s.calls {
+		wasDue := c.helpDue
+		c.helpDue, c.concernsChanged = false, true
 		switch {
-		case !s.mends(c):
-		case c.mine && s.Duty.IsSeat(), !c.mine && s.peer(c, c.caller).byCall:
+		case !isCalling || !s.followsCall(c):
+		case c.deleted:
+			s.answerErased(c, s.asToldTo(c, open))
+		default:
+			s.answerByCall(c, s.asToldTo(c, open))
+		}
+		if s.mends(c) && (c.helpDue != wasDue || (c.mine && s.Duty.IsSeat()) || (!c.mine && s.peer(c, c.caller).byCall)) {
 			s.touch(c)
-		}
-		if isCalling && !c.mine && !c.deleted && s.phase(c) == Open && !s.isQuiet(c) { // a stranger is not told where she is
-			s.answerByCall(c, open)
-		}
-		if isCalling && c.answersCalls && c.closedMs == erasedMs && !s.expired(c) {
-			s.answerErased(c, open)
 		}
 	}
 	for _, m := range s.mirrors {
@@ -64,6 +65,9 @@ func (s *Set) answerByCall(c *call, open report.HelpCall) {
 	}
 	if !isOwn && s.Env.Now() < c.graceEnds {
 		s.helping.NoLater(s.Env.Host, c.graceEnds, s.followHelp)
+		return
+	}
+	if c.helpDue = s.awaitsLists(c); c.helpDue {
 		return
 	}
 	p.byCall, c.graceEnds = true, 0
@@ -113,6 +117,9 @@ func (s *Set) answerErased(trace *call, open report.HelpCall) {
 	e := erasedHelp{trace.id, answer{id: s.erasedID(trace.id, open), help: true, text: open.Text}}
 	isOwn := open.Device == s.Env.Identity.Name
 	if slices.Contains(trace.erasedHelps, e.id) || (!isOwn && !trace.answered) {
+		return
+	}
+	if trace.helpDue = s.awaitsLists(trace); trace.helpDue {
 		return
 	}
 	if s.Outbox.MayKeep(len(e.text), 1) != nil {

@@ -150,7 +150,7 @@ func TestAPhoneThatHasDeletedARollCallStillAnswersItWithACallForHelp(t *testing.
 				d.her.Destroy()
 			}
 			d.caller.Start()
-			if d.neverOtherThan(rollcall.Help, d.caller); d.row().Answer.Text != "two injured" {
+			if d.neverOtherThan(rollcall.Help, d.caller); d.row().Answer.Text != "" { // no form has named a caller whose roll call she has deleted
 				t.Errorf("her answer is %+v", d.row().Answer)
 			}
 			if !dies {

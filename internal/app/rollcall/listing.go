@@ -11,7 +11,7 @@ type listed struct {
 	name      string
 	state     State
 	shown     State // of the person, if this is her first row and the call has its folds
-	doubted   bool  // as in a standing
+	doubt     Doubt // as in a standing
 	further   bool
 	alarmedMs int64
 	change    uint64 // the number of its last; in a mirror, the epoch of that
@@ -62,7 +62,11 @@ func (l *listing) all() []listed {
 }
 
 func (p *peer) listed() listed {
-	return listed{p.name, p.state, p.state, !p.revoked && p.doubt() != NoDoubt, p.address != "", p.alarmedMs, p.change}
+	row := listed{name: p.name, state: p.state, shown: p.state, further: p.address != "", alarmedMs: p.alarmedMs, change: p.change}
+	if !p.revoked {
+		row.doubt = p.doubt()
+	}
+	return row
 }
 
 // listingOf reads a call's rows when they are first needed.

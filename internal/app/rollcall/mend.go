@@ -46,10 +46,35 @@ func (s *Set) Gap(from string) {
 
 // followWaits stores the doubt that a name's waiting mail casts, since the table is also read by a program that does not connect.
 func (s *Set) followWaits(from string, waits bool) {
+	if waits != s.waiting[from] {
+		if s.waiting[from] = true; !waits {
+			delete(s.waiting, from)
+		}
+		s.concernsChanged(s.Cards.AddressOf(from))
+	}
 	for c, p := range s.shared(from) {
-		if c.mine && waits != p.mailWaits && (!waits || p.state == Safe) && s.hasRoomForRow() {
+		if c.mine && waits != p.mailWaits && (!waits || s.stateOf(c, p.person(), p.state) == Safe) && s.hasRoomForRow() {
 			p.mailWaits = waits
 			s.savePeer(c, p)
+		}
+	}
+}
+
+// concernsChanged follows waiting mail of a person's, in the tables in which that may matter.
+func (s *Set) concernsChanged(of string) {
+	matters := func(i id, rows *listing) bool {
+		row, found := rows.find(of)
+		return found && (row.state == Safe || row.shown == Safe || s.reports[i][of] != nil)
+	}
+	for _, c := range s.calls {
+		if c.mine && s.mends(c) && (matters(c.id, s.listingOf(c)) || c.doubtedBeside[of]) {
+			c.concernsChanged = true
+			s.touch(c)
+		}
+	}
+	for _, m := range s.mirrors {
+		if s.isRecent(m) && matters(m.id, s.mirrorListing(m)) {
+			s.announce(m.id)
 		}
 	}
 }

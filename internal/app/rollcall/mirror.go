@@ -63,7 +63,7 @@ func (r *mirrorRow) Code(c *wire.Coder) {
 }
 
 func (r *mirrorRow) listed() listed {
-	return listed{name: r.Name, state: r.State, alarmedMs: r.alarmedMs, change: uint64(r.epoch)}
+	return listed{name: r.Name, state: r.State, shown: r.State, alarmedMs: r.alarmedMs, change: uint64(r.epoch)}
 }
 
 func mirrorKey(i id) []byte { return record.Key(rows.MirrorTable, i[:]) }
@@ -227,36 +227,23 @@ func (s *Set) mirrorHindrance(m *mirror) endpoint.Hindrance {
 }
 
 func (s *Set) mirrorTable(m *mirror) *table {
-	isCutOff := s.isStale(m) || s.mirrorHindrance(m) != endpoint.NoHindrance
-	doubtOf := func(epoch era) Doubt {
-		switch {
-		case m.doubted || epoch != m.epoch:
+	t := &table{id: m.id, rows: s.mirrorListing(m), endMs: s.endOfMirror(m), doubt: cutOff(s.isStale(m) || s.mirrorHindrance(m) != endpoint.NoHindrance)}
+	t.doubtOf = func(row listed) Doubt {
+		if m.doubted || era(row.change) != m.epoch {
 			return MailLost
-		case isCutOff:
-			return NotReceiving
 		}
 		return NoDoubt
-	}
-	t := &table{id: m.id, rows: s.mirrorListing(m), endMs: s.endOfMirror(m)}
-	t.state = func(row listed) State {
-		if row.state == Safe && doubtOf(era(row.change)) != NoDoubt {
-			return Seen
-		}
-		return row.state
 	}
 	t.alarmedMs = func(row listed) int64 { return row.alarmedMs }
 	t.person = func(name string) Person {
 		row := mirrorRow{sharedRow: sharedRow{Person: Person{Name: name, State: NotReached}}}
 		record.Get(s.Env.Store, mirrorRowKey(m.id, name), &row)
-		if shown := t.state(row.listed()); shown != row.State {
-			row.State, row.Doubt = shown, doubtOf(row.epoch)
-		}
 		if m.asOfMs != 0 && row.epoch == m.epoch {
 			row.AsOf = time.UnixMilli(m.asOfMs)
 		}
 		return row.Person
 	}
-	return t
+	return s.addConcerns(t)
 }
 
 func (s *Set) describeMirror(m *mirror) Call {
@@ -277,9 +264,9 @@ func (s *Set) describeMirror(m *mirror) Call {
 		d.AsOf = time.UnixMilli(m.asOfMs)
 	}
 	for _, row := range t.rows.all() {
-		d.Counts[t.state(row)]++
+		state, _ := t.judge(row)
+		d.Counts[state]++
 	}
-	s.overlay(t).recount(t, &d)
 	d.LateHelp = m.lateHelp && d.Counts[Help] > 0
 	return d
 }

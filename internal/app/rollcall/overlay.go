@@ -5,33 +5,40 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	helpdesk "tideline.example/driftwood/internal/endpoint/duty"
 )
 
-// A table is a call's rows, whether this device writes them or mirrors them.
-type table struct {
-	id        id
-	endMs     int64 // zero while it is open
-	rows      *listing
-	state     func(listed) State // of a person, by her first row
-	alarmedMs func(listed) int64
-	person    func(name string) Person
+func (s *Set) ownTable(c *call) *table {
+	s.foldsOf(c)
+	return s.addConcerns(&table{
+		id: c.id, rows: s.listingOf(c), endMs: s.endMs(c), doubt: s.doubtOfAll(c),
+		doubtOf:   func(listed) Doubt { return NoDoubt },
+		alarmedMs: func(row listed) int64 { return s.alarmedMs(c, row.name) },
+		person:    func(name string) Person { return s.person(c, name) },
+	})
 }
 
-func (s *Set) ownTable(c *call) *table {
-	hindrance := s.hindranceOf(c)
-	s.foldsOf(c)
-	t := &table{id: c.id, rows: s.listingOf(c), endMs: s.endMs(c)}
-	t.state = func(row listed) State { return row.shown.despite(hindrance) }
-	t.alarmedMs = func(row listed) int64 { return s.alarmedMs(c, row.name) }
-	t.person = func(name string) Person {
-		row := s.person(c, name)
-		if shown := row.State.despite(hindrance); shown != row.State {
-			row.State, row.Doubt = shown, NotReceiving
-		}
-		return row
+func (s *Set) doubtOfAll(c *call) Doubt { return cutOff(s.hindranceOf(c) != endpoint.NoHindrance) }
+
+// countsOf starts from the stored counts, so that it reads only the rows about which something else is known.
+func (s *Set) countsOf(c *call) (counts [shownStates]int) {
+	for stored, count := range c.counts {
+		state, _ := State(stored).unless(s.doubtOfAll(c))
+		counts[state] += count + s.foldsOf(c).shift[stored]
 	}
-	return t
+	if !s.Duty.IsSeat() && len(s.reports[c.id]) == 0 && (len(s.waiting) == 0 || !s.mends(c)) {
+		return counts
+	}
+	t := s.ownTable(c)
+	for name := range t.concerns {
+		row, _ := t.rows.find(name)
+		counted, _ := row.shown.unless(t.doubt)
+		state, _ := t.judge(row)
+		counts[counted]--
+		counts[state]++
+	}
+	return counts
 }
 
 // alarmedMs is the last time at which any of a person's rows came to need help, or may have lost a call for it.
@@ -43,47 +50,6 @@ func (s *Set) alarmedMs(c *call, of string) int64 {
 		ms = max(ms, row.alarmedMs)
 	}
 	return ms
-}
-
-// An overlay is what this device knows of a table's people beside their answers. It is worked out at each read, so it is never behind.
-type overlay struct {
-	states  map[string]State
-	calls   map[string][]helpdesk.Trouble // that are open
-	spokeMs map[string]int64              // the last of each person's words in any call
-}
-
-// overlay makes Help of an open call to this duty desk. A report counts only if it came after all that gave cause for alarm.
-func (s *Set) overlay(t *table) overlay {
-	o := overlay{make(map[string]State), make(map[string][]helpdesk.Trouble), make(map[string]int64)}
-	for _, call := range s.Duty.Troubles() {
-		call = s.byRelays(call)
-		// One that began after the end is no part of the record. While it is open, a recent table must still not show her as safe.
-		if _, found := t.rows.find(call.From); !found || (beganAfter(call, t.endMs) && (!call.Open || beganAfter(call, lastKeptMs(t.endMs)))) {
-			continue
-		}
-		if !beganAfter(call, t.endMs) {
-			o.spokeMs[call.From] = max(o.spokeMs[call.From], call.Spoke.UnixMilli())
-		}
-		if call.Open {
-			o.states[call.From], o.calls[call.From] = Help, append(o.calls[call.From], call)
-		}
-	}
-	for name, ms := range o.spokeMs {
-		// The table may never hear of a call that has been closed, and her "safe" may be from before it.
-		if row, _ := t.rows.find(name); o.calls[name] == nil && t.state(row) == Safe && !t.person(name).hasAnsweredSince(ms) {
-			o.states[name] = Seen
-		}
-	}
-	for name, r := range s.reports[t.id] {
-		row, found := t.rows.find(name)
-		if !found || row.further || r.withdrawn || o.calls[name] != nil {
-			continue
-		}
-		if state := o.stateOf(t, row); state != Help && state != Safe && r.sureMs > o.alarmedMs(t, row) {
-			o.states[name] = ReportedSafe
-		}
-	}
-	return o
 }
 
 // byRelays corrects the start of a call for the error of this device's clock.
@@ -108,30 +74,6 @@ func (s *Set) restsOn(help helpdesk.Trouble) bool {
 		slices.ContainsFunc(s.mirrors, func(m *mirror) bool { return !m.deleted && spans(m.header, m.guessed, m.closedMs) })
 }
 
-// alarmedMs is the last time at which a person gave cause for alarm.
-func (o overlay) alarmedMs(t *table, row listed) int64 {
-	return max(t.alarmedMs(row), o.spokeMs[row.name])
-}
-
-func (p Person) hasAnsweredSince(ms int64) bool {
-	return slices.ContainsFunc(p.Answers, func(a Answer) bool { return a.Time.UnixMilli() > ms })
-}
-
-func (o overlay) stateOf(t *table, row listed) State {
-	if state, found := o.states[row.name]; found {
-		return state
-	}
-	return t.state(row)
-}
-
-func (o overlay) recount(t *table, d *Call) {
-	for name, state := range o.states {
-		row, _ := t.rows.find(name)
-		d.Counts[t.state(row)]--
-		d.Counts[state]++
-	}
-}
-
 // Names lists the people who are in some states, or in any if none is given, by state and then by name.
 func (s *Set) Names(typed string, wanted []State) ([]string, error) {
 	t, err := s.findTable(typed)
@@ -139,12 +81,11 @@ func (s *Set) Names(typed string, wanted []State) ([]string, error) {
 		return nil, err
 	}
 	var byState [shownStates][]string
-	o := s.overlay(t)
 	for _, row := range t.rows.all() {
 		if row.further {
 			continue
 		}
-		if state := o.stateOf(t, row); len(wanted) == 0 || slices.Contains(wanted, state) {
+		if state, _ := t.judge(row); len(wanted) == 0 || slices.Contains(wanted, state) {
 			byState[state] = append(byState[state], row.name)
 		}
 	}
@@ -157,21 +98,18 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 	if err != nil {
 		return nil, err
 	}
-	o := s.overlay(t)
 	for _, name := range names {
-		row := s.named(t.person(name))
-		if calls := o.calls[name]; calls != nil && row.State != Help {
-			call := slices.MaxFunc(calls, func(a, b helpdesk.Trouble) int {
+		row, c := s.named(t.person(name)), t.concerns[name]
+		if c != nil && c.calls != nil && row.State != Help {
+			call := slices.MaxFunc(c.calls, func(a, b helpdesk.Trouble) int {
 				return cmp.Or(a.Since.Compare(b.Since), cmp.Compare(a.Device, b.Device))
 			})
 			row.Answer = &Answer{State: Help, Time: call.Since.Round(time.Second), TimeBy: ByArrival, Text: call.Text, Location: call.Place}
 			row.Answers = append(row.Answers, *row.Answer)
 		}
-		if state, found := o.states[name]; found {
-			if row.State == Safe && state != Help {
-				row.Doubt = MailWaiting
-			}
-			row.State, row.Calling = state, state == Help
+		if first, found := t.rows.find(name); found {
+			state, doubt := t.judge(first)
+			row.State, row.Doubt, row.Calling = state, cmp.Or(doubt, row.Doubt), c != nil && c.isCalling
 		}
 		if r := s.reports[t.id][name]; r != nil && !r.withdrawn {
 			row.Report = &Report{By: r.by.seat, ByName: s.Cards.Nameplate(r.by.seat).Text, How: r.how, Time: time.UnixMilli(r.atMs)}

@@ -12,12 +12,12 @@ import (
 
 // A standing is what one device's row means for its person's.
 type standing struct {
-	name    string
-	state   State
-	doubted bool // it has not been revoked, and may have given an answer that the caller lacks
+	name  string
+	state State
+	doubt Doubt // none if it has been revoked
 }
 
-func (l listed) standing() standing { return standing{l.name, l.state, l.doubted} }
+func (l listed) standing() standing { return standing{l.name, l.state, l.doubt} }
 
 // A fold is the rows of a person who has several.
 type fold []standing
@@ -31,8 +31,8 @@ func (f fold) deciding() standing {
 // state is Safe only if no other device may hide a call for help.
 func (f fold) state() State {
 	state := f.deciding().state
-	if state == Safe && slices.ContainsFunc(f, func(row standing) bool { return row.doubted }) {
-		return Seen
+	for _, row := range f {
+		state, _ = state.unless(row.doubt)
 	}
 	return state
 }

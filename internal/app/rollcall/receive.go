@@ -327,9 +327,9 @@ func (s *Set) Mark(m *rows.Message, sent bool) report.RollCallMark {
 	}
 }
 
-// isQuiet reports whether someone else's call is kept from alarming the user. One that she has answered never is.
+// isQuiet reports whether someone else's call is kept from alarming the user. One that she has answered is not, unless she has blocked its caller.
 func (s *Set) isQuiet(c *call) bool {
-	return !c.mine && !s.MayAlarm(c.caller) && len(s.peer(c, c.caller).answers) == 0
+	return !c.mine && !s.MayAlarm(c.caller) && (len(s.peer(c, c.caller).answers) == 0 || s.hasBlocked(c))
 }
 
 // AuthorityChanged implements endpoint.RollCalls. An open call that was quiet now raises its alarm, and its caller is told.
@@ -340,7 +340,12 @@ func (s *Set) AuthorityChanged() {
 			c.alert()
 			s.save(c)
 			s.oweSparingly(duty{c.id, c.caller})
-			s.helpChanged()
 		}
+		if s.takeBackWords(c); !c.mine && !c.deleted && s.phase(c) == Open {
+			s.touch(c)
+		}
+	}
+	if _, isCalling := s.Duty.Calling(); isCalling {
+		s.helpChanged()
 	}
 }

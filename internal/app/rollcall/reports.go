@@ -171,7 +171,7 @@ func (s *Set) report(typed string, r *safeReport) error {
 	}
 	now, timed := s.nowMs()
 	if r.atMs, r.sureMs, r.cameMs = now, now, now; !timed { // a fast clock would put it after calls for help that have yet to come
-		r.sureMs = min(max(s.earliestMs(), s.overlay(t).alarmedMs(t, row)+1), lastMs)
+		r.sureMs = min(max(s.earliestMs(), t.lastAlarmMs(row)+1), lastMs)
 	}
 	r.by, r.turn = signer{s.Env.Identity.Name, s.Env.Identity.KeyID()}, r.sureMs
 	if held := s.reports[t.id][r.name]; held != nil {

@@ -8,9 +8,9 @@
 // end asks the other to say again what stands between them (mend.go, watch.go), and the caller works out whom it lacks (census.go).
 // What it then believes is in warrant.go, and what it does not do twice in repeats.go.
 //
-// Calls to a duty desk count as answers (help.go). A dispatcher's device sends its table to the others of its address (feed.go),
+// Calls to a duty desk count as answers (help.go), with her words or without (told.go). A dispatcher's device sends its table to the others of its address (feed.go),
 // which keep a copy (mirror.go), know its age (age.go), and give back calls for help that it has lost (helps.go).
-// Any of them records who is reported safe (reports.go), and each shows all that together (overlay.go).
+// Any of them records who is reported safe (reports.go), and each shows all that together (overlay.go). Who is safe is decided in safe.go.
 package rollcall
 
 import (
@@ -68,7 +68,10 @@ type Set struct {
 	downAt         time.Duration // when it last knew its own cell to be down
 	servedAt       time.Duration // when two owners last served it
 
-	helping host.Alarm
+	helping  host.Alarm
+	touched  string // the id of the user's own call for help, when it last changed
+	openedAt time.Duration
+	waiting  map[string]bool // the devices of whose mail the inbox has some that it cannot take yet
 	sharing
 
 	changed      []id // since the last events
@@ -79,6 +82,7 @@ type Set struct {
 // Open implements endpoint.RollCalls.
 func (s *Set) Open(mail endpoint.Mail) {
 	s.Mail, s.byID = mail, make(map[id]*call)
+	s.openedAt, s.waiting = s.Env.Now(), make(map[string]bool)
 	s.issuedAtOpenMs = s.Env.Roster().Issued.UnixMilli()
 	for key, c := range record.Values[call](s.Env.Store, []byte{rows.RollCallTable}, nil) {
 		s.hold(id(key[1:]), c)
@@ -89,7 +93,12 @@ func (s *Set) Open(mail endpoint.Mail) {
 	s.loadDuties()
 	s.loadSharing()
 	s.judgeOldRows()
-	s.Duty.Changed, s.Duty.Needed = s.helpChanged, s.restsOn
+	s.Duty.Changed, s.Duty.Needed = func() { s.noteTouch(); s.helpChanged() }, s.restsOn
+	for _, open := range s.Duty.List() {
+		if open.Device == s.Env.Identity.Name {
+			s.touched = open.ID
+		}
+	}
 	s.helpChanged()
 	s.WatchWaits(s.followWaits)
 }
@@ -97,7 +106,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 // add takes a call that is new to this store, and sets its timers going.
 func (s *Set) add(c *call) *call {
 	s.hold(idOf(c.caller, c.salt), c)
-	c.carried = s.carried
+	c.carried, c.cameAt = s.carried, s.Env.Now()
 	s.Review()
 	s.noteOutage(c)
 	s.awaitExpiry(c)

@@ -51,6 +51,7 @@ type call struct {
 	outageMs     int64      // when relays found the last outage of its caller's cell that it has allowed for
 	eraOfOutage  bool       // its era began with one
 	unalarming   bool       // some device has said that it keeps this caller's questions from its user, or this one does
+	named        bool       // the form named its caller when the user last touched her call for help
 	changes      uint64     // the number of the last to any of its rows
 	owners       []ownerID  // the relays that kept its caller's mail, when it last looked
 
@@ -65,6 +66,11 @@ type call struct {
 	outage    int                // the last of this run that it has allowed for
 	expiring  host.Alarm
 	graceEnds time.Duration // see answerByCall
+	cameAt    time.Duration // when its question did, in this run
+	helpDue   bool          // see Call
+
+	concernsChanged bool            // since the feeds last followed them
+	doubtedBeside   map[string]bool // by then, for each person who says that she is safe and has a concern
 }
 
 // codeStart lists what release 3.0.0 stored.
@@ -129,6 +135,9 @@ func (c *call) Code(w *wire.Coder) {
 		w.Flags(&c.unalarming, &c.answersCalls, &c.answered)
 		w.Uint(&c.changes)
 	}
+	if w.More() {
+		w.Flags(&c.named)
+	}
 }
 
 // alert notes something that the user must not miss.
@@ -185,9 +194,9 @@ type peer struct {
 	helps         []answerID // hers that stood at the caller, when it last said
 
 	// These are not stored.
-	name      string
-	stored    bool
-	wasUnsure bool // as it is stored
+	name       string
+	stored     bool
+	wasDoubted bool // as it is stored
 }
 
 func (p *peer) Code(c *wire.Coder) {
@@ -255,7 +264,10 @@ func (p *peer) doubt() Doubt {
 	return NoDoubt
 }
 
-// judge gives a person her state. A doubt takes away safety, and never a call for help.
+// mayHaveLostHelp reports whether the row has a doubt that does not end when her waiting mail is taken.
+func (p *peer) mayHaveLostHelp() bool { return p.doubt() != NoDoubt && p.doubt() != MailWaiting }
+
+// judge says what one device's row stands for, by its own answers. A table then weighs that against all else; see safe.go.
 func (p *peer) judge() State {
 	switch counting := p.counting(); {
 	case counting != nil && counting.help:
@@ -282,7 +294,7 @@ func peerKey(i id, name string) []byte {
 func (s *Set) peer(c *call, name string) *peer {
 	p := &peer{name: name}
 	p.stored = record.Get(s.Env.Store, peerKey(c.id, name), p)
-	p.wasUnsure = p.unsure
+	p.wasDoubted = p.mayHaveLostHelp()
 	return p
 }
 
@@ -291,7 +303,7 @@ func (s *Set) peers(c *call, from string) iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
 		prefix := peerKey(c.id, "")
 		for key, p := range record.Values[peer](s.Env.Store, prefix, peerKey(c.id, from)) {
-			p.name, p.stored, p.wasUnsure = string(key[len(prefix):]), true, p.unsure
+			p.name, p.stored, p.wasDoubted = string(key[len(prefix):]), true, p.mayHaveLostHelp()
 			if !yield(p) {
 				return
 			}
@@ -307,11 +319,11 @@ func (s *Set) savePeer(c *call, p *peer) {
 		c.further++
 	}
 	before, state := p.state, p.judge()
-	if c.mine && ((state == Help && (before != Help || !p.stored)) || (p.unsure && (!p.wasUnsure || !p.stored))) {
+	if c.mine && ((state == Help && (before != Help || !p.stored)) || (p.mayHaveLostHelp() && (!p.wasDoubted || !p.stored))) {
 		p.alarmedMs, _ = s.nowMs()
 	}
 	c.changes++
-	p.state, p.stored, p.wasUnsure, p.change = state, true, p.unsure, c.changes
+	p.state, p.stored, p.wasDoubted, p.change = state, true, p.mayHaveLostHelp(), c.changes
 	c.counts[p.state]++
 	if c.listing != nil {
 		c.listing.put(p.listed())

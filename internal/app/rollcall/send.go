@@ -124,7 +124,7 @@ func (s *Set) settle(d duty) {
 
 // Busy reports whether messages are about to enter the outbox, or may once a look-up that is due has been answered.
 func (s *Set) Busy() bool {
-	return s.busy || len(s.line) > 0 || s.isFeeding() || slices.ContainsFunc(s.calls, s.owesLookUps)
+	return s.busy || len(s.line) > 0 || s.isFeeding() || slices.ContainsFunc(s.calls, func(c *call) bool { return c.helpDue || s.owesLookUps(c) })
 }
 
 // MakeWay implements endpoint.RollCalls. Without room for what it owes a name, no later message to that name is taken either.
@@ -351,6 +351,9 @@ func (s *Set) tellCaller(c *call, p *peer) {
 	sure := !p.unsure && s.Hindrance() != endpoint.CopyRunning // she may have answered since, on the copy
 	for i, a := range slices.Backward(repeated) {              // so that no corrected one counts, even for a moment
 		latest := i == len(repeated)-1
+		if !s.mayRepeat(c, a) {
+			a.text, a.place = "", nil
+		}
 		s.tell(c, p, &note{kind: answerNote, answer: a, current: latest && sure, overtaken: !latest, replies: p.askedAgain}, a.body(), quietly)
 	}
 	if len(repeated) == 0 {

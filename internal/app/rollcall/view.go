@@ -118,11 +118,14 @@ type Call struct {
 	NotAsked    []string         // members of its Team who have no row, while it is open
 
 	// If it is neither:
-	Quiet    bool // its caller has no authority here, so it is not Owed and should raise no alarm
-	Owed     bool // the user should answer
-	Seen     bool
-	Answers  []Answer
-	Delivery report.State // of the last of those
+	Quiet     bool // its caller has no authority here, so it is not Owed and should raise no alarm
+	Blocked   bool // she has blocked its caller, who gets no text and no location
+	HearsHelp bool // its caller gets what she says in a call for help, so the form names him
+	HelpDue   bool // her call for help is about to be given as an answer
+	Owed      bool // the user should answer
+	Seen      bool
+	Answers   []Answer
+	Delivery  report.State // of the last of those
 	// AnsweredOn names another of the user's devices, on which she has answered. Only that one can end a HelpElsewhere.
 	AnsweredOn    string
 	HelpElsewhere bool
@@ -204,20 +207,14 @@ func (s *Set) describe(c *call) Call {
 	}
 	if c.mine {
 		d.Unknown, d.Recovered, d.TextCut, d.Hindrance = c.unknown(), c.recovered, c.isCut(), s.hindranceOf(c)
-		for state, count := range c.counts {
-			d.Counts[State(state).despite(d.Hindrance)] += count + s.foldsOf(c).shift[state]
-		}
+		d.Counts = s.countsOf(c)
 		d.LateHelp, d.Unconfirmed, d.Uncounted = c.lateHelp && c.counts[Help] > 0, c.unconfirmed, s.isUncounted(c)
 		d.NoAlarm = c.unalarming || (len(s.Duty.Addresses()) > 0 && !s.Manages(c.team))
-		if s.Duty.IsSeat() || len(s.reports[c.id]) > 0 {
-			t := s.ownTable(c)
-			s.overlay(t).recount(t, &d)
-		}
 		return d
 	}
 	p := s.peer(c, c.caller)
 	d.AnsweredOn, d.HelpElsewhere = s.elsewhere(c)
-	d.Quiet = s.isQuiet(c)
+	d.Quiet, d.Blocked, d.HearsHelp, d.HelpDue = s.isQuiet(c), s.hasBlocked(c), s.hearsHelp(c), c.helpDue
 	d.Owed = d.Phase == Open && !d.Quiet && ((len(p.answers) == 0 && d.AnsweredOn == "") || p.unsure || s.hasOutlivedItsCall(c, p))
 	d.Revoked = p.revoked
 	d.Seen, d.Answers = p.seen, p.answers.describe(c)
@@ -236,14 +233,6 @@ func (s *Set) hindranceOf(c *call) endpoint.Hindrance {
 		return endpoint.NoHindrance
 	}
 	return s.Hindrance()
-}
-
-// despite is how a state is shown. Nobody is safe while her next answer could not come.
-func (s State) despite(h endpoint.Hindrance) State {
-	if s == Safe && h != endpoint.NoHindrance {
-		return Seen
-	}
-	return s
 }
 
 // Find describes one call, but for its caller's display name and who is NotAsked.

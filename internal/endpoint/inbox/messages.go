@@ -48,7 +48,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
 		in.addUnreadable(m)
-	case isReport && (m.Fields.Has(label.Timer) || m.Fields.Has(label.Devices) || m.Fields.Has(label.Duty) || m.Fields.Has(label.Finder)):
+	case isReport && (m.Fields.Has(label.Timer) || m.Fields.Has(label.Devices) || m.Fields.Has(label.Duty) || m.Fields.Has(label.Finder) || m.Fields.Has(label.Choices)):
 	case isReport && m.Fields.Has(label.Retracted):
 		in.dropRetracted(m)
 	case isReport:
@@ -88,6 +88,12 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	in.files.hold(pos, m)
 	in.noteGist(gistKey(m), pos, in.sendOf(m))
 	in.noteOld(m)
+	in.put(pos, m)
+	return pos
+}
+
+// put stores a message that has its position, and tells the program.
+func (in *Inbox) put(pos uint64, m *rows.Message) {
 	in.planExpiry(pos, m)
 	in.env.Store.Put(rows.PositionKey(rows.InboxTable, pos), wire.Marshal(make([]byte, 0, len(m.Body)+128), m))
 	if m.IsAside() {
@@ -95,7 +101,6 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	} else {
 		in.answers.tell(report.Event{Kind: report.Received, Incoming: in.describe(pos, m), Conversation: m.Conversation()})
 	}
-	return pos
 }
 
 // namePost works out the id that all members give a post. Their letters share a salt or, before release 3, an id.

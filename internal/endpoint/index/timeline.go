@@ -62,6 +62,17 @@ func (x *Index) timeline(conversation string, before uint64) iter.Seq2[uint64, p
 	}
 }
 
+// Received yields the positions in the inbox of a conversation's messages, the newest first.
+func (x *Index) Received(conversation string) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, p := range x.timeline(conversation, 0) {
+			if p.table == rows.InboxTable && !yield(p.pos) {
+				return
+			}
+		}
+	}
+}
+
 // Messages returns a conversation's messages below an order, the newest first. It may return fewer
 // than limit, but none only at the end.
 func (x *Index) Messages(conversation string, before uint64, limit int) (page []report.Message) {

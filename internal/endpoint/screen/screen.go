@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/duty"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/index"
+	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/people"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -20,13 +21,14 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
 // blockedLife leaves time to undo a block, or to show the mail to someone.
 const blockedLife = 30 * 24 * time.Hour
 
-// A Screen has no state but its rows.
+// A Screen keeps the user's choices in its rows.
 type Screen struct {
 	Env     *env.Env
 	Cards   *directory.Directory
@@ -34,6 +36,12 @@ type Screen struct {
 	Teams   *teams.Set
 	Persons *people.Set
 	Duty    *duty.Set
+	Outbox  *outbox.Outbox
+
+	Release func(pos uint64) // lets a blocked message into the inbox
+	Changed func()           // follows any choice
+
+	spared map[team.ID][]string // the blocked people who could post in a team, when that was last followed
 }
 
 // A choice is the user's, about an address. It is that one's row. A team has one too, which follows from its posts.
@@ -63,13 +71,7 @@ func (s *Screen) Choose(address string, blocks bool) error {
 	if blocks {
 		chosen = blocked
 	}
-	s.note(address, chosen)
-	s.Index.Changed(address)
-	for _, t := range s.Teams.List() {
-		if inviter(t) == address {
-			s.Index.Changed(t.ID)
-		}
-	}
+	s.decide(address, chosen)
 	return nil
 }
 
@@ -81,6 +83,7 @@ func inviter(t report.Team) string {
 	return cmp.Or(t.AddedBy, t.Manager)
 }
 
+// note is for a team.
 func (s *Screen) note(id string, chosen choice) {
 	s.Env.Store.Put(record.Key(rows.ChoiceTable, id), []byte{byte(chosen)})
 }
@@ -134,9 +137,10 @@ func (s *Screen) isStranger(of string) bool {
 }
 
 // Take marks a new message if it is blocked. The mark is what it is to a roll call.
-func (s *Screen) Take(m *rows.Message, mark func() report.RollCallMark) {
+func (s *Screen) Take(m *rows.Message, by wire.KeyID, mark func() report.RollCallMark) {
 	s.followDevice(m)
 	if m.Fields.Automatic() {
+		s.takeChoices(m, by)
 		timer, setsOne := m.Fields.Timer()
 		m.Blocked = setsOne && timer.Team == "" && s.IsBlocked(m.Person())
 		return
@@ -155,7 +159,7 @@ func (s *Screen) Take(m *rows.Message, mark func() report.RollCallMark) {
 func (s *Screen) followDevice(m *rows.Message) {
 	if m.Peer != m.Person() && m.Person() != s.Persons.Own() && s.IsBlocked(m.Peer) {
 		s.Env.Store.Delete(record.Key(rows.ChoiceTable, m.Peer))
-		s.note(m.Person(), blocked)
+		s.decide(m.Person(), blocked)
 	}
 }
 
