@@ -258,7 +258,19 @@ func (c Conversations) Delete(ctx context.Context, id string) error {
 		_, err = c.write(ctx, id, func(x *index.Index, id string) error { x.ForgetLost(id); return nil })
 	}
 	if err == nil {
-		err = unlessGone(c.d.DeleteSent(ctx, outbox...))
+		err = unlessGone(c.d.DeleteSent(ctx, append(outbox, c.deliveredNotices(id)...)...))
 	}
 	return err
+}
+
+// deliveredNotices lists what the device has itself written to an address. Release 5.0.0 kept the repeats of a call for help among those.
+func (c Conversations) deliveredNotices(of string) (positions []uint64) {
+	for slot := 1; slot <= address.Slots; slot++ {
+		for sent, err := range c.d.Sent(Filter{To: address.Name(of, slot)}, 0) {
+			if err == nil && sent.Automatic && sent.State == Delivered {
+				positions = append(positions, sent.Pos)
+			}
+		}
+	}
+	return positions
 }

@@ -39,6 +39,9 @@ const HelpChanged = report.HelpChanged
 // ErrNoDuty says that the device has no duty address. Unless it is a dispatcher's, the call is stored, and leaves once it is given one.
 var ErrNoDuty = duty.ErrNoDuty
 
+// ErrCallStands is for a Cancel of a message that is part of a call for help.
+var ErrCallStands = report.ErrCallStands
+
 // Other errors of calls for help. Nothing is stored.
 var (
 	ErrNotSeat     = duty.ErrNotSeat

@@ -282,6 +282,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		LeastCrowd:   config.LeastCrowd,
 		Ended:        e.ended,
 		MakeWay:      e.rollCalls.MakeWay,
+		Restates:     func(f label.Fields) bool { return e.duty.Restates(f) },
 		LeaveMark:    func(id wire.ID) { e.inbox.LeaveMark(id) },
 		GaveUp:       func(name string) { e.nearby.StartAfresh(name); e.standIn.StartAfresh(name) },
 		Moved:        func(name string) { e.mailMoved(name); e.early.FollowMail(name) },

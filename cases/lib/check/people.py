@@ -161,9 +161,9 @@ class Staff(Brief):
         self.counts.update(f"help: {e['step']}" for e in done.values())
         at_desks = {(c["device"], c.get("text")) for life, _, c in views if not c["mine"]}
         for life, t, c in views:
-            said = tries.get(c.get("text", "")[:-1])
-            case = life, t, c
-            if said and self.name(said["life"]) != c["device"]:
+            lines = [tries[line[:-1]] for line in c.get("text", "").splitlines() if line[:-1] in tries]
+            said, case = max(lines, key=lambda e: e["t"], default=None), (life, t, c)
+            if any(self.name(e["life"]) != c["device"] for e in lines):
                 self.broken["a call has another's text"].append(case)
             if RANK[c["state"]] >= RANK["taken"] and not any(e["t"] < t and (c["state"] == "taken" or e["step"] == "close") and self.name(e["life"]) == c.get("by") for e in touches[person(c["from"])]):
                 self.broken["a call is taken or closed, and that dispatcher has not touched it"].append(case)
@@ -173,10 +173,7 @@ class Staff(Brief):
                 self.broken["a closed call rings"].append(case)
         lasting = set(self.final) | {e["life"] for e in self.of["help_saved"] if not self.faults("lost-cell")}
         for e in [e for e in self.of["help_step"] if e["step"] == "call" and e["code"] >= 400 and e["lines"][0]["code"] not in ("stopped", "revoked")]:
-            is_new = self.lives[e["life"]]["t"] > self.of["loading"][0]["t"] and not self.ran_calmly(e["life"], e["t"] - 20, 20) or self.lives[e["life"]]["t"] > e["t"] - 20
-            is_disowned = any(a < e["t"] < b + 20 for a, b, what in self.spans("desk") if what == "disown-enroller")
-            limit = "a new device has yet to hear of its duty addresses" if is_new else is_disowned and "nobody has a duty address from a disowning until `duty` is run again"
-            self.judge(e["lines"][0]["code"] == "no_duty" and limit, "a call for help was refused", e)
+            self.broken["a call for help was refused"].append(e)
         for life, e in self.final.items():
             if person(self.name(life)) in self.of["staff"][0]["people"] and not self.lives[life].get("old") and not e["status"].get("duty"):
                 self.broken["at rest a device has no help button"].append((life, self.lives[life]["kind"], self.lives[life]["t"]))
@@ -189,7 +186,7 @@ class Staff(Brief):
                 self.counts["calls owed to a desk"] += 1
                 theirs = [c for c in self.final[seat]["help"] if person(c["device"]) == person(name)]
                 if strays := [c for c in theirs if c["from"] != person(name)]:
-                    self.judge(self.faults("disown-enroller") and "after a disowning, a desk shows a call under her device's name", "a call is shown under the wrong name", (seat, strays))
+                    self.broken["a call is shown under the wrong name"].append((seat, strays))
                 if not closed and not any(c["state"] != "closed" and c["device"] == name for c in theirs) and e["life"] in self.final:
                     self.broken["an open call is not open at a desk"].append((tag, e["life"], began, seat, theirs))
                 due = began + 20 if person(self.name(seat)) == DESKS[0] else min([t for life, t, c in views if life == seat and c["device"] == name], default=NEVER) + 190

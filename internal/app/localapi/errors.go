@@ -99,6 +99,7 @@ var knownErrors = []struct {
 	{device.ErrNotBlockable, "bad_request", http.StatusBadRequest},
 	{device.ErrBadHelpText, "bad_request", http.StatusBadRequest},
 	{device.ErrHelpElsewhere, "help_elsewhere", http.StatusConflict},
+	{device.ErrCallStands, "help_call_open", http.StatusConflict},
 	{device.ErrHelpCallOpen, "help_call_open", http.StatusConflict},
 	{device.ErrBadRollCall, "bad_request", http.StatusBadRequest},
 	{device.ErrNoBridgeLink, "bad_link", http.StatusUnprocessableEntity},

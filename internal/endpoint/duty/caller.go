@@ -171,6 +171,7 @@ func (s *Set) Calling() (open report.HelpCall, isCalling bool) {
 // so that nobody may ever close it.
 func (s *Set) EndWithoutDesk() {
 	if c := s.callOf(s.self()); s.isOpen(c) && len(s.Addresses()) == 0 {
+		s.eraseNotices(c)
 		s.tellEnd(c.version, s.persons.Siblings()...)
 		s.erase(c)
 	}
@@ -185,8 +186,11 @@ func (s *Set) IsHers(of string) bool {
 	return isCalling && slices.Contains(open.To, of)
 }
 
-// Needs reports whether a message is part of this device's open call.
-func (s *Set) Needs(fields label.Fields) bool {
+// Restates reports whether this device would say again what a message of its own says.
+func (s *Set) Restates(fields label.Fields) bool {
 	n, found := noteOf(fields)
-	return found && (n.isWord || s.isOpen(s.callOf(s.self())))
+	if found && n.isWord {
+		return s.calls[n.caller] != nil
+	}
+	return found && s.isOpen(s.callOf(s.self()))
 }

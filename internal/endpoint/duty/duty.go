@@ -153,11 +153,28 @@ func (s *Set) save(c *call) {
 
 // retire erases a call that is long over, but for its times while those are Needed.
 func (s *Set) retire(c *call) {
+	s.eraseNotices(c)
 	switch {
 	case !s.IsSeat() || c.sinceMs == 0 || !s.Needed(s.trouble(c)):
 		s.erase(c)
 	case c.press != id{} || len(c.words) > 0:
 		s.save(&call{device: c.device, from: c.from, story: story{sinceMs: c.sinceMs}, spokeMs: c.spokeMs})
+	}
+}
+
+// eraseNotices is for those with her words or her place, which may still wait for a device that is off.
+func (s *Set) eraseNotices(c *call) {
+	tellsOfIt := func(f label.Fields) bool {
+		if h, found := handoverOf(f); found {
+			return h.caller == c.device
+		}
+		n, found := noteOf(f)
+		return found && !n.isWord && c.device == s.self()
+	}
+	for _, of := range append(c.addresses(), c.from) {
+		for _, name := range directory.SlotNames(of) {
+			s.outbox.EraseNotices(name, tellsOfIt)
+		}
 	}
 }
 

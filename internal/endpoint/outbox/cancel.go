@@ -22,6 +22,9 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 	case m == nil || o.mayHaveLeft(m):
 		done(o.describeRow(pos, &row), report.ErrLeft)
 		return
+	case o.parts.Restates != nil && o.parts.Restates(row.Fields):
+		done(o.describeRow(pos, &row), report.ErrCallStands)
+		return
 	default:
 		row.Cancelled = true
 		o.cancel(m)

@@ -55,11 +55,6 @@ func (o *Outbox) hasLeft(post proof.MessageID) bool {
 // isSpent reports whether a message leaves the outbox as soon as it has ended. An erased one stays only to show that it was given up.
 func isSpent(row *rows.Message) bool { return isTransient(row) || row.Erased && !row.Lost }
 
-// isTransient reports whether a message is the program's own, and of no interest once it is delivered.
-func isTransient(row *rows.Message) bool {
-	return isTimerNotice(row) || isHintNote(row) || row.Fields.Has(label.Finder) || row.Fields.Has(label.Retracted) || row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
-}
-
 func (o *Outbox) remove(pos uint64, row *rows.Message) {
 	o.bequeath(pos, row)
 	isReached := row.Delivered || (row.Copies != nil && o.HasReached(pos, row))

@@ -236,7 +236,7 @@ func (o *Outbox) supersede(m *message) {
 		return
 	case isReached && row.Lead == 0:
 		row.Delivered, m.bypassed = true, true
-	case isReached, !found, row.IsOwnCopy(), isHintNote(&row):
+	case isReached, !found, row.IsOwnCopy(), row.Fields.Hidden().Perishes:
 		row.Cancelled = true
 	default:
 		return
@@ -250,13 +250,9 @@ func (o *Outbox) supersede(m *message) {
 func (o *Outbox) SendHint(to string, hint label.Hint) {
 	isSame := func(m *message) bool {
 		told, _ := m.row.Fields.Hint()
-		return isHintNote(&m.row) && told == hint
+		return m.row.Fields.Hidden().Kind == label.Devices && told == hint
 	}
 	if s := o.streams[to]; s == nil || !slices.ContainsFunc(s.queue, isSame) {
 		o.report(to, label.Report{}, hint.Field())
 	}
-}
-
-func isHintNote(row *rows.Message) bool {
-	return row.Fields.Has(label.Unread) && row.Fields.Has(label.Devices)
 }

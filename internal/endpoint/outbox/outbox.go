@@ -28,6 +28,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -66,6 +67,8 @@ type Parts struct {
 	MakeWay func(name string) error
 	// LeaveMark has the device's own relays keep its ack of an id.
 	LeaveMark func(wire.ID)
+	// Restates reports whether the device would say a message again, so that cancelling it would be a lie.
+	Restates func(label.Fields) bool
 	// GaveUp follows the end of a long text that may be on its way to a neighbour.
 	GaveUp func(name string)
 	// Moved follows any change to what waits for a name. It must not change the outbox.

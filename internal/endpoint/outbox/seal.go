@@ -51,7 +51,7 @@ func (o *Outbox) Denied(name, reason string) (waiting bool) {
 	}
 	o.askedAbout(s)
 	o.blankHidden(s)
-	o.dropTimerNotices(s)
+	o.dropPerished(s)
 	return !s.empty()
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 )
 
@@ -24,23 +23,10 @@ func (o *Outbox) fieldsIn(conversation string, terms report.Terms) label.Fields 
 func (o *Outbox) TellTimer(to string, note label.TimerNote, more ...label.Field) {
 	isSame := func(m *message) bool {
 		told, _ := m.row.Fields.Timer()
-		return isTimerNotice(&m.row) && told == note && m.row.Fields.OwnCopyTo() == label.Fields(more).OwnCopyTo()
+		return m.row.Fields.Hidden().Kind == label.Timer && told == note && m.row.Fields.OwnCopyTo() == label.Fields(more).OwnCopyTo()
 	}
 	if s := o.streams[to]; s != nil && slices.ContainsFunc(s.queue, isSame) {
 		return
 	}
 	o.report(to, label.Report{}, append(more, note.Field())...)
-}
-
-func isTimerNotice(row *rows.Message) bool {
-	return row.Fields.Automatic() && row.Fields.Has(label.Timer)
-}
-
-// dropTimerNotices keeps those for a name without a phone from waiting for good. Its next phone hears of the timer with any message.
-func (o *Outbox) dropTimerNotices(s *stream) {
-	for _, m := range s.all() {
-		if isTimerNotice(&m.row) && !m.left && o.parts.Cards.HasNoPhone(s.to) {
-			o.cancel(m)
-		}
-	}
 }

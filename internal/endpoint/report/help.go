@@ -1,10 +1,14 @@
 package report
 
 import (
+	"errors"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/label"
 )
+
+// ErrCallStands refuses to cancel what the device would only say again.
+var ErrCallStands = errors.New("a call for help cannot be cancelled, nor can a word on one: it stands until a dispatcher closes it")
 
 // A HelpState is how far a call for help has come.
 type HelpState uint8

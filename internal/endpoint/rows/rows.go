@@ -234,6 +234,9 @@ func (m *Message) Outgoing(pos uint64, state report.State) report.Outgoing {
 		Automatic: m.Fields.Automatic(), ExpiresIn: m.Fields.Life(), Expires: timeOf(m.ExpiresMs),
 		Order: m.Order, Team: m.team(), Post: m.post(), ReplyTo: m.replyTo(), Location: m.Fields.Location(),
 	}
+	if sent.Automatic { // it is in no conversation, so no deletion would take it off the list
+		sent.Location = nil
+	}
 	sent.Attachments = m.sentAttachments(state)
 	if m.Lead != 0 {
 		sent.To, sent.CopyOf = m.Peer, m.Lead

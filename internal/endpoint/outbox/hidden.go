@@ -1,0 +1,39 @@
+package outbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+)
+
+// These are the outbox's rules for messages that no person wrote. label.Hidden says which apply to each kind.
+
+// isTransient reports whether a message is the program's own, and of no interest once it has ended. A team's or a roll call's stays
+// if it was cancelled, since those look for that.
+func isTransient(row *rows.Message) bool {
+	kind := row.Fields.Hidden()
+	return kind.Kind != 0 && !kind.Listed && (row.Fields.Has(label.Unread) || !row.Cancelled)
+}
+
+// dropPerished keeps notices for a name without a phone from waiting for good.
+func (o *Outbox) dropPerished(s *stream) {
+	for _, m := range s.all() {
+		if m.row.Fields.Hidden().Perishes && !m.left && o.parts.Cards.HasNoPhone(s.to) {
+			o.cancel(m)
+		}
+	}
+}
+
+// EraseNotices takes back or erases those that wait for a device and that match, once what they say must not be kept.
+func (o *Outbox) EraseNotices(name string, matches func(label.Fields) bool) {
+	if s := o.streams[name]; s != nil {
+		for _, m := range s.all() {
+			switch {
+			case !m.row.Fields.Automatic() || !s.has(m) || !matches(m.row.Fields):
+			case m.left:
+				o.erase(m)
+			default:
+				o.cancel(m)
+			}
+		}
+	}
+}
