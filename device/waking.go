@@ -15,9 +15,10 @@ var (
 
 // Waking says whether the relays can have the app woken by Web Push when mail waits.
 type Waking struct {
-	Offered bool   // the roster lists push services
-	Key     []byte // the public key to subscribe under, which changes with the home relays
-	Relays  int    // those that have stored the subscription since the device started
+	Offered  bool   // the roster lists push services
+	Key      []byte // the public key to subscribe under, which changes with the home relays
+	Relays   int    // those that have stored the subscription since the device started
+	Rejected bool   // the push service has ended or refused it, so make another
 }
 
 func publicPushKey(private [32]byte) []byte {
@@ -32,7 +33,7 @@ func publicPushKey(private [32]byte) []byte {
 func (d *Device) Waking() (Waking, error) {
 	return read(d, func() Waking {
 		wish := d.core.Waking()
-		return Waking{Offered: d.core.Bundle().Roster.Web.Push != "", Key: publicPushKey(wish.Key()), Relays: wish.Relays()}
+		return Waking{Offered: d.core.Bundle().Roster.Web.Push != "", Key: publicPushKey(wish.Key()), Relays: wish.Relays(), Rejected: wish.Rejected()}
 	})
 }
 

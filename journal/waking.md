@@ -31,7 +31,6 @@ A restore had the opposite fault: the relays went on waking the old phone for 30
 
 ## What is left
 
-- A relay that restarts within the 10 s forgets that wake. The other two do not.
 - After a burn while the app is closed, the seized relay can still wake it. If all three relays are lost at once, nothing wakes it until it has been opened.
 - No real push service was used. The test's checks a post as RFC 8030 and RFC 8292 allow, the page's `PushManager` is a stand-in, and
   the push reaches the real service worker through DevTools.

@@ -28,6 +28,10 @@ func CheckURL(address string) error {
 	if len(address) > MaxAddressBytes {
 		return fmt.Errorf("the URL %.40q... is longer than %d bytes", address, MaxAddressBytes)
 	}
+	return checkURLsForm(address)
+}
+
+func checkURLsForm(address string) error {
 	u, err := url.Parse(address)
 	plain := !strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' })
 	if err != nil || !plain || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {

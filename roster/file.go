@@ -157,7 +157,8 @@ func (w *words) brokenWords() *Note {
 
 // keywords are those that may follow the first line of a record or a roster.
 var keywords = strings.Fields(`network generation previous root threshold successor recovery max-life record version clock-epoch
-	issued expires mirror certificate-authority site enroller retired-enroller cell relay removed former-enroller former-relay former-spare change`)
+	issued expires mirror certificate-authority site push-services further-push-service inner-door letters-to-many
+	enroller retired-enroller cell relay removed former-enroller former-relay former-spare change`)
 
 // atPiece reports whether the next word is the rest of a value: it is no keyword and no dash, and
 // its line has no other word.

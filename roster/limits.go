@@ -12,6 +12,7 @@ const (
 	MaxCells            = 400
 	MaxRemoved          = 3600
 	MaxMirrors          = 16
+	MaxPushServices     = 8
 	MaxEnrollers        = 16
 	MaxRetiredEnrollers = 64
 	MaxFormerEnrollers  = 64
@@ -19,7 +20,7 @@ const (
 	MaxFormerSpares     = 64
 	MaxLineage          = 16
 	MaxAddresses        = 8   // of one relay
-	MaxAddressBytes     = 256 // in all the addresses of one relay, and in one URL
+	MaxAddressBytes     = 256 // in all the addresses of one relay, in all the push services, and in one URL
 
 	maxRecordText = 4096
 	maxRosterText = 664_000

@@ -27,32 +27,38 @@ func (w Web) checkPush() error {
 	if w.Push != "" && w.Site == "" {
 		return errors.New("push services wake only the web app, and there is no site")
 	}
+	if len(w.Push) > MaxAddressBytes {
+		return fmt.Errorf("the push services have more than %d bytes in all", MaxAddressBytes)
+	}
 	for _, host := range w.PushHosts() {
 		plain, isWild := strings.CutPrefix(host, "*.")
 		if pushHostOf("https://"+plain+"/") != plain || strings.Contains(plain, "*") || isWild && !strings.Contains(plain, ".") {
 			return fmt.Errorf("the push service %q is not a host, such as fcm.googleapis.com or *.notify.windows.com", host)
 		}
 	}
-	return nil
+	return checkCount("push services", len(w.PushHosts()), MaxPushServices)
 }
 
 // pushHostOf is empty for all but a plain https address. Its host must be written out, since an escape can hide a letter
 // that is ASCII in lower case, and that leads to another domain when it is dialled.
 func pushHostOf(address string) string {
 	u, err := url.Parse(address)
-	if err != nil || CheckURL(address) != nil || !strings.HasPrefix(address, "https://"+u.Host) {
+	if err != nil || checkURLsForm(address) != nil || !strings.HasPrefix(address, "https://"+u.Host) {
 		return ""
 	}
 	return strings.TrimSuffix(strings.ToLower(u.Host), ":443")
 }
 
-// MayPushTo reports whether an address is at one of the PushHosts.
-func (w Web) MayPushTo(address string) bool {
+// PushServiceOf returns the one of the PushHosts that an address is at, or nothing.
+func (w Web) PushServiceOf(address string) string {
 	host := pushHostOf(address)
 	for _, listed := range w.PushHosts() {
 		if host == listed || strings.HasPrefix(listed, "*.") && strings.HasSuffix(host, listed[1:]) {
-			return true
+			return listed
 		}
 	}
-	return false
+	return ""
 }
+
+// MayPushTo reports whether an address is at one of the PushHosts.
+func (w Web) MayPushTo(address string) bool { return w.PushServiceOf(address) != "" }

@@ -183,8 +183,9 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			r.Web.Authority = v.rest
 		case "site":
 			r.Web.Site = v.rest
-		case "push-services":
-			r.Web.Push = v.rest
+		case firstPushLine, furtherPushLine:
+			r.Web.Push = strings.TrimSpace(r.Web.Push + " " + v.rest)
+			v.err = checkCount("push services", len(r.Web.PushHosts()), MaxPushServices)
 		case innerDoorLine:
 			r.InnerDoor = uint16(v.number())
 		case lettersToManyLine:

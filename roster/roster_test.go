@@ -177,6 +177,9 @@ func TestFullestBundleFits(t *testing.T) {
 	r := n.draft(roster.MaxRecords*roster.Window - 1)
 	r.Network, r.ClockEpoch, r.Mirrors, r.Enrollers = name(), math.MaxUint64, urls(roster.MaxMirrors), nil
 	r.Web = roster.Web{Authority: urls(1)[0], Site: urls(1)[0]}
+	r.Web.Push = strings.Repeat("p ", roster.MaxPushServices-1)
+	r.Web.Push += strings.Repeat("p", roster.MaxAddressBytes-len(r.Web.Push))
+	r.InnerDoor, r.LettersToMany = math.MaxUint16, true
 
 	var chain []*roster.Record
 	root, signers := n.Root, n.Successors[:0]

@@ -19,6 +19,8 @@ type Web struct {
 	Push string
 }
 
+const firstPushLine, furtherPushLine = "push-services", "further-push-service"
+
 func (w Web) lines() iter.Seq2[string, string] {
 	return func(yield func(keyword, url string) bool) {
 		if w.Authority != "" && !yield("certificate-authority", w.Authority) {
@@ -27,8 +29,13 @@ func (w Web) lines() iter.Seq2[string, string] {
 		if w.Site != "" && !yield("site", w.Site) {
 			return
 		}
-		if w.Push != "" {
-			yield("push-services", w.Push)
+		// A line has one word for its value. Release 5.0.0 reads one service, and passes over the others' lines.
+		keyword := firstPushLine
+		for _, host := range w.PushHosts() {
+			if !yield(keyword, host) {
+				return
+			}
+			keyword = furtherPushLine
 		}
 	}
 }
@@ -73,14 +80,7 @@ func (w Web) SharesHost(address string) bool {
 }
 
 func hostOf(address string) string {
-	if !strings.Contains(address, "://") {
-		address = "//" + address
-	}
-	u, err := url.Parse(address)
-	if err != nil {
-		return ""
-	}
-	host := u.Hostname()
+	host := parseAddress(address).Hostname()
 	if ip, err := netip.ParseAddr(host); err == nil {
 		return ip.Unmap().String()
 	}

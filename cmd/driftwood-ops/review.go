@@ -78,6 +78,11 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 			review.Cautions = append(review.Cautions, "it replaces EVERY enroller, so no device can send or receive until driftwood-ops adopt --from has run")
 		}
 	}
+	if authority := next.Roster.Web.Authority; authority != "" && live != nil && authority != live.Roster.Web.Authority {
+		if err := client.CheckAuthority(ctx, authority); err != nil {
+			review.Cautions = append(review.Cautions, fmt.Sprintf("the new certificate authority does not answer, so relays may get no certificates: %v", err))
+		}
+	}
 	changes := showChanges(review, next.Roster)
 	for _, undone := range review.Undone {
 		cli.Remarkf("Overriding version %d: %s.", live.Roster.Version, undone)

@@ -171,6 +171,7 @@ func New(config Config) (*Relay, error) {
 	r.claims.Blobs().Follow(r.replicator)
 	r.pouches = pouches.New(pouches.Config{Node: r.node, Mesh: r.mesh, Ingress: r.ingress, Owner: r.owner, Mail: r.mail, Claims: r.claims, Key: config.Key})
 	r.adopt()
+	r.wakes.Resume()
 	r.housekeepLater()
 	answerProbe, early := probe.Answerer(roster.KeyOf(config.Key), keeper.UpdateFrom, config.Host.Random), r.ingress.EarlyDoor(config.Key)
 	config.Host.AnswerProbes(func(datagram []byte) []byte {

@@ -22,6 +22,7 @@ type sleep struct {
 	*sim.Network
 	from, phone *sim.Device
 	outcome     wakes.Outcome
+	pause       time.Duration
 	posts       []wire.Wake
 }
 
@@ -37,9 +38,9 @@ func newSleep(t *testing.T) *sleep {
 }
 
 func (s *sleep) connect(r *sim.Relay) {
-	r.Wake = func(address string, key [32]byte, _ string, done func(wakes.Outcome)) {
+	r.Wake = func(address string, key [32]byte, _ string, done func(wakes.Outcome, time.Duration)) {
 		s.posts = append(s.posts, wire.Wake{Address: address, Key: key})
-		done(s.outcome)
+		done(s.outcome, s.pause)
 	}
 	r.Kill()
 	r.Start()

@@ -12,9 +12,14 @@ import { confirmSheet, toast } from "./sheet.js";
 /** The key changes with a burn, and until the next look the relays that stay can still wake the app. */
 const lookMs = 30_000;
 const lookAtSettingsMs = 500;
+/** The relays soon say whether a subscription has ended, and the app may be open only briefly. */
+const firstLooksMs = [2000, 5000, 12_000];
+/** One relay's word starts a renewal, and it may be lying. */
+const renewalGapMs = 600_000;
 
-/** @type {{offered: boolean, key: string, relays: number}} */
-let state = { offered: false, key: "", relays: 0 };
+/** @type {{offered: boolean, key: string, relays: number, rejected: boolean}} */
+let state = { offered: false, key: "", relays: 0, rejected: false };
+let renewedAt = -Infinity;
 
 const isChosen = () => localStorage.getItem(wakingKey) !== null;
 const pushManager = async () => (await navigator.serviceWorker.ready).pushManager;
@@ -33,7 +38,11 @@ async function subscribe() {
   await (await caches.open("waking")).put("/waking", new Response(phrases.mailMayWait));
   const manager = await pushManager();
   let subscription = await manager.getSubscription();
-  if (subscription && keyOf(subscription) !== state.key) {
+  if (state.rejected) {
+    if (performance.now() - renewedAt < renewalGapMs) throw new Error("the push service rejects each subscription");
+    renewedAt = performance.now();
+  }
+  if (subscription && (state.rejected || keyOf(subscription) !== state.key)) {
     await subscription.unsubscribe();
     subscription = null;
   }
@@ -74,6 +83,7 @@ const turnOff = () => navigator.locks.request(wakingKey, () => Promise.all([unsu
 export function watchWaking() {
   if (!("PushManager" in window)) return;
   keepUp();
+  for (const ms of firstLooksMs) setTimeout(keepUp, ms);
   setInterval(keepUp, lookMs);
   navigator.serviceWorker.ready.then((worker) => worker.getNotifications({ tag: "waking" })).then((shown) => shown.forEach((each) => each.close()));
 }

@@ -15,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/app/webapp"
+	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/volume"
 )
 
@@ -30,7 +31,7 @@ func main() {
 	}
 	handler := webapp.Handler(webapp.Host{
 		Dir:     "/device",
-		Options: device.Options{Dial: dialWebSocket, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))},
+		Options: device.Options{Dial: egress.TakingTurns(dialWebSocket), Log: slog.New(slog.NewTextHandler(os.Stderr, nil))},
 		Seams:   seam.Seams{Web: webClient{}, Browser: true},
 	})
 	browser.Call("ready", js.FuncOf(files.serve), js.FuncOf(func(_ js.Value, args []js.Value) any {

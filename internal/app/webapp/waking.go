@@ -27,5 +27,5 @@ func (a *app) waking(r *http.Request) (any, error) {
 		}
 	}
 	w, err := d.Waking()
-	return map[string]any{"offered": w.Offered, "key": w.Key, "relays": w.Relays}, err
+	return map[string]any{"offered": w.Offered, "key": w.Key, "relays": w.Relays, "rejected": w.Rejected}, err
 }

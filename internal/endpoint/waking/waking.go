@@ -4,6 +4,7 @@ package waking
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,9 +30,9 @@ type Wish struct {
 	links  *links.Set
 	derive func(purpose string) ([]byte, error)
 
-	frame  wire.Wake
-	toldOn map[roster.Key]telling // nil while there is nothing to tell
-	stored map[roster.Key]bool
+	frame    wire.Wake
+	toldOn   map[roster.Key]telling // nil while there is nothing to tell
+	rejected map[roster.Key]bool    // by each relay that has answered, whether it says that the service has
 }
 
 type telling struct {
@@ -72,7 +73,7 @@ func (w *Wish) Set(address string, key [32]byte) error {
 		return nil
 	}
 	w.frame = wire.Wake{Tag: w.frame.Tag + 1, Address: address, Key: key}
-	w.toldOn, w.stored = make(map[roster.Key]telling), make(map[roster.Key]bool)
+	w.toldOn, w.rejected = make(map[roster.Key]telling), make(map[roster.Key]bool)
 	w.Tell()
 	return nil
 }
@@ -97,10 +98,10 @@ func (w *Wish) signed() *wire.Wake {
 	return f
 }
 
-// TakeAnswer notes that a relay has stored the wish.
+// TakeAnswer notes that a relay has stored the wish, or knows it to be of no use.
 func (w *Wish) TakeAnswer(p *links.Path, f *wire.Wake) {
 	if key := p.Relay().Key; f.Tag == w.frame.Tag && w.toldOn[key].path == p {
-		w.stored[key] = true
+		w.rejected[key] = f.Rejected
 	}
 }
 
@@ -108,14 +109,17 @@ func (w *Wish) TakeAnswer(p *links.Path, f *wire.Wake) {
 // since the relays that stay can use it until the app has made another.
 func (w *Wish) FollowRoster() {
 	if w.frame.Address != "" && (w.frame.Key != w.Key() || !w.env.Roster().Web.MayPushTo(w.frame.Address)) {
-		w.frame, w.toldOn, w.stored = wire.Wake{Tag: w.frame.Tag}, nil, nil
+		w.frame, w.toldOn, w.rejected = wire.Wake{Tag: w.frame.Tag}, nil, nil
 	}
 }
 
-// Relays counts those that have stored a subscription.
+// Rejected reports whether a relay says that the push service has ended or refused the subscription.
+func (w *Wish) Rejected() bool { return slices.Contains(slices.Collect(maps.Values(w.rejected)), true) }
+
+// Relays counts those that have stored a subscription that is good, for all that is known.
 func (w *Wish) Relays() int {
-	if w.frame.Address == "" {
+	if w.frame.Address == "" || w.Rejected() {
 		return 0
 	}
-	return len(w.stored)
+	return len(w.rejected)
 }

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mholt/acmez/v3/acme"
+
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/roster"
@@ -21,14 +23,15 @@ import (
 
 // A Certified is what a browser meets at one of a relay's addresses. The desk looks for itself, since
 // a relay cannot know what a proxy in front of it shows.
-type Certified uint8
+type Certified int8
 
 // From worst to best.
 const (
-	Unreached     Certified = iota // says nothing of the certificate
-	Uncertified                    // it shows none that is for this address and in date
-	Distrusted                     // its authority is not one of this machine's
-	RenewalIsLate                  // it has under a quarter of its life left, and relays renew at half
+	Barred        Certified = iota - 1 // browsers refuse its port
+	Unreached                          // says nothing of the certificate
+	Uncertified                        // it shows none that is for this address and in date
+	Distrusted                         // its authority is not one of this machine's
+	RenewalIsLate                      // it has under a quarter of its life left, and relays renew at half
 	Trusted
 )
 
@@ -36,7 +39,8 @@ const (
 type Certificates map[string]Certified
 
 // Of is the best that any of a relay's addresses shows, since a browser tries them all.
-func (c Certificates) Of(relay roster.Relay) (best Certified) {
+func (c Certificates) Of(relay roster.Relay) Certified {
+	best := Barred
 	for _, address := range relay.Addresses {
 		best = max(best, c[address])
 	}
@@ -76,7 +80,9 @@ func (c Client) lookAt(ctx context.Context, targets []target, found Certificates
 		for _, address := range t.Addresses {
 			looks.Go(func() {
 				shown := Unreached
-				if c.down[t.Key] == nil {
+				if roster.BrowsersRefuse(address) {
+					shown = Barred
+				} else if c.down[t.Key] == nil {
 					shown = c.certified(ctx, address)
 				}
 				mu.Lock()
@@ -139,6 +145,8 @@ func (c Certificates) Warnings(r *roster.Roster) (warnings []string) {
 	}
 	for _, shown := range slices.Sorted(maps.Keys(names)) {
 		switch all := strings.Join(names[shown], ", "); shown {
+		case Barred:
+			warnings = append(warnings, fmt.Sprintf("browsers refuse the port of %s, so web devices cannot connect there. Add an address on another port, such as 443", all))
 		case Uncertified:
 			warnings = append(warnings, fmt.Sprintf("there is no certificate at %s, so web devices cannot connect there, and other devices can. %s", all, remedy))
 		case Distrusted:
@@ -148,6 +156,16 @@ func (c Certificates) Warnings(r *roster.Roster) (warnings []string) {
 		}
 	}
 	return warnings
+}
+
+// CheckAuthority fails unless an ACME directory is served at the address.
+func (c Client) CheckAuthority(ctx context.Context, address string) error {
+	ctx, cancel := c.withPatience(ctx)
+	defer cancel()
+	web := c.web()
+	defer web.CloseIdleConnections()
+	_, err := (&acme.Client{Directory: address, HTTPClient: web}).GetDirectory(ctx)
+	return err
 }
 
 // web is an HTTP client that checks certificates and follows no redirect. Close its idle connections afterwards.
@@ -170,7 +188,7 @@ func (c Client) mirrorsForBrowsers(ctx context.Context, r *roster.Roster) []stri
 	for _, url := range r.Mirrors {
 		go func() {
 			request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
-			if err != nil || request.URL.Scheme != "https" {
+			if err != nil || request.URL.Scheme != "https" || roster.BrowsersRefuse(url) {
 				mayServe <- false
 				return
 			}

@@ -90,3 +90,14 @@ func TestARelayThatAnswersOnlyAtItsInnerDoorIsShut(t *testing.T) {
 		t.Errorf("got %v", shut)
 	}
 }
+
+func TestARelayOnAPortThatBrowsersRefuseIsNamed(t *testing.T) {
+	n, c := start(t, 1)
+	r := n.Sign(func(r *roster.Roster) {
+		r.Web.Site, r.Cells[0].Relays[1].Addresses = "https://app.example.org", []string{"127.0.0.1:993"}
+	}).Roster
+	shown := c.Certificates(t.Context(), r)
+	if said := strings.Join(shown.Warnings(r), "\n"); !strings.Contains(said, "browsers refuse the port of c01-b,") || shown.Usable("127.0.0.1:993") {
+		t.Errorf("the warnings are %q", said)
+	}
+}

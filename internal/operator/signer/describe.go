@@ -87,6 +87,9 @@ func cautions(old, next *roster.Roster) (warnings []string) {
 		warn("This roster allows letters to many. Every relay and every spare must run release 5.0.0 or later, also a spare that is switched off.")
 	}
 	warnings = append(warnings, webCautions(old.Web, next.Web)...)
+	for _, relay := range barredRelays(next) {
+		warn("Browsers refuse the port of relay %s, at %s, so web devices cannot connect there.", relay.Name, relay.Addresses[0])
+	}
 	users := make(map[string]string)
 	for _, cell := range next.Cells {
 		for _, relay := range cell.Relays {

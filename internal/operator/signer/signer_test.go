@@ -218,6 +218,10 @@ func TestBurnSignsWithEveryListFull(t *testing.T) {
 		for i := range roster.MaxMirrors {
 			p.Mirrors = append(p.Mirrors, fmt.Sprint("https://mirror.test/", i))
 		}
+		p.Site, p.Authority = appSite, "https://authority.test/dir"
+		for i := range roster.MaxPushServices {
+			p.PushServices = append(p.PushServices, fmt.Sprintf("*.push%d.test", i))
+		}
 		for len(p.Enrollers) < roster.MaxEnrollers {
 			p.Enrollers = append(p.Enrollers, newRelay("e").Key)
 		}
@@ -227,6 +231,7 @@ func TestBurnSignsWithEveryListFull(t *testing.T) {
 	}))
 	for _, more := range []func(*Plan){
 		func(p *Plan) { p.Mirrors = append(p.Mirrors, "https://mirror.test/") },
+		func(p *Plan) { p.PushServices = append(p.PushServices, "push.test") },
 		func(p *Plan) { p.Enrollers = append(p.Enrollers, newRelay("e").Key) },
 		func(p *Plan) { p.RetiredEnrollers = append(p.RetiredEnrollers, newRelay("e").Key) },
 		func(p *Plan) {
@@ -243,6 +248,9 @@ func TestBurnSignsWithEveryListFull(t *testing.T) {
 	}
 	if _, err := held.Advance(o.last.Update(held.Rank())); err != nil {
 		t.Error(err)
+	}
+	if read, err := roster.Parse(o.last.Bytes()); err != nil || !read.Roster.SameMembers(r) || len(read.Roster.Web.PushHosts()) != roster.MaxPushServices {
+		t.Errorf("its file does not read back: %v", err)
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 // releaseSuffix marks the log's files that hold a release of the web app.
 const releaseSuffix = ".release"
 
+// longestLeap keeps a slip in a release's number from using up all that are left.
+const longestLeap = 100_000
+
 // NextRelease returns the terms of the web app's next release. Number, unless zero, is the operator's choice.
 func (s *Signer) NextRelease(number uint64) (site.Terms, error) {
 	if s.last == nil {
@@ -31,6 +34,10 @@ func (s *Signer) NextRelease(number uint64) (site.Terms, error) {
 	// A signer that was restored, or has a new root, knows nothing of the latest releases. Rosters are
 	// signed far more often than those, so the newest one's version is nearly always above them all.
 	least, most := max(slices.Max(append(signed, 0))+1, r.Version), (s.head.Generation+1)*roster.Window-1
+	if least > most {
+		return site.Terms{}, errors.New("this root has signed the highest release that it can, so the next needs a succession")
+	}
+	most = min(most, least+longestLeap)
 	if number == 0 {
 		number = least
 	}
@@ -54,6 +61,14 @@ func (s *Signer) SignRelease(app site.App, t site.Terms) (*site.Site, error) {
 // can take a web device over. The spares are checked now, so that the rule never stops a burn.
 func (d *drafter) checkSite(next *roster.Roster) error {
 	servers := next.AllRelays()
+	if next.Web.Site != "" && next.Web.Site != d.lastRoster().Web.Site {
+		if roster.BrowsersRefuse(next.Web.Site) {
+			return fmt.Errorf("browsers refuse the port of the site %s: choose another, such as 443", next.Web.Site)
+		}
+		if barred := barredRelays(next); len(barred) == 3*len(next.Cells) {
+			return fmt.Errorf("browsers refuse the port of every relay, as at %s, so the web app could not connect: give relays an address on another, such as 443", barred[0].Addresses[0])
+		}
+	}
 	if d.notes != nil && next.Web.Site != d.lastRoster().Web.Site {
 		spares, err := d.notes.Spares()
 		if err != nil {
@@ -72,6 +87,18 @@ func (d *drafter) checkSite(next *roster.Roster) error {
 		}
 	}
 	return nil
+}
+
+// barredRelays are the seated relays to which no browser can connect, if the roster has a site.
+func barredRelays(r *roster.Roster) (barred []roster.Relay) {
+	for _, cell := range r.Cells {
+		for _, relay := range cell.Relays {
+			if r.Web.Site != "" && relay.BarredToBrowsers() {
+				barred = append(barred, relay)
+			}
+		}
+	}
+	return barred
 }
 
 func siteShared(r *roster.Roster, server string) error {

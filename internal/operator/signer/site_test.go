@@ -70,7 +70,7 @@ func TestAReleasesNumberIsNeverSignedTwice(t *testing.T) {
 	if got := [4]uint64{release(0), release(0), release(9), release(0)}; got != [4]uint64{2, 3, 9, 10} {
 		t.Errorf("the numbers are %v", got)
 	}
-	for _, number := range []uint64{10, roster.Window} {
+	for _, number := range []uint64{10, roster.Window - 1, roster.Window} {
 		if _, err := o.NextRelease(number); err == nil {
 			t.Errorf("release %d may be signed", number)
 		}
@@ -78,4 +78,26 @@ func TestAReleasesNumberIsNeverSignedTwice(t *testing.T) {
 	if version := o.sign(o.Renew(o.terms)).Version; version != 3 {
 		t.Errorf("the releases moved the roster's version to %d", version)
 	}
+}
+
+func TestPortsThatBrowsersRefuseAreNamedAndStopNoBurn(t *testing.T) {
+	o := newOffice(t, 1)
+	barred := func(seats int) func(*Plan) {
+		return func(p *Plan) {
+			p.Site = appSite
+			for i := range seats {
+				p.Cells[0].Relays[i].Addresses = []string{p.Cells[0].Relays[i].Name + ".test:993"}
+			}
+		}
+	}
+	refused(t, "browsers refuse the port of every relay")(o.plan(barred(3)))
+	refused(t, "browsers refuse the port of the site")(o.plan(func(p *Plan) { p.Site = appSite + ":6000" }))
+	draft := must(o.plan(barred(2)))
+	if !strings.Contains(draft.String(), "Browsers refuse the port of relay c01-b") || strings.Contains(draft.String(), "port of relay c01-c") {
+		t.Errorf("the signer says:\n%s", draft)
+	}
+	o.sign(draft, nil)
+	last := newRelay("last")
+	last.Addresses = []string{"last.test:993"}
+	o.sign(o.Burn([]string{"c01-c"}, []roster.Relay{last}, o.terms))
 }

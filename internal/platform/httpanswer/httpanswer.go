@@ -1,10 +1,12 @@
-// Package httpanswer reads the answer to a request that opens a tunnel: a CONNECT, or an upgrade to a WebSocket.
+// Package httpanswer reads what net/http does not: the answer to a request that opens a tunnel, and the pause that one asks for.
 package httpanswer
 
 import (
 	"bufio"
 	"io"
 	"net/http"
+	"strconv"
+	"time"
 )
 
 const maxHeaderBytes = 16 << 10
@@ -19,4 +21,14 @@ func Read(conn io.Reader, request *http.Request) (*http.Response, error) {
 			return response, err
 		}
 	}
+}
+
+// RetryAfter returns the pause that an answer asks for, in seconds or as a date (RFC 9110, section 10.2.3), or zero.
+func RetryAfter(header http.Header) time.Duration {
+	asked := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(asked, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	until, _ := http.ParseTime(asked)
+	return max(time.Until(until), 0)
 }

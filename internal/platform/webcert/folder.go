@@ -1,6 +1,7 @@
 package webcert
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -8,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"fmt"
 	"os"
@@ -39,8 +41,43 @@ func (f folder) certificate(authority, host string) (*tls.Certificate, error) {
 	return parseCertificate(file, host)
 }
 
+// anyCertificate returns the host's that lasts longest, from whichever authority, or nil.
+func (f folder) anyCertificate(host string) (best *tls.Certificate) {
+	entries, _ := os.ReadDir(string(f))
+	for _, entry := range entries {
+		file, _ := os.ReadFile(filepath.Join(string(f), entry.Name()))
+		if c, err := parseCertificate(file, host); err == nil && (best == nil || c.Leaf.NotAfter.After(best.Leaf.NotAfter)) {
+			best = c
+		}
+	}
+	return best
+}
+
+// keepCertificate also ends the order.
 func (f folder) keepCertificate(authority, host string, file []byte) error {
-	return f.write(certificateFile(authority, host), file)
+	if err := f.write(certificateFile(authority, host), file); err != nil {
+		return err
+	}
+	os.Remove(filepath.Join(string(f), orderFile(authority, host))) // order passes over one that stays
+	return nil
+}
+
+func orderFile(authority, host string) string { return certificateFile(authority, host) + ".order" }
+
+// order returns the one whose certificate has not been stored, or nil.
+func (f folder) order(authority, host string) (o *order) {
+	file, _ := os.ReadFile(filepath.Join(string(f), orderFile(authority, host)))
+	stored, _ := os.ReadFile(filepath.Join(string(f), certificateFile(authority, host)))
+	if json.Unmarshal(file, &o) != nil || o == nil || bytes.HasPrefix(stored, o.Key) {
+		return nil
+	}
+	return o
+}
+
+// keepOrder may fail, and a restart then costs an order.
+func (f folder) keepOrder(authority, host string, o *order) {
+	file, _ := json.Marshal(o) // its types always encode
+	f.write(orderFile(authority, host), file)
 }
 
 // parseCertificate reads a key and its chain, which share a file so that they change together.

@@ -134,49 +134,63 @@ type chore struct {
 	host  string
 	due   time.Time
 	pause time.Duration // after the last failure
+	order *order        // whose certificate has yet to be fetched, or nil
 }
 
 // keep makes one order at a time, until the context ends.
 func (k *Keeper) keep(ctx context.Context, w Wish) {
 	var chores []*chore
 	for _, host := range w.hosts() {
-		c := &chore{host: host}
-		if stored, err := k.folder.certificate(w.Authority, host); err == nil {
-			k.show(host, stored)
+		c := &chore{host: host, order: k.folder.order(w.Authority, host)}
+		stored, err := k.folder.certificate(w.Authority, host)
+		if err == nil {
 			c.due = time.Now().Add(min(time.Until(stored.Leaf.NotBefore), 0) + halfLife(stored)) // the clock may be behind
+		}
+		if err != nil || time.Now().After(stored.Leaf.NotAfter) {
+			stored = k.folder.anyCertificate(host) // an earlier authority's serves until this one has given its own
+		}
+		if stored != nil {
+			k.show(host, stored)
 		}
 		chores = append(chores, c)
 	}
 	for w.Seated && len(chores) > 0 {
 		c := slices.MinFunc(chores, func(a, b *chore) int { return a.due.Compare(b.due) })
 		select {
-		case <-time.After(time.Until(c.due)):
+		case <-time.After(min(c.timeLeft(), time.Minute)):
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		k.renew(ctx, w.Authority, c)
+		if c.timeLeft() <= 0 {
+			k.renew(ctx, w.Authority, c)
+		}
 	}
 }
+
+// timeLeft also goes by the date, since the other clock stands still while a virtual machine is suspended.
+func (c *chore) timeLeft() time.Duration { return min(time.Until(c.due), time.Until(c.due.Round(0))) }
 
 func halfLife(c *tls.Certificate) time.Duration { return c.Leaf.NotAfter.Sub(c.Leaf.NotBefore) / 2 }
 
 func (k *Keeper) renew(ctx context.Context, authority string, c *chore) {
-	certificate, file, err := k.order(ctx, authority, c.host)
+	a := &attempt{keeper: k, authority: authority, host: c.host, order: c.order}
+	certificate, file, err := a.run(ctx)
 	if ctx.Err() != nil && err != nil {
 		return
 	}
 	if err != nil {
-		c.pause = nextPause(c.pause, err)
+		c.order, c.pause = a.order, nextPause(c.pause, a.asked, err)
 		c.due = time.Now().Add(c.pause)
 		k.log.Warn("cannot get a certificate, which only web devices need", "host", c.host, "again_in", c.pause, "error", err)
 		return
 	}
 	// The time is measured, so that a wrong clock cannot make the relay order without end.
-	c.pause, c.due = 0, time.Now().Add(max(halfLife(certificate), time.Second))
+	age := max(time.Since(a.order.Placed), 0)
+	c.order, c.pause, c.due = nil, 0, time.Now().Add(max(halfLife(certificate)-age, halfLife(certificate)/4, time.Second))
 	if err := k.folder.keepCertificate(authority, c.host, file); err != nil {
-		k.log.Warn("cannot store the certificate, so the next start asks for another", "host", c.host, "error", err)
+		k.log.Warn("cannot store the certificate, so the next start asks for it again", "host", c.host, "error", err)
 	}
 	k.show(c.host, certificate)
 	k.log.Info("browsers can connect", "host", c.host, "until", certificate.Leaf.NotAfter)

@@ -1,15 +1,19 @@
 package webcert
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,7 +96,7 @@ func hasIPv6() bool {
 func TestARefusalIsNotRepeatedFasterThanAuthoritiesAllow(t *testing.T) {
 	attemptsInAnHour := func(err error) (attempts int) {
 		for spent, pause := time.Duration(0), time.Duration(0); spent < time.Hour; spent += pause {
-			attempts, pause = attempts+1, nextPause(pause, err)
+			attempts, pause = attempts+1, nextPause(pause, 0, err)
 		}
 		return attempts
 	}
@@ -101,5 +105,65 @@ func TestARefusalIsNotRepeatedFasterThanAuthoritiesAllow(t *testing.T) {
 	}
 	if n := attemptsInAnHour(errors.New("connection refused")); n < 12 {
 		t.Errorf("an authority that is down is tried only %d times in an hour", n)
+	}
+}
+
+// A faultyFetch answers 503 when a certificate is fetched, for as long as it is on.
+type faultyFetch struct {
+	http.RoundTripper
+	on      atomic.Bool
+	refused atomic.Int64
+}
+
+func (f *faultyFetch) RoundTrip(r *http.Request) (*http.Response, error) {
+	if f.on.Load() && strings.HasPrefix(r.URL.Path, "/certZ/") {
+		f.refused.Add(1)
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{}, Body: http.NoBody, Request: r}, nil
+	}
+	return f.RoundTripper.RoundTrip(r)
+}
+
+// runUntil starts a keeper, as a relay that restarts does, and stops it once a condition holds.
+func runUntil(t *testing.T, dir, authority string, done func(*Keeper) bool) {
+	t.Helper()
+	k := New(dir, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: 7443}, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	k.Want(Wish{Authority: authority, Addresses: []string{"127.0.0.2:7443"}, Seated: true})
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { k.Run(ctx) })
+	for began := time.Now(); !done(k); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > 3*time.Minute {
+			t.Fatal("it never happened")
+		}
+	}
+}
+
+func isShown(k *Keeper) bool {
+	return k.Certificate(&tls.ClientHelloInfo{ServerName: "127.0.0.2"}) != nil
+}
+
+func TestAnOrderAndItsCertificateAreKeptUntilTheirSuccessorsCome(t *testing.T) {
+	if !ownnet.Enter(t) {
+		return
+	}
+	authority, dir, fault := pebbletest.New(t, 160*time.Hour), t.TempDir(), &faultyFetch{RoundTripper: http.DefaultTransport}
+	authority.Start()
+	http.DefaultTransport = fault // the process runs only this test
+	fault.on.Store(true)
+	runUntil(t, dir, pebbletest.Directory, func(*Keeper) bool { return fault.refused.Load() > 6 }) // an attempt asks three times
+	fault.on.Store(false)
+	runUntil(t, dir, pebbletest.Directory, isShown)
+	if orders := authority.Requests("POST /order-plz"); orders != 1 {
+		t.Errorf("there were %d orders", orders)
+	}
+	runUntil(t, dir, "https://127.0.0.1:14001/silent", isShown)
+}
+
+func TestTheAuthoritysPauseIsKeptWithinTheManualsBounds(t *testing.T) {
+	down, limited := acme.Problem{Status: 503}, acme.Problem{Status: 429}
+	if got := [3]time.Duration{nextPause(0, time.Minute, down), nextPause(0, time.Hour, down), nextPause(0, 34*time.Hour, limited)}; got != [3]time.Duration{time.Minute, 5 * time.Minute, time.Hour} {
+		t.Errorf("the pauses are %v", got)
 	}
 }

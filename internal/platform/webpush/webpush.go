@@ -3,24 +3,25 @@ package webpush
 
 import (
 	"context"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/sha256"
+	"encoding/asn1"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
+
+	"tideline.example/driftwood/internal/platform/httpanswer"
 )
 
 const patience = 15 * time.Second
-
-// ErrGone says that the subscription has ended, or was never good.
-var ErrGone = errors.New("the subscription has ended")
 
 // A redirect could lead to a host that the operator has not listed.
 var client = &http.Client{Timeout: patience, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
@@ -32,7 +33,7 @@ func Post(ctx context.Context, address string, key [32]byte, contact string) err
 	if err != nil {
 		return ErrGone
 	}
-	authorization, err := authorize("https://"+strings.TrimSuffix(request.URL.Host, ":443"), key, contact)
+	authorization, err := authorize("https://"+strings.TrimSuffix(strings.ToLower(request.URL.Host), ":443"), key, contact)
 	if err != nil {
 		return ErrGone
 	}
@@ -49,7 +50,7 @@ func Post(ctx context.Context, address string, key [32]byte, contact string) err
 	case status == http.StatusNotFound, status == http.StatusGone:
 		return ErrGone
 	default:
-		return fmt.Errorf("%s answered %d", request.URL.Host, status)
+		return &Rejection{request.URL.Host, status, httpanswer.RetryAfter(response.Header)}
 	}
 }
 
@@ -59,15 +60,21 @@ func authorize(service string, secret [32]byte, contact string) (string, error) 
 		return "", err
 	}
 	encode := base64.RawURLEncoding.EncodeToString
-	// A service takes no token that lasts over a day, so this allows for a clock that is hours out either way.
-	claims, _ := json.Marshal(map[string]any{"aud": service, "exp": time.Now().Add(12 * time.Hour).Unix(), "sub": contact})
+	// A service takes no token that lasts over a day, so this allows for a clock that is hours out either way. It also
+	// wants tokens used again. So the date moves in steps, and the signature is the same each time (RFC 6979).
+	expires := time.Now().Truncate(6 * time.Hour).Add(15 * time.Hour)
+	claims, _ := json.Marshal(map[string]any{"aud": service, "exp": expires.Unix(), "sub": contact})
 	signed := encode([]byte(`{"typ":"JWT","alg":"ES256"}`)) + "." + encode(claims)
 	digest := sha256.Sum256([]byte(signed))
-	r, s, err := ecdsa.Sign(rand.Reader, key, digest[:])
+	der, err := key.Sign(nil, digest[:], crypto.SHA256)
+	var pair struct{ R, S *big.Int }
+	if err == nil {
+		_, err = asn1.Unmarshal(der, &pair)
+	}
 	if err != nil {
 		return "", err
 	}
-	signature := append(r.FillBytes(make([]byte, 32)), s.FillBytes(make([]byte, 32))...)
+	signature := append(pair.R.FillBytes(make([]byte, 32)), pair.S.FillBytes(make([]byte, 32))...)
 	public, err := key.PublicKey.Bytes()
 	return "vapid t=" + signed + "." + encode(signature) + ", k=" + encode(public), err
 }

@@ -15,9 +15,19 @@ type Wake struct {
 	// The device signs its wish, so that relays can hand it on, and none can make one up.
 	Made time.Time
 	Sig  Signature
+
+	// Rejected, in an answer, says that the push service has ended or refused this subscription.
+	Rejected bool
 }
 
 func (f *Wake) Code(c *Coder) {
+	if f.CodeWish(c); c.More() && (c.reading || f.Rejected) {
+		c.Flags(&f.Rejected)
+	}
+}
+
+// CodeWish leaves out what only an answer has, so other fields may follow it.
+func (f *Wake) CodeWish(c *Coder) {
 	c.Uint(&f.Tag)
 	if c.String(&f.Address, MaxPushAddress); f.Address != "" {
 		c.Fixed(f.Key[:])

@@ -9,8 +9,8 @@ func (s *session) takeWake(f *wire.Wake) {
 	if s.carried || s.wishes == mostWishes {
 		return
 	}
-	answer := &wire.Wake{Tag: f.Tag}
-	if s.in.wakes.Take(s.address(), f) {
+	answer := &wire.Wake{Tag: f.Tag, Rejected: s.in.wakes.HasRejected(s.address(), f)}
+	if answer.Rejected || s.in.wakes.Take(s.address(), f) {
 		s.wishes++
 		s.in.node.Store.Sync(func() {
 			s.wishes--

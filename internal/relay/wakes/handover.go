@@ -7,7 +7,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/curve"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
@@ -87,19 +86,6 @@ func (s *Set) TakeHanded(from *mesh.Contact, f *wire.HandedWake) {
 		}
 	}
 	s.mesh.AnswerOnDisk(from, &wire.HandedWake{Name: f.Name, Wish: wire.Wake{Tag: f.Wish.Tag}})
-}
-
-// watchWaiting is for mail that has come ahead of its subscription. She may have been woken for it already, which does no harm.
-func (s *Set) watchWaiting(p *sleeper) {
-	m := s.mail.Mailbox(mailbox.Address{Name: p.name, Key: p.device})
-	if m == nil {
-		return
-	}
-	for _, q := range m.Queues() {
-		if e, found := q.Find(q.Last()); found {
-			s.LetterAdded(q, e)
-		}
-	}
 }
 
 // TakeAnswer notes that an owner needs a subscription no more.

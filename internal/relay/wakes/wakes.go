@@ -3,12 +3,12 @@
 package wakes
 
 import (
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/cards"
@@ -18,21 +18,6 @@ import (
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
-
-// An Outcome is what a push service has made of a post.
-type Outcome int
-
-const (
-	Taken Outcome = iota
-	Failed
-	Gone // the subscription has ended
-)
-
-// A Poster does not block, and calls done on the loop. The contact is the web app's site.
-type Poster func(address string, key [32]byte, contact string, done func(Outcome))
-
-// mostAtOnce bounds the posts under way, since one alert may wake thousands.
-const mostAtOnce = 64
 
 // A Set has the subscriptions of this cell's devices.
 type Set struct {
@@ -45,8 +30,7 @@ type Set struct {
 
 	byName   map[string]*sleeper
 	owed     map[string]*sleeper // those that an owner may lack
-	due      []*sleeper
-	posting  int
+	services map[string]*service // by the roster's word for each
 	reviewAt time.Duration
 }
 
@@ -56,16 +40,32 @@ type subscription struct {
 	wish    wire.Wake // without its tag
 	renewed time.Time
 	heldBy  []roster.Key // the owners that have been told, by the device or by a relay
+
+	woken    bool       // the service has taken a post since her last letter came
+	rejected addressSum // of the address that the service has ended or last refused; otherwise zero
+}
+
+// An addressSum lets the relay know an address again without keeping it.
+type addressSum [8]byte
+
+func sumOf(address string) addressSum {
+	sum := sha256.Sum256([]byte(address))
+	return addressSum(sum[:])
 }
 
 func (s *subscription) Code(c *wire.Coder) {
 	c.Fixed(s.device[:])
-	s.wish.Code(c)
+	s.wish.CodeWish(c)
 	c.Time(&s.renewed)
 	wire.List(c, &s.heldBy, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
+	if c.More() {
+		c.Flags(&s.woken)
+		c.Fixed(s.rejected[:])
+	}
 }
 
-// isOff is true of the row that stands for a device's "stop". It outlasts each wish that was signed before, so none can be handed back.
+// isOff is true of the row that stands for a device's "stop", or for a subscription that its service has ended.
+// It outlasts each wish that was signed before, so none can be handed back.
 func (s *subscription) isOff() bool { return s.wish.Address == "" }
 
 type sleeper struct {
@@ -84,7 +84,8 @@ type sleeper struct {
 
 // Load returns a set that takes no subscription if post is nil.
 func Load(n *node.Node, mesh *mesh.Mesh, cards *cards.Directory, mail *mailbox.Store, post Poster) *Set {
-	s := &Set{node: n, mesh: mesh, cards: cards, mail: mail, post: post, byName: make(map[string]*sleeper), owed: make(map[string]*sleeper)}
+	s := &Set{node: n, mesh: mesh, cards: cards, mail: mail, post: post, byName: make(map[string]*sleeper), owed: make(map[string]*sleeper),
+		services: make(map[string]*service)}
 	if post == nil {
 		return s
 	}
@@ -95,6 +96,22 @@ func Load(n *node.Node, mesh *mesh.Mesh, cards *cards.Directory, mail *mailbox.S
 	})
 	mail.Observe(s)
 	return s
+}
+
+// Resume works out which wakes are owed, once the mail is loaded.
+func (s *Set) Resume() {
+	for _, name := range slices.Sorted(maps.Keys(s.byName)) {
+		if p := s.byName[name]; !p.isOff() && !p.woken {
+			s.watchWaiting(p)
+		}
+	}
+}
+
+// HasRejected reports whether the push service has ended a device's subscription, or refused the last post to it.
+// The browser may not know that, and needs to make another.
+func (s *Set) HasRejected(from mailbox.Address, f *wire.Wake) bool {
+	p := s.byName[from.Name]
+	return p != nil && p.device == from.Key && p.rejected == sumOf(f.Address)
 }
 
 // Take heeds a device's wish, and reports whether it has. That is on disk after the store's next sync.
@@ -108,20 +125,24 @@ func (s *Set) Take(from mailbox.Address, f *wire.Wake) bool {
 	case s.post == nil || !s.node.Owns(from.Name) || !s.stands(&next):
 		return next.isOff()
 	case p == nil || p.device != next.device || p.wish.Address != f.Address || p.wish.Key != f.Key || next.renewed.Sub(p.renewed).Abs() > timers.WakeRenewal:
-		s.keep(from.Name, next)
+		if kept := s.keep(from.Name, next); p != nil && kept != p && p.watched != nil {
+			s.watchWaiting(kept)
+		}
 	}
 	return true
 }
 
 // subscriptionOf takes it that whoever tells this relay tells the other owners too.
 func (s *Set) subscriptionOf(name string, device wire.KeyID, wish wire.Wake) subscription {
-	wish.Tag = 0
-	return subscription{device, wish, s.node.Keeper.Time(), s.owners(name)}
+	wish.Tag, wish.Rejected = 0, false
+	return subscription{device: device, wish: wish, renewed: s.node.Keeper.Time(), heldBy: s.owners(name)}
 }
 
 func (s *Set) keep(name string, next subscription) *sleeper {
 	p := s.byName[name]
-	if p == nil {
+	// A new subscription waits for no pause that the last one has earned.
+	if p == nil || p.wish.Address != next.wish.Address {
+		s.drop(p)
 		p = &sleeper{name: name}
 		s.byName[name] = p
 	}
@@ -175,67 +196,4 @@ func (s *Set) Housekeep() {
 		s.FollowRoster()
 	}
 	s.handOn()
-}
-
-// LetterAdded implements mailbox.Observer. A link proves nothing, since a phone freezes an app and leaves its sockets open.
-func (s *Set) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
-	to := q.Place(e.Ref).To
-	if p := s.byName[to.Name]; p != nil && !p.isOff() && p.device == to.Key && !e.Ref.IsKeyLetter() {
-		if p.latest = new(q.Place(e.Ref)); p.watched == nil {
-			s.watchLatest(p)
-		}
-	}
-}
-
-func (s *Set) watchLatest(p *sleeper) {
-	if p.watched, p.latest = p.latest, nil; p.watched != nil {
-		p.alarm.Set(s.node.Host, max(s.node.Host.Now()+timers.WakeAfter, p.notBefore), func() {
-			s.due = append(s.due, p)
-			s.postDue()
-		})
-	}
-}
-
-func (s *Set) postDue() {
-	for len(s.due) > 0 && s.posting < mostAtOnce {
-		p := s.due[0]
-		s.due = s.due[1:]
-		switch {
-		case s.byName[p.name] != p:
-		case !s.stands(&p.subscription):
-			s.drop(p)
-		case !s.node.Owns(p.name), !s.mail.Holds(*p.watched):
-			s.watchLatest(p)
-		default:
-			s.wake(p)
-		}
-	}
-}
-
-func (s *Set) wake(p *sleeper) {
-	s.posting++
-	covered, wish := p.latest, p.wish // whoever opens the app gets all that waits by now
-	s.post(wish.Address, wish.Key, s.node.Roster().Web.Site, func(outcome Outcome) {
-		s.posting--
-		defer s.postDue()
-		wait := timers.WakeGap
-		switch {
-		case s.byName[p.name] != p:
-			return
-		case outcome == Gone && p.wish.Address == wish.Address:
-			s.drop(p)
-			return
-		case outcome != Taken:
-			wait = pace.Backoff(timers.WakeAfter, p.failures, timers.WakeLastRetry)
-			if p.failures++; p.latest == nil {
-				p.latest = p.watched
-			}
-		default:
-			if p.failures = 0; p.latest == covered {
-				p.latest = nil
-			}
-		}
-		p.notBefore = s.node.Host.Now() + wait
-		s.watchLatest(p)
-	})
 }

@@ -53,6 +53,7 @@ func frames() map[string]wire.Frame {
 		"Clock":        &wire.Clock{Time: ref.Date, Behind: true},
 		"Wake":         &wire.Wake{Tag: 2, Address: "https://push.example.org/a", Key: [32]byte{1, 31: 2}, Made: storyTime, Sig: sig},
 		"HandedWake":   &wire.HandedWake{Name: "bilal", Device: route.ToKey, Wish: wire.Wake{Tag: 2}},
+		"Wake.ended":   &wire.Wake{Tag: 2, Rejected: true},
 		"Knock":        &wire.Knock{Nonce: 5},
 		"PouchPiece":   &wire.PouchPiece{Offset: 1024, Last: true, Data: []byte("sealed"), Confirmed: 5},
 		"Courier":      &wire.Courier{Card: []byte("a card")},
