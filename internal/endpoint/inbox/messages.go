@@ -78,7 +78,7 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	m.ReceivedMs = max(in.env.Keeper.Now().UnixMilli(), 1)
 	if ref, isPost := m.Fields.Team(label.Post); isPost {
 		m.Unlisted, m.Private = in.hooks.Post(m.Peer, ref)
-		namePost(m)
+		in.namePost(m)
 	}
 	if !m.Unparsed {
 		m.Salt = [8]byte{} // or a guess at the text could be tested against its id
@@ -104,7 +104,11 @@ func (in *Inbox) put(pos uint64, m *rows.Message) {
 }
 
 // namePost works out the id that all members give a post. Their letters share a salt or, before release 3, an id.
-func namePost(m *rows.Message) {
+// One that lacks its text has the id that its sender gave, unless that is another message's.
+func (in *Inbox) namePost(m *rows.Message) {
+	if id, found := m.Fields.CarriedPostID(); found && m.Fate == label.Incomplete && m.PostID == (label.PostID{}) && !in.index.Shows(m.Conversation(), id[:]) {
+		m.PostID = id
+	}
 	shared := proof.MessageID(m.Salt)
 	if m.LongID == [16]byte{} {
 		shared = m.ID

@@ -125,6 +125,12 @@ func (x *Index) lookBack(conversation string, before uint64, id []byte) (uint64,
 	return 0, place{}
 }
 
+// Shows reports whether one of a conversation's recent messages has an id.
+func (x *Index) Shows(conversation string, id []byte) bool {
+	order, _ := x.lookBack(conversation, 0, id)
+	return order != 0
+}
+
 // ReceivedAs is the position in the inbox of a conversation's recent message with an id, or zero.
 func (x *Index) ReceivedAs(conversation string, id []byte) uint64 {
 	if _, at := x.lookBack(conversation, 0, id); at.table == rows.InboxTable {

@@ -146,6 +146,7 @@ func (o *Outbox) enter(to string, p parcel) *message {
 	s := o.streamTo(to)
 	crowd := o.crowdFor(s, p)
 	text, fields, release := o.bodies.split(p.body, p.fields, crowd != nil && s.mayShareText(len(p.body)))
+	fields = fields.CarryingPostID(p.postID)
 	o.parts.Cards.ShowNameplate(to, func(plate []byte) bool {
 		named := append(slices.Clip(fields), label.Field{Kind: label.Nameplate, Value: plate})
 		if named.FitWith(len(text)) {

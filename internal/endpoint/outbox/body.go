@@ -112,7 +112,7 @@ func attach(files []report.File) (fields label.Fields) {
 
 // mayAttach checks files that the caller has put on the shelf, among all of a message's fields.
 func (b *bodies) mayAttach(files []report.File, fields label.Fields) error {
-	const bodyField = 296 // and the team of a post, and what a further device's copy adds
+	const bodyField = 312 // and the team and id of a post, and what a further device's copy adds
 	if len(files) > label.MaxAttachments || !fields.FitWith(bodyField) {
 		return report.ErrTooManyAttachments
 	}

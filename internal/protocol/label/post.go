@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -25,3 +26,29 @@ func NamePost(from string, inLetters proof.MessageID, fields Fields, body []byte
 
 // Short is the id's first half, by which the sender finds the post's messages.
 func (id PostID) Short() proof.MessageID { return proof.MessageID(id[:]) }
+
+// A long post with files can come again without its text, from which its id is worked out. So the id also follows the
+// secret in its LargeBody field, which is no part of the hash. It counts only where the text is missing.
+
+type namedBody struct {
+	body blob.Secret
+	post PostID
+}
+
+func (v *namedBody) Code(c *wire.Coder) { v.body.Code(c); c.Fixed(v.post[:]) }
+
+// CarryingPostID returns the fields with that id, if the post needs it.
+func (f Fields) CarryingPostID(id PostID) Fields {
+	body, isLong := f.LargeBody()
+	if id == (PostID{}) || !isLong || !f.Has(Attachments) {
+		return f
+	}
+	return append(f.Without(LargeBody), Field{Kind: LargeBody, Value: wire.Marshal(nil, &namedBody{body, id})})
+}
+
+// CarriedPostID is the sender's word alone.
+func (f Fields) CarriedPostID() (id PostID, found bool) {
+	var v namedBody
+	found = f.read(LargeBody, &v)
+	return v.post, found
+}

@@ -8,12 +8,10 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-func TestKnownALongPostKeepsItsIDWhenItComesAgainForItsFile(t *testing.T) {
-	known.Bug(t, "A long team post can come again under another id", "its id is now")
+func TestALongPostKeepsItsIDWhenItComesAgainForItsFile(t *testing.T) {
 	w := startCrew(t)
 	from, to := w.manager, w.a
 	backup := to.Backup()
