@@ -54,11 +54,11 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 		return err
 	}
 	outcomes, err := e.SetDirectory(ctx, e.bundle, of, register)
-	if err != nil {
+	if outcomes == nil && err != nil {
 		return err
 	}
 	remarkTold(outcomes)
-	return errors.Join(untold(outcomes, register), e.writeDirectory(c.Out, register))
+	return errors.Join(desk.Failures(outcomes), err, e.writeDirectory(c.Out, register))
 }
 
 // writeDirectory writes nothing if there is no directory.

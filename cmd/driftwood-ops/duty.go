@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -78,14 +77,14 @@ func (c *dutyCommand) set(ctx context.Context, e *enroller) error {
 		people = []string{desk.Everyone}
 	}
 	outcomes, err := e.SetDuty(ctx, e.bundle, c.Addresses, people, register)
-	if err != nil {
+	if outcomes == nil && err != nil {
 		return err
 	}
 	remarkTold(outcomes)
 	if len(c.Addresses) == 1 {
 		cli.Remarkf("Warning: with no second duty address, nothing else rings if %s does not take a call.", c.Addresses[0])
 	}
-	return untold(outcomes, register)
+	return errors.Join(desk.Failures(outcomes), err)
 }
 
 // readSettings is for a command that only prints them.
@@ -100,14 +99,6 @@ func (e *enroller) remarkUnstaffed(ctx context.Context) {
 	for _, warning := range warnings {
 		cli.Remarkf("Warning: %s.", warning)
 	}
-}
-
-// untold is the error of a command that has not signed its change for every device.
-func untold(outcomes []desk.Outcome, register *desk.Register) error {
-	if register.Unread != nil {
-		return errors.Join(desk.Failures(outcomes), fmt.Errorf("the devices of some cells are NOT told, so run this again when those answer: %w", register.Unread))
-	}
-	return desk.Failures(outcomes)
 }
 
 func remarkTold(outcomes []desk.Outcome) {

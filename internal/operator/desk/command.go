@@ -21,6 +21,8 @@ type command struct {
 
 	names    []string            // those whose owners have answered
 	entries  map[string]*entry   // as of the last transaction
+	edition  uint64              // likewise: the highest serial of the settings
+	joiners  map[string]joiner   // the devices that it enrols
 	unshared []setting           // likewise: those that only the ledger has, which another desk may have changed unseen
 	results  map[string]*Outcome // of every name that was asked about
 	last     *sight
@@ -46,7 +48,7 @@ func (d *Desk) begin(ctx context.Context, b *roster.Bundle, known func(*ledger) 
 		return nil, err
 	}
 	c := &command{
-		Desk: d, ctx: ctx, bundle: b, roster: b.Roster, resumed: make(map[string]bool),
+		Desk: d, ctx: ctx, bundle: b, roster: b.Roster, resumed: make(map[string]bool), joiners: make(map[string]joiner),
 		entries: make(map[string]*entry), results: make(map[string]*Outcome),
 		sharedWith: make(map[roster.Key]bool), met: make(map[wire.Signature]bool), learned: make(map[string][]*card.Card),
 	}

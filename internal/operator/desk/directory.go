@@ -48,10 +48,7 @@ func (d *Desk) SetDirectory(ctx context.Context, b *roster.Bundle, of string, r 
 	if err != nil {
 		return nil, err
 	}
-	return d.tellDevices(b, r, []string{Everyone}, func() ([]Outcome, error) {
-		if err := d.share(ctx, b, directorySetting, []byte(cmp.Or(of, noDirectory))); err != nil {
-			return nil, err
-		}
+	return d.tellEveryone(ctx, b, directorySetting, []byte(cmp.Or(of, noDirectory)), func(r *Register) ([]Outcome, error) {
 		return d.signNameplates(ctx, b, r.Holders, keepWhatIsUnknown)
 	})
 }

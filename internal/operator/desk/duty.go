@@ -131,28 +131,31 @@ func (d *Desk) SetDuty(ctx context.Context, b *roster.Bundle, duty, people []str
 	if _, err := d.People(ctx, b, duty); err != nil {
 		return nil, err
 	}
-	isForAll := slices.Contains(people, Everyone)
-	names := slices.DeleteFunc(slices.Clone(r.Holders), func(name string) bool {
-		of := cmp.Or(r.Further[name], name)
-		return slices.Contains(r.Duty, of) || !(isForAll || slices.Contains(people, of))
-	})
-	return d.tellDevices(b, r, people, func() ([]Outcome, error) {
-		if isForAll {
-			if err := d.share(ctx, b, dutySetting, wire.Marshal(nil, &nameplate.Profile{Duty: duty})); err != nil {
-				return nil, err
-			}
-			return d.signNameplates(ctx, b, names, leaveOwnDuty)
-		}
-		if err := d.noteOwnDuty(ctx, b, duty, people, names); err != nil {
-			return nil, err
-		}
-		return d.signNameplates(ctx, b, append(names, people...), keepWhatIsUnknown)
-	})
+	devices := func(r *Register, isWanted func(of string) bool) []string {
+		return slices.DeleteFunc(slices.Clone(r.Holders), func(name string) bool {
+			of := cmp.Or(r.Further[name], name)
+			return slices.Contains(r.Duty, of) || !isWanted(of)
+		})
+	}
+	if slices.Contains(people, Everyone) {
+		return d.tellEveryone(ctx, b, dutySetting, wire.Marshal(nil, &nameplate.Profile{Duty: duty}), func(r *Register) ([]Outcome, error) {
+			return d.signNameplates(ctx, b, devices(r, func(string) bool { return true }), leaveOwnDuty)
+		})
+	}
+	if err := d.noteUntold(b, people, true); err != nil {
+		return nil, err
+	}
+	names := append(devices(r, func(of string) bool { return slices.Contains(people, of) }), people...)
+	if err := d.noteOwnDuty(ctx, b, duty, people, names); err != nil {
+		return nil, err
+	}
+	outcomes, err := d.signNameplates(ctx, b, names, keepWhatIsUnknown)
+	return outcomes, d.closeUntold(b, people, r, outcomes, err)
 }
 
 // noteOwnDuty dates some people's duty addresses after every mark on their names and their devices.
 func (d *Desk) noteOwnDuty(ctx context.Context, b *roster.Bundle, duty, people, devices []string) error {
-	c, err := d.readOnly(ctx, b, slices.Concat(people, devices))
+	c, err := d.readOnly(ctx, b, devices)
 	if err != nil {
 		return err
 	}
@@ -173,29 +176,6 @@ func (d *Desk) noteOwnDuty(ctx context.Context, b *roster.Bundle, duty, people, 
 		}
 		return nil
 	})
-}
-
-// tellDevices has status warn of a change for some people, or for Everyone, until all their devices have a nameplate with it.
-func (d *Desk) tellDevices(b *roster.Bundle, r *Register, people []string, tell func() ([]Outcome, error)) ([]Outcome, error) {
-	note := func(row []byte) error {
-		return transact(d.folder, b, func(l *ledger) error {
-			if row == nil && slices.Contains(people, Everyone) {
-				people = l.names(untoldPrefix)
-			}
-			for _, of := range people {
-				l.set(untoldPrefix+of, row)
-			}
-			return nil
-		})
-	}
-	if err := note([]byte{1}); err != nil {
-		return nil, err
-	}
-	outcomes, err := tell()
-	if err != nil || r.Unread != nil || Failures(outcomes) != nil {
-		return outcomes, err
-	}
-	return outcomes, note(nil)
 }
 
 func (r *Register) isWorking(of string) bool {

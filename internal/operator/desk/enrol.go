@@ -107,7 +107,7 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		return nil, err
 	}
 	c.insists = leave.Replace
-	if err := c.finish(nil); err != nil {
+	if err := c.finish(c.retell); err != nil {
 		return nil, err
 	}
 	c.leaveWithKeepers()
@@ -159,9 +159,14 @@ func (c *command) closeReplacements(names []string) error {
 func (c *command) enrol(l *ledger, e *entry, request *card.Request, leave holder.Leave) ([]*card.Card, error) {
 	n := c.readToSign(e)
 	drafts, err := n.Enrol(request, leave, c.Now())
-	if err != nil || n.Holds(request.KeyID()) {
-		return drafts, err
+	if err != nil {
+		return nil, err
 	}
+	if n.Holds(request.KeyID()) {
+		c.joiners[e.name] = joiner{key: request.KeyID()}
+		return drafts, nil
+	}
+	c.joiners[e.name] = joiner{key: request.KeyID(), isTold: true, edition: c.edition}
 	if err := cmp.Or(checkRole(e.name, n, leave.Role), c.checkWiped(e)); err != nil {
 		return nil, err
 	}

@@ -104,11 +104,17 @@ func (d *Desk) Inherit(ctx context.Context, b *roster.Bundle, papers *Papers) (*
 		failure = d.takePapers(ctx, b, papers, s)
 	}
 	var names []string
+	var unclaimed map[string][]tenure
 	err := transact(d.folder, b, func(l *ledger) error {
 		all := l.names(entryPrefix)
 		l.expect(len(all))
+		counting, void := make(map[string][]tenure), make(map[string][]tenure)
 		for _, name := range all {
-			if e := l.entry(name); e.lapsingPlate(b.Roster) != nil {
+			e := l.entry(name)
+			if n := e.read(b.Roster); tenuresIn(e.records) != nil {
+				counting[name], void[name] = tenuresIn(n.Records()), tenuresIn(n.Void.Records())
+			}
+			if e.lapsingPlate(b.Roster) != nil {
 				// After a disowning, a display name that was changed or withdrawn since the backup must not come back.
 				if n := e.read(b.Roster); e.lastNaming(b.Roster).IsZero() && lastNamingIn(n.Void.Records()).After(e.namedAt) {
 					e.doubted = true
@@ -117,8 +123,12 @@ func (d *Desk) Inherit(ctx context.Context, b *roster.Bundle, papers *Papers) (*
 				names = append(names, name)
 			}
 		}
+		unclaimed = l.unclaimed(l.lastingTenures(void), counting)
 		return nil
 	})
+	if err == nil {
+		err = d.markTenures(ctx, b, unclaimed)
+	}
 	if err == nil && names != nil {
 		s.Outcomes, err = d.signNameplates(ctx, b, names, func(c *command, l *ledger, e *entry) error {
 			if keepWhatIsUnknown(c, l, e) != nil {
@@ -212,26 +222,4 @@ func (l *ledger) takeStaff(staff map[string]staffRows) {
 			l.set(employeePrefix+name, theirs.employee)
 		}
 	}
-}
-
-// lastingTenures ties some to their devices' keys, since a name's serials start again after a disowning. It leaves out
-// those that are over, and those that the relays still have.
-func (l *ledger) lastingTenures(theirs map[string][]tenure) map[string][]tenure {
-	lasting := make(map[string][]tenure)
-	for person, tenures := range theirs {
-		marked := tenuresIn(l.entry(person).read(l.roster).Records())
-		for _, t := range tenures {
-			seat := l.entry(t.seat).read(l.roster)
-			then := &seat.View
-			if seat.Void.Known() {
-				then = &seat.Void
-			}
-			id, found := t.device(then)
-			tied := tenure{seat: t.seat, key: id}
-			if found && !seat.Gone(id) && !slices.Contains(marked, t) && !slices.Contains(lasting[person], tied) {
-				lasting[person] = append(lasting[person], tied)
-			}
-		}
-	}
-	return lasting
 }

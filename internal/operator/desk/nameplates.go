@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/nameplate"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -200,6 +201,32 @@ func (c *command) firstNameplate(l *ledger, e *entry, device *card.Card) []*card
 		drafts = append(drafts, plate)
 	}
 	return drafts
+}
+
+// A joiner is a device that a command enrols, or gives its pass again.
+type joiner struct {
+	key     wire.KeyID
+	isTold  bool   // the command has worked out its nameplate
+	edition uint64 // of the settings, then
+}
+
+// retell follows the reading back of a new card, and reports whether it has signed the device another nameplate. The settings may
+// have changed since its first was signed, at a desk that could not yet see the card.
+func (c *command) retell(l *ledger, e *entry) bool {
+	j, joins := c.joiners[e.name]
+	if !joins || j.isTold && j.edition == c.edition {
+		return false
+	}
+	c.joiners[e.name] = joiner{j.key, true, c.edition}
+	n := e.read(c.roster)
+	if c.edition == 0 || !n.Holds(j.key) || keepWhatIsUnknown(c, l, e) != nil || c.isUpToDate(l, e, n.Holder) {
+		return false
+	}
+	plate := c.nameplate(l, e, n.Holder)
+	if plate != nil {
+		c.signAll([]*card.Card{plate})
+	}
+	return plate != nil
 }
 
 // signableName is the display name that the desk can vouch for, which may be an empty one.

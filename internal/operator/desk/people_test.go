@@ -19,7 +19,7 @@ import (
 func (s *scene) inviteInto(d *sim.Desk, line func(*sim.Job), of, dispatcher string) (made *invite.Invitation, err error) {
 	d.Do(func(j *sim.Job) {
 		line(j)
-		made, err = j.AddDevice(s.t.Context(), s.Bundle, of, dispatcher)
+		made, err = j.AddDevice(s.t.Context(), s.Bundle, of, dispatcher != "", dispatcher)
 	})
 	return made, err
 }

@@ -27,7 +27,7 @@ var errOutrun = errors.New("another desk keeps signing for this name: find out w
 // when all three have shown them twice. Once is not enough: an owner may be burned after it has
 // answered, and its replacement may copy from a cellmate that has not been given them yet.
 // The other cells must then show them too: see confirmEverywhere.
-func (c *command) publish(revise func(*entry) bool) error {
+func (c *command) publish(revise func(*ledger, *entry) bool) error {
 	stored, confirmed, ending := make(map[string]bool), make(map[string]int), make(map[string][]*card.Card)
 	have := make(map[string]seats)
 	for names, round := c.names, 1; len(names) > 0; round++ {
@@ -51,10 +51,10 @@ func (c *command) publish(revise func(*entry) bool) error {
 			c.spreadStored()
 		}
 		var again []string
-		err := c.transact(func(*ledger) error {
+		err := c.transact(func(l *ledger) error {
 			for _, name := range names {
 				e, result, cell := c.entries[name], c.results[name], c.roster.Home(name)
-				if c.yield(e) || revise != nil && revise(e) {
+				if c.yield(e) || revise != nil && revise(l, e) {
 					stored[name], confirmed[name], have[name], result.Err = false, 0, 0, errOutrun
 					delete(ending, name)
 					again = append(again, name)
@@ -128,7 +128,7 @@ func (c *command) spread(records []*card.Card) {
 }
 
 // finish runs publish, and passes each new record on to the other cells as soon as two owners show it.
-func (c *command) finish(revise func(*entry) bool) error {
+func (c *command) finish(revise func(*ledger, *entry) bool) error {
 	c.spreads = true
 	return c.publish(revise)
 }

@@ -35,11 +35,7 @@ func (d *Desk) readOnly(ctx context.Context, b *roster.Bundle, names []string) (
 	if err != nil {
 		return nil, err
 	}
-	errands := c.errands(names)
-	for _, e := range errands {
-		e.names = append(e.names, settingsName)
-	}
-	c.look(errands)
+	c.look(c.errands(names))
 	c.admit(names)
 	return c, nil
 }
@@ -85,12 +81,13 @@ func (c *command) everywhere(e errand) map[int]*errand {
 	return errands
 }
 
+// errands asks for some names at their owners, and for the settings, which every relay has.
 func (c *command) errands(names []string) map[int]*errand {
 	errands := make(map[int]*errand)
 	for _, name := range names {
 		cell := c.roster.Home(name)
 		if errands[cell] == nil {
-			errands[cell] = new(errand)
+			errands[cell] = &errand{names: []string{settingsName}}
 		}
 		errands[cell].names = append(errands[cell].names, name)
 	}

@@ -103,7 +103,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 		return nil
 	})
 	if err == nil {
-		err = c.publish(nil)
+		err = c.publish(c.retell)
 	}
 	if err != nil {
 		return nil, nil, err

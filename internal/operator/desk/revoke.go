@@ -127,7 +127,7 @@ func (r *revoker) revoke(e *entry, wipe bool) error {
 
 // revise also outbids a record with the same serial, which an invitation may have been made
 // under. It does so only once, or two desks that revoke together would never stop.
-func (r *revoker) revise(e *entry) bool {
+func (r *revoker) revise(_ *ledger, e *entry) bool {
 	own := r.results[e.name].Card
 	if own == nil {
 		return false
@@ -176,7 +176,7 @@ func (d *Desk) Withdraw(ctx context.Context, b *roster.Bundle, names []string) (
 	if err != nil {
 		return nil, err
 	}
-	err = c.finish(func(e *entry) bool {
+	err = c.finish(func(_ *ledger, e *entry) bool {
 		own := c.results[e.name].Card
 		outbids := func(other *card.Card) bool {
 			theirs, ours := other.Terms().Withdrawal, own.Terms().Withdrawal

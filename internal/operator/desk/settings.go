@@ -70,7 +70,7 @@ func (c *command) followSettings(l *ledger) {
 	e := l.entry(settingsName)
 	e.add(c.learned[settingsName]...)
 	l.putEntry(e)
-	c.unshared = nil
+	c.unshared, c.edition = nil, holder.Judge(c.believed(e, c.roster), c.roster).Serial
 	for _, s := range settings {
 		if newest := s.newest(c.believed(e, c.roster)); newest != nil {
 			l.set(s.row, newest.Terms().Nameplate)
@@ -110,13 +110,12 @@ func (d *Desk) share(ctx context.Context, b *roster.Bundle, s setting, value []b
 	var mark *card.Card
 	err = c.transact(func(l *ledger) error {
 		e := l.entry(settingsName)
-		known := c.believed(e, c.roster)
-		if mark = s.newest(known); mark != nil && bytes.Equal(mark.Terms().Nameplate, value) {
+		if mark = s.newest(c.believed(e, c.roster)); mark != nil && bytes.Equal(mark.Terms().Nameplate, value) {
 			return nil
 		}
 		draft := &card.Card{Name: settingsName, Revoked: true}
 		draft.SetTerms(card.Terms{SealedTo: s.kind, Nameplate: value})
-		serial := holder.Judge(known, c.roster).Serial + 1
+		serial := c.edition + 1
 		if serial == 0 {
 			return holder.ErrSerial
 		}
@@ -143,4 +142,48 @@ func (d *Desk) share(ctx context.Context, b *roster.Bundle, s setting, value []b
 		}
 		return nil
 	})
+}
+
+// tellEveryone changes a setting, and has tell sign the nameplates. It reads who has a device only after the change. A desk that
+// enrols one reads the settings after it has stored the card, so one of the two sees the other.
+func (d *Desk) tellEveryone(ctx context.Context, b *roster.Bundle, s setting, value []byte, tell func(*Register) ([]Outcome, error)) ([]Outcome, error) {
+	if err := d.noteUntold(b, []string{Everyone}, true); err != nil {
+		return nil, err
+	}
+	if err := d.share(ctx, b, s, value); err != nil {
+		return nil, err
+	}
+	r, err := d.PartialRegister(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := tell(r)
+	return outcomes, d.closeUntold(b, []string{Everyone}, r, outcomes, err)
+}
+
+// noteUntold has status warn of a change for some people, or for Everyone, or has it stop.
+func (d *Desk) noteUntold(b *roster.Bundle, people []string, isUntold bool) error {
+	return transact(d.folder, b, func(l *ledger) error {
+		var row []byte
+		if isUntold {
+			row = []byte{1}
+		} else if slices.Contains(people, Everyone) {
+			people = l.names(untoldPrefix)
+		}
+		for _, of := range people {
+			l.set(untoldPrefix+of, row)
+		}
+		return nil
+	})
+}
+
+// closeUntold takes how the signing of the nameplates has ended, and returns the command's error.
+func (d *Desk) closeUntold(b *roster.Bundle, people []string, r *Register, outcomes []Outcome, err error) error {
+	if err == nil && r.Unread != nil {
+		err = fmt.Errorf("the devices of some cells are NOT told, so run this again when those answer: %w", r.Unread)
+	}
+	if err != nil || Failures(outcomes) != nil {
+		return err
+	}
+	return d.noteUntold(b, people, false)
 }

@@ -123,3 +123,40 @@ func (d *Desk) ShareSeats(ctx context.Context, b *roster.Bundle, people ...strin
 	maps.DeleteFunc(tenures, func(person string, _ []tenure) bool { return people != nil && !slices.Contains(people, person) })
 	return d.markTenures(ctx, b, tenures)
 }
+
+// lastingTenures ties some to their devices' keys, since a name's serials start again after a disowning. It leaves out
+// those that are over, and those that the relays still have.
+func (l *ledger) lastingTenures(theirs map[string][]tenure) map[string][]tenure {
+	lasting := make(map[string][]tenure)
+	for person, tenures := range theirs {
+		marked := tenuresIn(l.entry(person).read(l.roster).Records())
+		for _, t := range tenures {
+			seat := l.entry(t.seat).read(l.roster)
+			then := &seat.View
+			if seat.Void.Known() {
+				then = &seat.Void
+			}
+			id, found := t.device(then)
+			tied := tenure{seat: t.seat, key: id}
+			if found && !seat.Gone(id) && !slices.Contains(marked, t) && !slices.Contains(marked, tied) && !slices.Contains(lasting[person], tied) {
+				lasting[person] = append(lasting[person], tied)
+			}
+		}
+	}
+	return lasting
+}
+
+// unclaimed keeps those of a disowned enroller's tenures whose devices are nobody else's. One that is a thief's can at worst
+// have such a device revoked with the wrong person, and without the true ones a leaver would keep hers.
+func (l *ledger) unclaimed(void, counting map[string][]tenure) map[string][]tenure {
+	claimed := make(map[string]bool)
+	for _, t := range slices.Concat(slices.Collect(maps.Values(counting))...) {
+		claimed[t.seat] = claimed[t.seat] || t.lasts(l.entry(t.seat).read(l.roster))
+	}
+	for person, tenures := range void {
+		if void[person] = slices.DeleteFunc(tenures, func(t tenure) bool { return claimed[t.seat] }); len(void[person]) == 0 {
+			delete(void, person)
+		}
+	}
+	return void
+}

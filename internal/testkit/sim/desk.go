@@ -135,10 +135,10 @@ func (d *Desk) Job(work func(*Job)) *Job {
 	return j
 }
 
-// AddDevice is the command of that name. With a dispatcher, the address is a duty address.
-func (j *Job) AddDevice(ctx context.Context, b *roster.Bundle, of, dispatcher string) (*invite.Invitation, error) {
+// AddDevice is the command of that name.
+func (j *Job) AddDevice(ctx context.Context, b *roster.Bundle, of string, isDuty bool, dispatcher string) (*invite.Invitation, error) {
 	find := j.Desk.Vacancy
-	if dispatcher != "" {
+	if isDuty {
 		find = j.Desk.DutyVacancy
 	}
 	vacancy, err := find(ctx, b, of)

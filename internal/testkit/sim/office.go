@@ -21,7 +21,7 @@ import (
 
 // An office is operators at work on a few names: at several desks and copies of them, together and
 // apart, online and off, with every slip that the commands allow. What must hold is in
-// office_model.go and office_owed.go, what goes wrong meanwhile in office_faults.go, and the way of a roster in office_signer.go.
+// office_model.go, office_owed.go and office_people.go, what goes wrong meanwhile in office_faults.go, and the way of a roster in office_signer.go.
 type office struct {
 	*Network
 	ctx context.Context
@@ -33,6 +33,7 @@ type office struct {
 	sender *Device // writes to the names throughout
 
 	model
+	people
 	mishaps
 	signers
 }
@@ -53,6 +54,7 @@ func Office(t *testing.T, config Config) *Network {
 	if n.OneIn(4) {
 		o.inherit()
 	}
+	o.hire()
 	o.backUp()
 	o.addDesk()
 	if n.OneIn(3) {
@@ -61,6 +63,7 @@ func Office(t *testing.T, config Config) *Network {
 	for range 12 + n.IntN(20) {
 		o.step()
 		o.checkEnds()
+		o.staffStep()
 	}
 	o.checkInTheEnd()
 	if len(o.Bundle.Roster.Cells) == 1 && o.liar == nil && o.OneIn(4) {
@@ -152,11 +155,12 @@ type task struct {
 	first       []*card.Card // the records that it was the first to show to a relay
 	beneficiary *phone       // that it enrols
 	under       *roster.Bundle
-	again       func() *task // the same command at the same desk
+	overtakenBy map[string]bool // the people who were revoked while it ran
+	again       func() *task    // the same command at the same desk
 }
 
 func (o *office) task(d *Desk, name, what string, work func(t *task, b *roster.Bundle) error) *task {
-	t := &task{name: name, began: o.Elapsed(), under: o.rosterAt(d), again: func() *task { return o.task(d, name, what, work) }}
+	t := &task{name: name, began: o.Elapsed(), under: o.rosterAt(d), overtakenBy: make(map[string]bool), again: func() *task { return o.task(d, name, what, work) }}
 	t.Job = d.Job(func(*Job) {
 		o.Logf("%s at desk %s: %s %s", t.Job.Node, d, what, name)
 		t.err = work(t, t.under)
@@ -189,9 +193,9 @@ func (o *office) run(tasks ...*task) {
 		o.hamper(t.Job, len(tasks) > 1)
 		jobs = append(jobs, t.Job)
 	}
-	o.together = len(tasks) > 1
+	o.together, o.running = len(tasks) > 1, tasks
 	o.Finish(jobs...)
-	o.together = false
+	o.together, o.running = false, nil
 }
 
 func Only(outcomes []desk.Outcome, err error) (desk.Outcome, error) {
@@ -268,9 +272,11 @@ func (o *office) republish(d *Desk) *task {
 		outcomes, err := t.Desk.Republish(o.ctx, b)
 		if i := slices.IndexFunc(outcomes, func(out desk.Outcome) bool { return putToOperator(out.Err) }); i >= 0 && o.OneIn(3) {
 			o.kept(d, outcomes[i].Name)
+			o.spared(d, outcomes[i].Name)
 			_, _ = t.Desk.Republish(o.ctx, b, outcomes[i].Name)
 		}
 		o.finished(t, outcomes)
+		o.finishedPeople(t, outcomes)
 		return errors.Join(err, desk.Failures(outcomes))
 	})
 }
@@ -353,12 +359,23 @@ func (o *office) retire() {
 	})
 }
 
-func (o *office) adopt(d *Desk, backup map[string]holder.Backup, trust holder.Trust, conflicts *[]desk.Conflict) *task {
+func (o *office) adopt(d *Desk, from *Desk, trust holder.Trust, conflicts *[]desk.Conflict) *task {
+	var backup map[string]holder.Backup
+	var papers *desk.Papers
+	if from != nil {
+		var err, other error
+		backup, err = desk.ReadBackup(from, o.Bundle)
+		papers, other = desk.ReadPapers(from, o.Bundle)
+		o.Must(errors.Join(err, other))
+	}
 	return o.task(d, "", fmt.Sprintf("adopt, trusting %d keys", len(trust.Holders)), func(t *task, b *roster.Bundle) error {
 		outcomes, found, err := t.Desk.Adopt(o.ctx, b, backup, trust)
 		*conflicts = found
 		// The backup's own unfinished revocation may rightly be put to the operator.
 		outcomes = slices.DeleteFunc(outcomes, func(out desk.Outcome) bool { return backup[out.Name].Owing && putToOperator(out.Err) })
+		if err == nil {
+			_, err = t.Desk.Inherit(o.ctx, b, papers)
+		}
 		return errors.Join(err, desk.Failures(outcomes))
 	})
 }
@@ -379,8 +396,7 @@ func (o *office) drop() {
 // disown has a desk stolen and misused. The operator then does as the manual says, with any backup
 // from before the theft, and names only keys that she knows to be true.
 func (o *office) disown() {
-	backup, err := desk.ReadBackup(choose(o, o.safes...), o.Bundle)
-	o.Must(err)
+	backup := choose(o, o.safes...)
 	stolen := choose(o, o.activeDesks()...)
 	for range o.IntN(3) {
 		o.misuse(stolen.Copy("thief"), choose(o, o.names...))
@@ -390,6 +406,7 @@ func (o *office) disown() {
 		r.Enrollers, r.RetiredEnrollers = []roster.Key{roster.KeyOf(next.Key)}, nil
 	})
 	o.disowned()
+	o.mayCall(nil)
 	for range o.IntN(3) {
 		o.fault()
 		o.run(o.enrol(next, o.anyPhone(choose(o, o.names...)), true))

@@ -119,7 +119,7 @@ func (o *office) ended(t *task) {
 		}
 	}
 	// A command may finish what an earlier one at its desk failed to do, and so race with another.
-	if o.together && len(t.first) > 0 {
+	if o.together && slices.ContainsFunc(t.first, func(c *card.Card) bool { return slices.Contains(o.names, c.Name) }) {
 		for name := range o.unfinished {
 			o.loose[name] = true
 		}
@@ -265,6 +265,7 @@ func (o *office) checkInTheEnd() {
 	}
 	o.Finish(o.adopt(choose(o, o.activeDesks()...), nil, holder.Trust{}, new([]desk.Conflict)).Job)
 	o.checkWipes()
+	o.checkPeople()
 	o.replay(o.Seated()...)
 	o.Run(time.Second)
 	shutOut := func(p *phone) bool { return p.out != 0 || p.stored != 0 && (o.liar == nil || p.thiefs) }

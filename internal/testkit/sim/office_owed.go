@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
@@ -68,15 +69,25 @@ func (o *office) finished(t *task, outcomes []desk.Outcome) {
 	}
 }
 
-func (o *office) checkStatus(d *Desk) {
-	var warnings []string
+func (o *office) status(d *Desk) (warnings []string) {
 	o.Finish(o.NewJob(roster.Key{1}, func(j *Job) {
 		var err error
 		warnings, err = desk.Outstanding(o.ctx, d, o.Bundle, j)
 		o.Must(err)
 	}))
 	o.Logf("status at desk %s warns of %q", d, warnings)
-	if len(warnings) == 0 && o.liar == nil {
+	return warnings
+}
+
+// owes leaves out the warnings that are about help buttons, since those say nothing of revocations.
+func (o *office) owes(d *Desk) bool {
+	return slices.ContainsFunc(o.status(d), func(warning string) bool {
+		return !strings.Contains(warning, "help") && !strings.Contains(warning, "duty addresses")
+	})
+}
+
+func (o *office) checkStatus(d *Desk) {
+	if !o.owes(d) && o.liar == nil {
 		o.refuse(func(p *phone) bool { return d.Ledger[owedKey(p)] != nil && !p.silent })
 		for _, p := range o.phones {
 			if d.Ledger[wipeKey(p)] != nil && !p.silent && !o.toldToWipe(p) {
