@@ -175,3 +175,15 @@ func TestASeatsInvitationIsOneDispatchers(t *testing.T) {
 		t.Errorf("the seats are %q", seats)
 	}
 }
+
+func TestAFurtherDevicesPassNamesTheRelaysThatLackItsCard(t *testing.T) {
+	s := newScene(t, 4)
+	made, err := s.inviteInto(s.here, sim.Online, s.name, "")
+	s.Must(err)
+	r := s.Bundle.Roster
+	far := s.Cell(r.Cells[r.CellsInLine(made.Name)[3]].Name)[0]
+	got := s.redeem(s.here, func(j *sim.Job) { j.Reaches = func(relay *sim.Relay) bool { return relay != far } }, made, s.NewDevice(made.Name, 1))
+	if got.Card == nil || !slices.Equal(got.Unaware, []string{far.Name}) {
+		t.Errorf("the redemption is %+v", got)
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
@@ -195,4 +197,21 @@ func TestALeaversNameIsNotGivenOutAgain(t *testing.T) {
 		t.Error("she is invited with --replace")
 	}
 	s.want(s.replace(s.here, sim.Online, s.newPhone()), desk.ErrLeft)
+}
+
+func TestADutyDeviceThatNoBackupHasStaysItsDispatchersAfterADisowning(t *testing.T) {
+	s := newDutyScene(t, 1)
+	seat := s.addDevice(s.here, "north", s.name)
+	next := s.changeEnroller(false)
+	_, err := s.adopt(next, s.there)
+	s.Must(err)
+	outcomes, err := s.do(next, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
+		outcomes, _, err := d.Adopt(t.Context(), s.Bundle, nil, holder.Trust{Holders: map[wire.KeyID]bool{seat.Card.KeyID(): true}})
+		return outcomes, err
+	})
+	s.Must(err)
+	s.inherit(next, nil)
+	if seats := s.register(next).Seats; seats[seat.Card.Name] != s.name {
+		t.Errorf("after %+v, the seats are %q", outcomes, seats)
+	}
 }
