@@ -19,13 +19,14 @@ type installation struct{ programs, unit, settings string }
 type rehearsal struct {
 	*site
 	installation
-	runbooks  map[string]string // by heading, until played
-	services  map[string]*daemon
-	switchOff map[string]func() // ends what was left running on a machine
+	runbooks    map[string]string // by heading, until played
+	services    map[string]*daemon
+	switchOff   map[string]func() // ends what was left running on a machine
+	leftRunning []func()          // ends each, in the order of their starts
 }
 
 func newRehearsal(t *testing.T, in installation) *rehearsal {
-	r := &rehearsal{newSite(t, in.programs), in, map[string]string{}, map[string]*daemon{}, map[string]func(){}}
+	r := &rehearsal{newSite(t, in.programs), in, map[string]string{}, map[string]*daemon{}, map[string]func(){}, nil}
 	r.load("runbooks.md")
 	r.certify("mirror")
 	r.write("driftwood_1.0_all.deb", "stands for the package")
@@ -143,6 +144,7 @@ func (r *rehearsal) leaveRunning(machine, script string) {
 	ctx, cancel := context.WithCancel(r.Context())
 	wait := sync.OnceValues(r.typeIn(ctx, r.localise(machine, "exec "+script), "y"))
 	r.switchOff[machine] = func() { cancel(); wait() }
+	r.leftRunning = append(r.leftRunning, r.switchOff[machine])
 	r.Cleanup(func() {
 		if screen, err := wait(); err == nil || err.Error() != "signal: killed" {
 			r.Errorf("on %s, %s ended by itself: %v\n%s", machine, script, err, screen)

@@ -108,6 +108,9 @@ func (c *adoptCommand) Run(ctx context.Context) error {
 	remarkLeft(outcomes)
 	remarkConflicts(line.Conflicts, len(conflicts))
 	uninherited := e.inherit(ctx, papers)
+	if c.From != "" {
+		uninherited = errors.Join(uninherited, c.takeNotes(dirFlag{c.From}))
+	}
 	err = errors.Join(c.print(line, "Adopted %s.", count(line.Adopted, "card")), unfinished(outcomes), uninherited)
 	if withheld != nil {
 		err = errors.Join(err, fmt.Errorf("the backup's card is NOT adopted for %s: decide each, as above", desk.Some(withheld)))

@@ -114,7 +114,7 @@ func (c *planCommand) hasServed(s inventory.Server, live *roster.Roster) bool {
 	if slices.ContainsFunc(live.Cells, func(cell roster.Cell) bool { return cell.Name == s.Cell }) {
 		return true
 	}
-	entry, err := c.folder().Entry(s.Name)
+	entry, err := c.serverNotes().Entry(s.Name)
 	if err != nil || entry.Key == nil {
 		return slices.ContainsFunc(live.AllRelays(), func(r roster.Relay) bool { return r.Name == s.Name })
 	}
@@ -144,7 +144,7 @@ func (c *planCommand) fetchKeys(ctx context.Context, servers []inventory.Server)
 // fetchKey tries until the server has booted, and keeps its key in the operator's folder. A key that
 // was fetched before must still answer. An earlier plan's spare that does not is left without one.
 func (c *planCommand) fetchKey(ctx context.Context, s *inventory.Server) error {
-	entry, err := c.folder().Entry(s.Name)
+	entry, err := c.serverNotes().Entry(s.Name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.New("it has no first-boot script yet: run driftwood-ops servers")
 	} else if err != nil {
@@ -155,9 +155,9 @@ func (c *planCommand) fetchKey(ctx context.Context, s *inventory.Server) error {
 		switch {
 		case err == nil:
 			s.Key, entry.Key = key, &key
-			return c.folder().Save(s.Name, entry)
+			return c.serverNotes().Save(s.Name, entry)
 		case errors.Is(err, ops.ErrOtherKey):
-			return fmt.Errorf("%w. If you built it again, remove the line 'key' from %s. If not, take its row out of the inventory", err, c.folder().Path(s.Name))
+			return fmt.Errorf("%w. If you built it again, remove the line 'key' from %s. If not, take its row out of the inventory", err, c.serverNotes().Path(s.Name))
 		case tries == 2 && entry.Key != nil && s.Cell == "":
 			cli.Remarkf("Warning: the spare %s is left out (%s). If it is gone, run driftwood-root spare --forget %[1]s.", s.Name, text.Safe(err.Error()))
 			return nil

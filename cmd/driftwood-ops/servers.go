@@ -25,7 +25,7 @@ func (f inventoryFlags) servers() ([]inventory.Server, error) {
 	return cli.ReadAs(f.Inventory, inventory.MaxSize, inventory.Read)
 }
 
-func (f inventoryFlags) folder() inventory.Folder {
+func (f dirFlag) serverNotes() inventory.Folder {
 	return inventory.Folder(filepath.Join(f.Dir, "servers"))
 }
 
@@ -65,7 +65,7 @@ func (c *serversCommand) Run() error {
 		return err
 	}
 	for _, s := range servers {
-		entry, err := c.folder().Issue(s.Name, network, peersOf(s, servers, own))
+		entry, err := c.serverNotes().Issue(s.Name, network, peersOf(s, servers, own))
 		if err != nil {
 			return err
 		}

@@ -75,41 +75,66 @@ func (o *office) staffStep() {
 	if o.accused == nil {
 		return
 	}
-	switch person := choose(o, officeStaff...); o.draw("staff step", 6, 3, 1) {
+	switch person := choose(o, officeStaff...); o.draw("staff step", 8, 2, 1, 1, 1) {
 	case 0:
 		o.run(o.staffCommand(o.anyDesk(), person))
 	case 1:
 		o.run(o.staffCommand(o.anyDesk(), person), o.staffCommand(o.anyDesk(), person))
+	case 2:
+		o.run(o.giveAnother(o.anyDesk(), person), o.revokePerson(o.anyDesk(), person))
+		o.useInvitations(person)
+	case 3:
+		o.Finish(o.giveAnother(o.anyDesk(), person).Job)
+		o.useInvitations(person)
+		d := choose(o, o.activeDesks()...)
+		o.run(o.revokePerson(d, person))
+		o.run(o.republish(d))
+		o.checkStaffStatus(d)
 	default:
 		o.checkStaffStatus(choose(o, o.activeDesks()...))
 	}
 	o.refuseBelongings(func(b *belonging) bool { return b.ended != 0 })
 }
 
+// useInvitations tries each of a person's that has enrolled nobody, at the desk that made it.
+func (o *office) useInvitations(person string) {
+	for _, b := range o.belongingsOf(person) {
+		if b.invitation != nil && b.device == nil {
+			o.Finish(o.join(b.by, b).Job)
+		}
+	}
+}
+
 func (o *office) staffCommand(d *Desk, person string) *task {
 	open := slices.DeleteFunc(slices.Clone(o.belongings), func(b *belonging) bool { return b.invitation == nil || b.device != nil })
-	switch draw := o.draw("staff command", 5, 4, 4, 2, 2, 3, 2, 2, 2, 10); {
+	switch draw := o.draw("staff command", 4, 10, 2, 5, 2, 2, 2, 10); {
 	case draw == 0:
 		return o.revokePerson(d, person)
 	case draw == 1:
-		return o.offerDevice(d, person, "")
+		return o.giveAnother(d, person)
 	case draw == 2:
-		return o.offerDevice(d, choose(o, officeDuty...), person)
-	case draw == 3:
-		return o.enrolAnother(d, person)
-	case draw == 4:
 		return o.withdrawPerson(d, person)
-	case draw == 5:
+	case draw == 3:
 		return o.offerFirst(d, person)
-	case draw == 6:
+	case draw == 4:
 		return o.republish(d)
-	case draw == 7:
+	case draw == 5:
 		return o.setDuty(d, choose(o, officeDuty...))
-	case draw == 8 || len(open) == 0:
+	case draw == 6 || len(open) == 0:
 		return o.rename(d, person)
 	}
 	b := open[max(len(open)-1-o.IntN(4)/2, 0)]
 	return o.join(choose(o, slices.DeleteFunc(slices.Clone(o.desks), func(d *Desk) bool { return !d.Key.Equal(b.by.Key) })...), b)
+}
+
+func (o *office) giveAnother(d *Desk, person string) *task {
+	switch o.IntN(5) {
+	case 0:
+		return o.enrolAnother(d, person)
+	case 1, 2:
+		return o.offerDevice(d, person, "")
+	}
+	return o.offerDevice(d, choose(o, officeDuty...), person)
 }
 
 func (o *office) handOut(t *task, d *Desk, owner string, made *invite.Invitation) {
