@@ -116,7 +116,7 @@ func (c *restoreCommand) Run() error {
 			return fmt.Errorf("the device is restored, but does not start: %w", err)
 		}
 		if status.Undelivered > 0 {
-			cli.Remarkf("Messages that were not delivered when the backup was made: %d. They go when this device connects, even any that were cancelled since. 'driftwood outbox --undelivered' lists them.", status.Undelivered)
+			cli.Remarkf("Messages that were not delivered when the backup was made: %d. They go when this device connects, unless its relays know that you have cancelled them since. 'driftwood outbox --undelivered' lists them.", status.Undelivered)
 		}
 		cli.Remarkf("The device is restored. 'driftwood inbox', 'outbox', 'read' and 'search' show its mail without connecting.")
 		cli.Remarkf("If it was revoked with --wipe, use only those, and without --follow: a command that connects would erase this folder.")
