@@ -136,8 +136,9 @@ func (e *enroller) inherit(ctx context.Context, papers *desk.Papers) error {
 	if s.DutyInDoubt != nil {
 		cli.Remarkf("Warning: %s got duty addresses of their own after that copy was made. If that was your doing, run driftwood-ops duty --for again.", desk.Some(s.DutyInDoubt))
 	}
+	remarkRevoked(s.Revocations)
 	e.remarkUnstaffed(ctx)
-	return errors.Join(err, unfinished(s.Outcomes))
+	return errors.Join(err, unfinished(s.Outcomes), desk.Failures(s.Revocations))
 }
 
 func conflictLines(conflict desk.Conflict) (lines []conflictLine) {

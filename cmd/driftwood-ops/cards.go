@@ -139,6 +139,14 @@ func remarkCutOff(outcomes []desk.Outcome) {
 	}
 }
 
+func remarkRevoked(outcomes []desk.Outcome) {
+	for _, o := range outcomes {
+		if o.Revoked && o.Err == nil {
+			cli.Remarkf("%s is revoked.", o.Name)
+		}
+	}
+}
+
 func remarkWithdrawn(outcomes []desk.Outcome) {
 	var names []string
 	for _, o := range outcomes {
@@ -220,11 +228,7 @@ func (c *republishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, desk.Failures(outcomes))
 	}
-	for _, o := range outcomes {
-		if o.Revoked && o.Err == nil {
-			cli.Remarkf("%s is revoked.", o.Name)
-		}
-	}
+	remarkRevoked(outcomes)
 	remarkWithdrawn(outcomes)
 	remarkLeft(outcomes)
 	e.remarkUnstaffed(ctx)

@@ -94,8 +94,8 @@ func (e *enroller) readSettings(ctx context.Context) {
 	}
 }
 
-func (e *enroller) remarkUnstaffed(ctx context.Context) {
-	warnings, _ := e.Unstaffed(ctx, e.bundle) // status reports a ledger that cannot be read
+func (e *enroller) remarkUnstaffed(ctx context.Context, ended ...string) {
+	warnings, _ := e.Unstaffed(ctx, e.bundle, ended...) // status reports a ledger that cannot be read
 	for _, warning := range warnings {
 		cli.Remarkf("Warning: %s.", warning)
 	}

@@ -156,6 +156,10 @@ func (c *inviteCommand) checkNotSynced(ctx context.Context, e *enroller, list *s
 	if err != nil {
 		return err
 	}
+	met := everyone(register, nil)
+	if !slices.ContainsFunc(list.People, func(p staff.Person) bool { _, hasName := met[p.Name]; return !hasName }) {
+		return nil
+	}
 	employees, err := desk.Employees(desk.Dir(c.Dir), e.bundle)
 	if err != nil {
 		return err

@@ -88,7 +88,7 @@ func (e *enroller) revokeWith(ctx context.Context, revoke revoking, out jsonFlag
 		return fmt.Errorf("nobody was revoked:\n%w", err)
 	}
 	names = namesIn(outcomes)
-	defer e.remarkUnstaffed(ctx)
+	defer e.remarkUnstaffed(ctx, names...)
 	dealt := e.bridgesKnown(ctx)
 	defer remarkKnownBridges(dealt, names)
 	for _, o := range outcomes {

@@ -9,6 +9,8 @@
 **Fix.** A blank is a doubt where other rows say that their people work here. So is a past date under a heading that may mean leaving, and a later date under one that may mean hiring.
 `sync` names the row, and still revokes those who plainly have left. It warns if no field says anything, and the preview names the field that marks each leaver.
 
+Variants of the fixed export showed one more: with dates such as 04/03/2025, a rehire was revoked if only one order of day and month made her one. That is now a doubt, and the file's other dates settle the order where they can.
+
 **Cost.** An export with blank statuses for present staff now needs `--active blank`.
 
 **Tests.** `TestExportsAreReadAsHRSystemsWriteThem`, `TestAnExportSaysWhetherAnyFieldTellsWhoHasLeft`, `TestADoubtStopsAllButRevokingThoseWhoPlainlyHaveLeft`, `people.txtar`.

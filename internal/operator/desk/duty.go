@@ -214,7 +214,8 @@ func (l *ledger) unstaffed() (warnings []string) {
 }
 
 // Unstaffed asks the relays about the duty addresses that are in use and the directory, and has a warning for each that has no working device.
-func (d *Desk) Unstaffed(ctx context.Context, b *roster.Bundle) (warnings []string, err error) {
+// Given the names that a command has ended, it does nothing unless one of those was such a device.
+func (d *Desk) Unstaffed(ctx context.Context, b *roster.Bundle, ended ...string) (warnings []string, err error) {
 	var addresses []string
 	err = inspect(d.folder, b, func(l *ledger) error {
 		addresses = l.dutyInUse()
@@ -223,10 +224,14 @@ func (d *Desk) Unstaffed(ctx context.Context, b *roster.Bundle) (warnings []stri
 		}
 		return nil
 	})
-	if err == nil {
-		_, err = d.People(ctx, b, addresses)
+	isInUse := func(name string) bool {
+		of, _ := address.Split(name)
+		return slices.Contains(addresses, of)
 	}
-	if err != nil {
+	if err != nil || ended != nil && !slices.ContainsFunc(ended, isInUse) {
+		return nil, err
+	}
+	if _, err := d.People(ctx, b, addresses); err != nil {
 		return nil, err
 	}
 	err = inspect(d.folder, b, func(l *ledger) error {

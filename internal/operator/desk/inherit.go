@@ -85,9 +85,10 @@ func (l *ledger) employeeForHeir(name string, then *roster.Roster) []byte {
 
 // A Succession is what Inherit has come to.
 type Succession struct {
-	Outcomes []Outcome // of the devices whose nameplates another enroller had signed
-	Unnamed  []string  // the devices whose display names this desk cannot vouch for
-	NoButton []string  // those whose help button or directory still rests on an enroller that is not active
+	Outcomes    []Outcome // of the devices whose nameplates another enroller had signed
+	Revocations []Outcome // as from Republish, if the papers owed the revocation of a person
+	Unnamed     []string  // the devices whose display names this desk cannot vouch for
+	NoButton    []string  // those whose help button or directory still rests on an enroller that is not active
 	// A disowned enroller changed the duty addresses or the directory after the papers were copied, for the operator or for a thief.
 	SettingsInDoubt bool
 	DutyInDoubt     []string // likewise, the people to whom it gave duty addresses of their own
@@ -136,6 +137,9 @@ func (d *Desk) Inherit(ctx context.Context, b *roster.Bundle, papers *Papers) (*
 			}
 			return nil
 		})
+	}
+	if err == nil && papers != nil && len(papers.orders) > 0 {
+		s.Revocations, err = d.Republish(ctx, b)
 	}
 	if err != nil {
 		return nil, errors.Join(failure, err)

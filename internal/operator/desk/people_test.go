@@ -187,3 +187,14 @@ func TestAFurtherDevicesPassNamesTheRelaysThatLackItsCard(t *testing.T) {
 		t.Errorf("the redemption is %+v", got)
 	}
 }
+
+func TestTheNextDeskFinishesARetiredOnesRevocationOfAPerson(t *testing.T) {
+	s := newScene(t, 1)
+	laptop := s.addDevice(s.there, s.name, "")
+	s.want(s.revokePerson(s.here, offline, false), desk.ErrNoted)
+	next := s.changeEnroller(true)
+	_, err := s.adopt(next, s.here)
+	s.Must(err)
+	s.Must(desk.Failures(s.inherit(next, s.here).Revocations))
+	s.wantWorking(false, s.first, laptop)
+}

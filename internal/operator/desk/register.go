@@ -107,7 +107,10 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 		}
 		n, atTwo := holder.Read(name, shown, c.roster), holder.Read(name, stored, c.roster)
 		if n.Holder != nil && e.isNameInDoubt(c.roster) {
-			register.NameInDoubt[addressOf(name, n)] = true
+			register.NameInDoubt[name] = true
+			if !n.Role().Duty {
+				register.NameInDoubt[addressOf(name, n)] = true
+			}
 		}
 		if of, slot := address.Split(name); slot > 1 && e.read(c.roster).IsSlot() {
 			register.Further[name] = of
@@ -146,7 +149,7 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 		register.Directory, _ = l.directory()
 		register.Seats = bearers(seats, tenures, l.unmarkedTenures())
 		for seat, person := range register.Seats {
-			if e := c.entries[seat]; e != nil && e.doubted {
+			if register.NameInDoubt[seat] {
 				register.NameInDoubt[person] = true
 			}
 		}

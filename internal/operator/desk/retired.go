@@ -42,6 +42,11 @@ func (d *Desk) HandIn(ctx context.Context, b *roster.Bundle) (outcomes []Outcome
 			l.putEntry(e)
 			ends, outcomes = append(ends, e.keyEnds(b.Roster)...), append(outcomes, outcome)
 		}
+		for _, name := range l.names(orderPrefix) {
+			if l.entry(name).note == nil {
+				outcomes = append(outcomes, Outcome{Name: name, Err: fmt.Errorf("%w: run driftwood-ops adopt --from %s at an active desk", ErrOthersLeft, d.folder)})
+			}
+		}
 		return nil
 	})
 	if err != nil {

@@ -71,6 +71,7 @@ func isIDHeading(typed string) bool {
 type employment struct {
 	header []string
 	today  time.Time
+	order  dateOrder
 
 	id                                int   // or -1
 	statuses, ifWorking, ifGone       []int // the last two hold yes or no
@@ -177,20 +178,33 @@ func (e *employment) noteLeaving(p *Person, column int) {
 
 // leftByDate takes the column of an exit that has passed. It is false if she may have been hired again since.
 func (e *employment) leftByDate(p *Person, exit int) bool {
-	ends, _ := readDate(p.Fields[exit])
-	for _, column := range e.vagueStarts {
-		if starts, _ := readDate(p.Fields[column]); starts != nil && slices.MaxFunc(starts, time.Time.Compare).After(slices.MinFunc(ends, time.Time.Compare)) {
+	for _, column := range slices.Concat(e.starts, e.vagueStarts) {
+		switch {
+		case !e.mayBeLater(p.Fields[column], p.Fields[exit]):
+			continue
+		case slices.Contains(e.starts, column):
+			p.doubt = fmt.Errorf("its %q may be later than its %q or not, by whether the day or the month comes first: write them as 2027-01-31", e.header[column], e.header[exit])
+		default:
 			p.doubt = fmt.Errorf(`its %q is later than its %q: if she was hired again, head that column "rehire date", and if not, delete it`, e.header[column], e.header[exit])
-			return false
 		}
+		return false
 	}
 	e.noteLeaving(p, exit)
 	return true
 }
 
+// mayBeLater reports whether one date follows another, in some order of day and month that fits both.
+func (e *employment) mayBeLater(one, other string) bool {
+	return slices.ContainsFunc([]dateOrder{dayFirst, monthFirst}, func(order dateOrder) bool {
+		first, _ := cmp.Or(e.order, order).readDate(one)
+		second, _ := cmp.Or(e.order, order).readDate(other)
+		return first != nil && second != nil && first[0].After(second[0])
+	})
+}
+
 func (e *employment) checkVagueExits(row []string) error {
 	for _, column := range e.vagueExits {
-		if readings, _ := readDate(row[column]); slices.ContainsFunc(readings, e.today.After) && !e.hiredAfter(row, readings) {
+		if readings, _ := e.order.readDate(row[column]); slices.ContainsFunc(readings, e.today.After) && !e.hiredAfter(row, readings) {
 			return fmt.Errorf(`its %q has passed: if that column says who has left, head it "termination date", and if not, delete it`, e.header[column])
 		}
 	}
@@ -224,7 +238,7 @@ func (e *employment) doubtOf(p Person) error {
 // lastDayToCome returns a column with an exit that is ahead by every reading, or -1. A year such as 9999 stands for none.
 func (e *employment) lastDayToCome(row []string) int {
 	for _, column := range e.exits {
-		readings, _ := readDate(row[column])
+		readings, _ := e.order.readDate(row[column])
 		if readings != nil && slices.MinFunc(readings, time.Time.Compare).After(e.today) && readings[0].Before(e.today.AddDate(10, 0, 0)) {
 			return column
 		}
@@ -247,7 +261,7 @@ func (e *employment) checkSuspects(row []string) error {
 		}
 	}
 	for _, column := range e.suspectDates {
-		if readings, _ := readDate(row[column]); slices.ContainsFunc(readings, e.today.After) && !e.hiredAfter(row, readings) {
+		if readings, _ := e.order.readDate(row[column]); slices.ContainsFunc(readings, e.today.After) && !e.hiredAfter(row, readings) {
 			return doubt(column, "termination date")
 		}
 	}
@@ -318,7 +332,7 @@ func (e *employment) standing(column int, field string) (s standing, known bool)
 // passed returns the first of some columns whose date is before today, or -1. Someone who was hired again since has not left.
 func (e *employment) passed(row []string, columns []int) (int, error) {
 	for _, column := range columns {
-		readings, ok := readDate(row[column])
+		readings, ok := e.order.readDate(row[column])
 		isPast := func(day time.Time) bool { return day.Before(e.today) }
 		switch {
 		case !ok:
@@ -336,29 +350,7 @@ func (e *employment) passed(row []string, columns []int) (int, error) {
 // hiredAfter holds only if it does by every reading of both dates.
 func (e *employment) hiredAfter(row []string, end []time.Time) bool {
 	return slices.ContainsFunc(e.starts, func(column int) bool {
-		start, _ := readDate(row[column])
+		start, _ := e.order.readDate(row[column])
 		return start != nil && slices.MinFunc(start, time.Time.Compare).After(slices.MaxFunc(end, time.Time.Compare))
 	})
-}
-
-var (
-	dateLayouts = []string{"2006 1 2", "20060102", "2 1 2006", "1 2 2006", "2 1 06", "1 2 06", "2 Jan 2006", "2 Jan 06", "Jan 2 2006", "2 January 2006", "January 2 2006"}
-	timeOfDay   = regexp.MustCompile(`[T ]\d\d?:\d\d.*`)
-)
-
-// readDate returns each day that a field may mean. That is none for a blank, and for the ancient dates that databases write for one.
-// A year of two digits that is not of this century may be 9999 cut short, and one from 1300 to 1599 is of a Hijri calendar.
-func readDate(field string) (readings []time.Time, ok bool) {
-	plain := strings.Join(strings.FieldsFunc(timeOfDay.ReplaceAllString(field, ""), func(r rune) bool { return strings.ContainsRune(" -/.,", r) }), " ")
-	ok = isBlank(field) || strings.Trim(plain, "0 ") == ""
-	for _, layout := range dateLayouts {
-		day, err := time.Parse(layout, plain)
-		if year := day.Year(); err != nil || year <= 2000 && !strings.Contains(layout, "2006") || year >= 1300 && year < 1600 {
-			continue
-		}
-		if ok = true; day.Year() > 1970 {
-			readings = append(readings, day)
-		}
-	}
-	return readings, ok
 }

@@ -91,6 +91,7 @@ func ReadExport(data []byte, hints Hints, now time.Time) (*Export, error) {
 	if err := r.findColumns(hints); err != nil {
 		return nil, err
 	}
+	r.employment.learnOrder(data[rows.InputOffset():], table.Separator)
 	x := &Export{table: table, Used: r.used()}
 	x.Employees, err = r.employees(rows, func() bool { return rows.InputOffset() == int64(len(data)) && !bytes.HasSuffix(data, []byte("\n")) })
 	if x.Employees == nil {

@@ -105,7 +105,7 @@ func read(data []byte, column string, people bool, now time.Time) (*List, error)
 		return nil, fmt.Errorf(`no column is headed "%s": put that above the names, or give their heading with --column`, strings.Join(headings(column), `" or "`))
 	}
 	list.sources, list.column, list.people = sourcesIn(list.Header, column), column, people
-	return list, list.readRows(rows, now)
+	return list, list.readRows(rows, data[rows.InputOffset():], now)
 }
 
 // plainText gives every line the same end.
@@ -208,7 +208,8 @@ func trimmed(row []string) []string {
 	return row
 }
 
-func (l *List) readRows(rows *csv.Reader, now time.Time) error {
+// readRows is also given the text that the reader has yet to read.
+func (l *List) readRows(rows *csv.Reader, rest []byte, now time.Time) error {
 	ambiguous := func(s source) bool {
 		return slices.ContainsFunc(s, func(column int) bool { return findColumn(l.Header[column+1:], l.Header[column]) >= 0 })
 	}
@@ -219,6 +220,7 @@ func (l *List) readRows(rows *csv.Reader, now time.Time) error {
 	var problems []error
 	lines, headers := make(map[string]int), l.newHeaderSpotter()
 	employment := l.employmentColumns(now)
+	employment.learnOrder(rest, l.Separator)
 	for {
 		row, err := rows.Read()
 		if err == io.EOF {
