@@ -83,7 +83,7 @@ func FuzzLedgerRows(f *testing.F) {
 			t.Fatal("a damaged row passes for an absent one")
 		}
 		if issued := l.issued(id); issued != nil && issued.Name == e.name && l.failure == nil {
-			c := &command{Desk: o.first, roster: o.Bundle.Roster, entries: map[string]*entry{e.name: e},
+			c := &command{joiners: make(map[string]joiner), Desk: o.first, roster: o.Bundle.Roster, entries: map[string]*entry{e.name: e},
 				results: map[string]*Outcome{e.name: {}}, met: make(map[wire.Signature]bool)}
 			if refusal, again := c.redeem(l, from); refusal == invite.Granted && !again && issued.Expires.Before(o.now.Add(time.Second)) {
 				t.Fatal("an expired invitation was redeemed")
