@@ -10,7 +10,8 @@ the retirement had ended, and let `invite` give everyone a second name. After a 
 **Fix.** Relays keep the settings and the seats. `adopt --from` takes over the rest, and the folder's notes. `sync` signs again a display name that another desk may have changed, and counts only
 this desk's own invitations. `invite` refuses a list with ids when the relays have drawn names that the ledger lacks. [The design](../what-desks-share.md) has the options.
 
-**Cost.** `duty` and `directory` read every name twice, and `invite` once if its list has ids. Relays learn everyone's duty addresses, the directory's name, and which names are dispatchers'.
+**Cost.** `duty` and `directory` read every name twice, and `invite` once if its list has ids. For 40,000 people, in one run each on a busy machine, `duty` took 31 s against 24 s, and `sync --apply` about a fifth longer.
+Relays learn everyone's duty addresses, the directory's name, and which names are dispatchers'.
 A ledger of 5.0.0 shares its settings only once `duty` and `directory` have been run.
 
 **Tests.** `internal/operator/desk/settings_test.go`, `TestPlans`, `people.txtar`, `TestTheRunbooksForADesk`. `TestAnInvitationIsMadeAgainOnlyIfItExpiredOrWasNeverWrittenOutHere` had asserted that another desk's invitation counts.
