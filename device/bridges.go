@@ -12,7 +12,8 @@ import (
 type (
 	// Ways is the part of a Status that says by which Way the device reaches its relays, how many Bridges it could turn
 	// to, whether it may use Only those, and whether it is Blocked: it has tried them all, and has no link.
-	// It is Cautious if it uses only those because it was restored, which AllowDirect ends.
+	// It is Cautious if it uses only those because it was restored, which AllowDirect ends. A deal's mode is Unheeded
+	// if its enroller is newer than the device, and has yet to be vouched for by a link that the user gives to AddBridges.
 	Ways = report.Ways
 	// Way has a Kind, which is empty while there is no link. A Bridge is named by its place in Device.Bridges, from 1.
 	Way = report.Way
@@ -62,6 +63,12 @@ var ErrBridgesOnly = report.ErrBridgesOnly
 // whether it was told after its backup to use only bridges. It never overrules a deal that the device does know of.
 func (d *Device) AllowDirect(ctx context.Context) error { return d.awaitDisk(ctx, d.core.AllowDirect) }
 
+// EndBridgesOnly does overrule such a deal, which may be a thief's. Call it only once the user has been told that whoever
+// watches the network will see the device call the relays. After that, only a link that she gives can forbid such calls again.
+func (d *Device) EndBridgesOnly(ctx context.Context) error {
+	return d.awaitDisk(ctx, d.core.EndBridgesOnly)
+}
+
 // A Deal is a bridge link, and the name of the device that it was made for.
 type Deal struct {
 	To   string `json:"to"`
@@ -71,8 +78,19 @@ type Deal struct {
 // A SentDeal is the message that carries a Deal, or why there is none.
 type SentDeal struct {
 	Outgoing
-	Err error
+	Reply DealReply
+	Err   error
 }
+
+// A DealReply is a device's word on a deal that forbids or allows direct calls. It is empty until the device has given one.
+type DealReply = report.DealReply
+
+// The replies.
+const (
+	ReplyDue = report.ReplyDue // it has replied to another, and so will to this
+	Heeded   = report.Heeded   // it is in that mode
+	Unheeded = report.Unheeded // it has kept the mode that it had
+)
 
 // SendDeals sends other devices their bridge links, which this one cannot read, in messages that enter no inbox. It returns
 // one result for each. A deal that was sent before is not sent again, so a repeated call says how far each has come.
@@ -84,7 +102,7 @@ func (d *Device) SendDeals(ctx context.Context, deals []Deal) ([]SentDeal, error
 	err := d.awaitDisk(ctx, func(done func(error)) {
 		for i, one := range deals {
 			if sealed[i] != nil {
-				d.core.SendDeal(one.To, sealed[i], func(o Outgoing, err error) { sent[i] = SentDeal{o, err} })
+				d.core.SendDeal(one.To, sealed[i], func(o Outgoing, err error) { sent[i] = SentDeal{o, d.core.ReplyToDeal(one.To, sealed[i]), err} })
 			}
 		}
 		d.core.Sync(func() { done(nil) })

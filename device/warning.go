@@ -44,6 +44,8 @@ func Warning(s Status, now time.Time) string {
 		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
 	case s.Cause != "":
 		return sentence(s.Cause)
+	case s.Ways.Unheeded:
+		return "A key that this device does not know has told it to start or stop using only bridges, and it has not obeyed. Ask your operator, by another channel. If it was the operator, add the bridge link that you are given."
 	case s.Damage.Other:
 		return "This device's disk has damaged its store, and some mail may be lost. Check the outbox, and ask again for what you miss. The disk may be failing."
 	case len(s.Damage.Inbox) > 0:

@@ -103,6 +103,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [links-like-https](links-like-https.md): Links open with an ordinary TLS hello, and can pass through web proxies.
 - [gates](gates.md): A gate knows its bridges by a MAC in their paths, and keeps no list of them.
 - [ways](ways.md): Each dial races the direct way against the device's bridges.
+- [who-may-close-a-way](who-may-close-a-way.md): A roster's word is not enough to change a device's mode, and a deal is on probation.
 - [dealing-bridges](dealing-bridges.md): Dealing works out which bridges each person should have, so it can always be run again.
 
 ## Camps with no uplink

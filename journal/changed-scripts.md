@@ -402,3 +402,8 @@ For the sleeper it now counts only an ack that has reached a relay's disk, or wa
 
 `Moving` 91900020 reported a relay that vouched for a letter before it was on its disk. The relay had started on a failing disk, and had answered under the version `NotOnDisk`, as the protocol says.
 The check read only the items. One reader proposed that it is at fault, and a second confirmed in `stillOwed` that the giver ends its round on that version and confirms nothing. The check now skips those answers alone.
+
+## A thief's `--only` is refused, and he is told so
+
+`v5-ops-a-thief-of-the-root-keeps-every-device-with-one-deal` required his `bridges deal --only` to exit with 0. It now exits with 1, since [the phones do not obey](who-may-close-a-way.md).
+The copy takes any exit status there, and requires that both phones hold his three bridges. The fault and the verdict are the same, and the copy fails on 5.0.0.

@@ -21,6 +21,9 @@ func (d *Device) AddBridges(link string) error {
 // AllowDirect lets a restored device call relays directly again. Ask its user first, as device.Device.AllowDirect says.
 func (d *Device) AllowDirect() error { return d.device.AllowDirect(context.Background()) }
 
+// EndBridgesOnly does so for a device that was told to use only bridges. Warn its user first, as device.Device.EndBridgesOnly says.
+func (d *Device) EndBridgesOnly() error { return d.device.EndBridgesOnly(context.Background()) }
+
 // A Bridge is a web site that leads to the relays. Whoever learns its Site can block it.
 type Bridge struct {
 	Site    string

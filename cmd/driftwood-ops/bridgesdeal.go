@@ -72,12 +72,20 @@ func (f *handOutFlags) handOut(ctx context.Context, d *dealer, names []string, w
 		failures = append(failures, f.deliver(ctx, d, r))
 	}
 	states, out := make(map[bridges.State]int), newTable(true)
+	var unheeded []string
 	for _, to := range r.recipients {
 		line := d.line(to.Name, "")
 		states[line.State]++
+		if line.State == bridges.Unheeded {
+			unheeded = append(unheeded, to.Name)
+		}
 		if f.JSON {
 			out.row(line)
 		}
+	}
+	if unheeded != nil {
+		failures = append(failures, fmt.Errorf("the mode has NOT changed for %s: such a device takes --only or --direct from this enroller only once its user "+
+			"has added a link from it. Give her one from driftwood-ops bridges link NAME, and then deal again", desk.Some(unheeded)))
 	}
 	if !f.JSON {
 		failures = append(failures, f.print(nil, "%s, %d of them new: %d delivered, %d on the way, %d not sent.",
@@ -96,7 +104,7 @@ func (f *handOutFlags) deliver(ctx context.Context, d *dealer, r *round) error {
 		// Asking after a long list takes the device's time, which it needs for sending.
 		pause := min(max(time.Second/2, 3*time.Since(began)), time.Until(deadline))
 		if pause <= 0 || !live.Sleep(ctx, pause) {
-			return cli.WithStatus(cli.TimedOut, fmt.Errorf("not yet delivered to %s. The device goes on trying", desk.Some(waiting)))
+			return cli.WithStatus(cli.TimedOut, fmt.Errorf("not yet delivered to %s, or its mode not yet confirmed. The device goes on trying", desk.Some(waiting)))
 		}
 	}
 }
@@ -139,7 +147,7 @@ func (f *handOutFlags) remarkOn(d *dealer, r *round, only bool) error {
 
 // modeFlags leaves each person's mode as it is, unless one of them is given.
 type modeFlags struct {
-	Only   bool `xor:"mode" help:"The device must never call a relay directly, so that a watcher cannot follow it from there to its bridges. This stays until --direct."`
+	Only   bool `xor:"mode" help:"The device must never call a relay directly, so that a watcher cannot follow it from there to its bridges. This stays until --direct, or until its user ends it."`
 	Direct bool `xor:"mode" help:"Undo --only, or a restored device's caution."`
 }
 

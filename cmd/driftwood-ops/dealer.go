@@ -15,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/roster"
 )
 
@@ -98,6 +99,7 @@ func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wi
 		return nil, err
 	}
 	ledger, err := d.witnesses().Update(ctx, func(l *bridges.Ledger) (err error) {
+		l.FollowRoot(d.bundle.Head().Generation)
 		r.changed, err = l.Deal(wishes, roster.KeyOf(d.client.Key), time.Now())
 		return err
 	})
@@ -204,9 +206,10 @@ func (d *dealer) seal(r *round) {
 // device takes a deal once, so a command that was cut off can be run again. It returns the names that still wait.
 func (d *dealer) send(ctx context.Context, r *round) (waiting []string, err error) {
 	var deals []device.Deal
+	cards := make(map[string]*card.Card)
 	for i, to := range r.recipients {
 		if to.Card != nil && d.ledger.People[to.Name].Latest().State != bridges.Delivered {
-			deals = append(deals, device.Deal{To: to.Name, Link: r.links[i]})
+			deals, cards[to.Name] = append(deals, device.Deal{To: to.Name, Link: r.links[i]}), to.Card
 		}
 	}
 	moved := make(map[string]*bridges.Dealt)
@@ -218,13 +221,14 @@ func (d *dealer) send(ctx context.Context, r *round) (waiting []string, err erro
 			return nil, fmt.Errorf("the deals are logged, but the device did not take them all, so run driftwood-ops bridges deal again: %w", err)
 		}
 		for i, result := range results {
-			name, state := batch[i].To, bridges.Delivered
+			name := batch[i].To
 			if result.Refused != "" {
 				refused = append(refused, desk.Outcome{Name: name, Err: errors.New(result.Refused)})
 				continue
 			}
-			if result.State != device.Delivered.String() {
-				waiting, state = append(waiting, name), bridges.Sent
+			state := d.stateOf(result, cards[name])
+			if state == bridges.Sent {
+				waiting = append(waiting, name)
 			}
 			if dealt := d.ledger.People[name].Latest(); dealt.State != state {
 				dealt.State, moved[name] = state, dealt
@@ -238,6 +242,25 @@ func (d *dealer) send(ctx context.Context, r *round) (waiting []string, err erro
 		_, err = d.bridges.Update(func(l *bridges.Ledger) error { l.NoteStates(moved); return nil })
 	}
 	return waiting, errors.Join(err, desk.Failures(refused))
+}
+
+// stateOf calls a change of mode delivered only on the device's own word that it holds. A device of release 5.0.0 obeys and says
+// nothing, so silence will do from one that has never replied, if this very enroller admitted it. That is certain unless one has left.
+func (d *dealer) stateOf(result localapi.DealResult, to *card.Card) bridges.State {
+	r := d.bundle.Roster
+	admitted := to.Enroller == roster.KeyOf(d.client.Key).Start() && len(r.RetiredEnrollers)+len(r.FormerEnrollers) == 0
+	p := d.ledger.People[to.Name]
+	switch last := p.Latest(); {
+	case result.Reply == device.Unheeded:
+		return bridges.Unheeded
+	case result.Reply == device.Heeded:
+		return bridges.Delivered
+	case result.State != device.Delivered.String(),
+		result.Reply == device.ReplyDue && (last.Only || last.Direct),
+		p.ChangesMode() && !admitted:
+		return bridges.Sent
+	}
+	return bridges.Delivered
 }
 
 // refresh asks the device after the deals that it was given, and deals nothing.

@@ -19,7 +19,7 @@ import (
 type bridgeCommand struct {
 	List   bridgeListCommand   `cmd:"" default:"withargs" help:"Print this device's bridges. Show them to nobody but your operator."`
 	Add    bridgeAddCommand    `cmd:"" help:"Take the bridges in a link from your operator, in place of those that the device has."`
-	Direct bridgeDirectCommand `cmd:"" help:"Let a restored device call relays directly again."`
+	Direct bridgeDirectCommand `cmd:"" help:"Let a device that uses only its bridges call relays directly again."`
 }
 
 func (bridgeCommand) Help() string {
@@ -77,15 +77,20 @@ func (c *bridgeAddCommand) Run(ctx context.Context) error {
 type bridgeDirectCommand struct {
 	folder
 	format
+	Anyway bool `help:"Do so even if the device was told to use only bridges."`
 }
 
 func (bridgeDirectCommand) Help() string {
-	return "A restored device cannot know whether it was told after its backup to use only bridges. Run this only if you know that it was not: " +
-		"whoever watches the network will see it call the relays.\n\n" + cli.Example("driftwood bridge direct")
+	return "Whoever watches the network will see the device call the relays. A restored one cannot know whether it was told after its backup to use only bridges, " +
+		"so run this only if you know that it was not. --anyway is for a device that may have been told so with a stolen key.\n\n" + cli.Example("driftwood bridge direct")
 }
 
 func (c *bridgeDirectCommand) Run(ctx context.Context) error {
-	return c.use(ctx, share.Disk, changeBridges(ctx, c.format, "/v1/bridges/direct", nil))
+	path := "/v1/bridges/direct"
+	if c.Anyway {
+		path += "/anyway"
+	}
+	return c.use(ctx, share.Disk, changeBridges(ctx, c.format, path, nil))
 }
 
 // changeBridges returns what makes a call, and prints how the device then stands.

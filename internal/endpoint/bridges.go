@@ -27,6 +27,9 @@ func (e *Endpoint) newWays() *ways.Set {
 		Reconnect: e.reconnect,
 		Forbidden: func() { e.loans.HangUp() },
 		Changed:   e.reportStatus,
+		Reply: func(to string, value []byte) {
+			e.outbox.SendOnce(to, label.Field{Kind: label.Deal, Value: value}, func(report.Outgoing, error) {}) // the desk deals again if none comes
+		},
 	})
 }
 
@@ -54,8 +57,13 @@ func (e *Endpoint) AddDeal(sealed *deal.Sealed, invitee *card.Identity, done fun
 }
 
 // AllowDirect ends a restored device's caution, and calls done once that is on disk or refused.
-func (e *Endpoint) AllowDirect(done func(error)) {
-	if err := e.ways.AllowDirect(func() { done(nil) }); err != nil {
+func (e *Endpoint) AllowDirect(done func(error)) { e.allowDirect(false, done) }
+
+// EndBridgesOnly is AllowDirect for a user who has been warned, and ends what a deal has forbidden too.
+func (e *Endpoint) EndBridgesOnly(done func(error)) { e.allowDirect(true, done) }
+
+func (e *Endpoint) allowDirect(warned bool, done func(error)) {
+	if err := e.ways.AllowDirect(warned, func() { done(nil) }); err != nil {
 		done(err)
 	}
 }
@@ -63,6 +71,11 @@ func (e *Endpoint) AllowDirect(done func(error)) {
 // SendDeal sends a name its deal, as a message that enters no inbox. A repeated call says how far the first has come.
 func (e *Endpoint) SendDeal(to string, sealed *deal.Sealed, done func(report.Outgoing, error)) {
 	e.outbox.SendOnce(to, label.Field{Kind: label.Deal, Value: sealed[:]}, done)
+}
+
+// ReplyToDeal is what a name has said of a deal that SendDeal sent it.
+func (e *Endpoint) ReplyToDeal(name string, sealed *deal.Sealed) report.DealReply {
+	return e.ways.ReplyOf(name, sealed)
 }
 
 // SetLenders replaces the neighbours that lend this device their links. Each is a URL, as in host.Route.Way.

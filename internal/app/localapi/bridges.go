@@ -21,10 +21,11 @@ type Ways struct {
 	BridgesOnly     bool           `json:"bridges_only,omitempty"`
 	BridgesBlocked  bool           `json:"bridges_blocked,omitempty"`
 	BridgesCautious bool           `json:"bridges_cautious,omitempty"`
+	BridgesUnheeded bool           `json:"bridges_unheeded,omitempty"`
 }
 
 func waysOf(w device.Ways) Ways {
-	return Ways{w.Way.Kind, w.Way.Bridge, w.Bridges, w.Only, w.Blocked, w.Cautious}
+	return Ways{w.Way.Kind, w.Way.Bridge, w.Bridges, w.Only, w.Blocked, w.Cautious, w.Unheeded}
 }
 
 // Bridge is one of the device's bridges. No call gives its secret path.
@@ -37,17 +38,19 @@ type Bridge struct {
 
 // DealResult says how far the message with a deal has come, or why there is none.
 type DealResult struct {
-	To      string `json:"to"`
-	ID      string `json:"id,omitempty"`
-	State   string `json:"state,omitempty"`
-	Reason  string `json:"reason,omitempty"` // why it waits
-	Refused string `json:"refused,omitempty"`
+	To      string           `json:"to"`
+	ID      string           `json:"id,omitempty"`
+	State   string           `json:"state,omitempty"`
+	Reason  string           `json:"reason,omitempty"` // why it waits
+	Reply   device.DealReply `json:"reply,omitempty"`
+	Refused string           `json:"refused,omitempty"`
 }
 
 func (s *server) routeBridges(mux *http.ServeMux) {
 	mux.Handle("GET /v1/bridges", route(s.bridges))
 	mux.Handle("POST /v1/bridges", route(s.addBridges))
-	mux.Handle("POST /v1/bridges/direct", route(s.allowDirect))
+	mux.Handle("POST /v1/bridges/direct", route(s.changeWays((*device.Device).AllowDirect)))
+	mux.Handle("POST /v1/bridges/direct/anyway", route(s.changeWays((*device.Device).EndBridgesOnly)))
 	mux.Handle("POST /v1/deals", route(s.sendDeals))
 }
 
@@ -70,11 +73,13 @@ func (s *server) addBridges(c *call) error {
 	return s.status(c)
 }
 
-func (s *server) allowDirect(c *call) error {
-	if err := s.device.AllowDirect(c.Context()); err != nil {
-		return err
+func (s *server) changeWays(change func(*device.Device, context.Context) error) func(*call) error {
+	return func(c *call) error {
+		if err := change(s.device, c.Context()); err != nil {
+			return err
+		}
+		return s.status(c)
 	}
-	return s.status(c)
 }
 
 func (s *server) sendDeals(c *call) error {
@@ -91,7 +96,7 @@ func (s *server) sendDeals(c *call) error {
 		if sent.Err != nil {
 			c.line(DealResult{To: deals[i].To, Refused: sent.Err.Error()})
 		} else {
-			c.line(DealResult{To: deals[i].To, ID: sent.ID, State: sent.State.String(), Reason: sent.Reason})
+			c.line(DealResult{To: deals[i].To, ID: sent.ID, State: sent.State.String(), Reason: sent.Reason, Reply: sent.Reply})
 		}
 	}
 	return err

@@ -37,6 +37,7 @@ type Ways struct {
 	Blocked bool   // it has tried all its bridges, and has no link
 
 	Cautious    bool // Only holds just because the device was restored, so its user may end it
+	Unheeded    bool // its deal asks for another mode, which from that enroller needs a link that its user gives it
 	LoanRefused bool // it has no link, and a lender says that its share is used up or that it is full
 }
 
@@ -47,8 +48,19 @@ type BridgeState struct {
 	Problem string // why the last call to it failed, if one has
 }
 
+// A DealReply is a device's word on a deal that forbids or allows direct calls.
+type DealReply string
+
+// The replies. A device of release 5.0.0 gives none.
+const (
+	NoReply  DealReply = ""
+	ReplyDue DealReply = "due"      // it has replied to another, and so will to this
+	Heeded   DealReply = "heeded"   // it is in that mode
+	Unheeded DealReply = "unheeded" // it has kept the mode that it had
+)
+
 // ErrOldDeal refuses a deal that the device's own has replaced.
 var ErrOldDeal = errors.New("this device already has newer bridges than those of the link, and keeps them")
 
-// ErrBridgesOnly refuses a user's leave to call relays directly.
-var ErrBridgesOnly = errors.New("the operator has told this device to use only bridges, and nobody else can end that: ask for a new bridge link")
+// ErrBridgesOnly refuses the leave to call relays directly of a user who has not been warned.
+var ErrBridgesOnly = errors.New("this device was told to use only bridges, since one direct call can show a watcher both it and them. If you accept that, run: driftwood bridge direct --anyway")

@@ -15,4 +15,7 @@ const (
 	WayTrial, LaterWayTrial = 20 * time.Second, 40 * time.Second
 	// WayReturn is how long another way keeps the first place from the direct one.
 	WayReturn = time.Hour
+	// Probation is how long a device looks for rosters through the bridges that a message took away. It is the usual longest life of
+	// a roster, within which a stolen root is replaced. ShortProbation is for a dealer's deal that leaves it one of them.
+	Probation, ShortProbation = 30 * 24 * time.Hour, 7 * 24 * time.Hour
 )

@@ -15,33 +15,48 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A heldDeal is the device's latest, with the key that signed it. Its Only may come from an earlier one.
-type heldDeal struct {
+// A signedDeal is one with the key that signed it.
+type signedDeal struct {
 	deal.Deal
 	enroller roster.Key
-	// The device was restored. The lost store may have been told to use only bridges, and one direct call could give its user away.
-	cautious bool
 }
 
-func (d *heldDeal) Code(c *wire.Coder) {
-	d.codeDeal(c)
-	d.codeCaution(c)
-}
-
-func (d *heldDeal) codeDeal(c *wire.Coder) {
+func (d *signedDeal) Code(c *wire.Coder) {
 	d.Deal.Code(c)
 	c.Fixed(d.enroller[:])
 }
 
-func (d *heldDeal) codeCaution(c *wire.Coder) {
+func (d *signedDeal) isNone() bool { return d.enroller == roster.Key{} }
+
+// A heldDeal is the device's latest. Its Only is the device's mode, which may come from an earlier one.
+type heldDeal struct {
+	signedDeal
+	// The device was restored. The lost store may have been told to use only bridges, and one direct call could give its user away.
+	cautious bool
+	unheeded bool // the deal asked for another mode, and its signer is a stranger
+	probation
+}
+
+func (d *heldDeal) Code(c *wire.Coder) {
+	d.signedDeal.Code(c)
+	d.codeDoubts(c)
+}
+
+func (d *heldDeal) codeDoubts(c *wire.Coder) {
 	if c.More() {
-		c.Flags(&d.cautious)
+		c.Flags(&d.cautious, &d.unheeded)
+	}
+	if c.More() {
+		d.probation.Code(c)
 	}
 }
 
-func (d *heldDeal) isNone() bool { return d.enroller == roster.Key{} }
-
 func (d *heldDeal) forbidsDirect() bool { return d.Only || d.cautious }
+
+// heeds reports whether the device is in the mode that a deal states, if it states one.
+func (d *heldDeal) heeds(dealt *signedDeal) bool {
+	return (!dealt.Only || d.Only) && (!dealt.Direct || !d.forbidsDirect())
+}
 
 // stored is the row of the deal.
 type stored struct {
@@ -54,17 +69,17 @@ type stored struct {
 }
 
 func (r *stored) Code(c *wire.Coder) {
-	r.codeDeal(c)
+	r.signedDeal.Code(c)
 	c.String(&r.lastBridge, deal.MaxBridgeBytes)
 	c.Time(&r.lastSince)
 	c.Bytes(&r.early)
-	r.codeCaution(c)
+	r.codeDoubts(c)
 }
 
 var storedKey = []byte{rows.DealTable}
 
-// rowBytes is the room that the row may take.
-const rowBytes = 2048
+// rowBytes is the room that the row and the dealers may take.
+const rowBytes = 4096
 
 func (s *Set) store() { record.Put(s.env.Store, storedKey, &s.stored) }
 
@@ -78,6 +93,7 @@ func (s *Set) storeIfRoom() {
 func (s *Set) Load(spare host.Vault, restored bool) error {
 	s.spare = spare
 	record.Get(s.env.Store, storedKey, &s.stored)
+	s.loadDealers()
 	if err := s.loadSpare(); err != nil {
 		return err
 	}
@@ -86,15 +102,18 @@ func (s *Set) Load(spare host.Vault, restored bool) error {
 		s.store()
 	}
 	s.mendSpare()
-	s.list(s.stored.Bridges, nil, s.stored.forbidsDirect())
+	s.list(s.bridges(), nil, s.stored.forbidsDirect())
 	if at := slices.IndexFunc(s.usual, func(w *way) bool { return w.url == s.stored.lastBridge }); at >= 0 {
 		s.last = s.usual[at]
 	}
 	return nil
 }
 
+// wallTime is never the zero time, even once it has been stored.
+func (s *Set) wallTime() time.Time { return time.Unix(max(s.Clock().Wall.Unix(), 1), 0) }
+
 func (s *Set) rememberLast() {
-	s.stored.lastBridge, s.stored.lastSince = "", time.Unix(max(s.Clock().Wall.Unix(), 1), 0)
+	s.stored.lastBridge, s.stored.lastSince = "", s.wallTime()
 	if s.last.kind == report.Bridge {
 		s.stored.lastBridge = s.last.url
 	}
@@ -126,40 +145,60 @@ func (s *Set) Bridges() (bridges []report.BridgeState) {
 	return bridges
 }
 
-// add takes a deal that is sealed to this device, or to the invitee that it was. It takes effect once it is on disk, and kept is then called.
-// Only a signed Direct ends Only. A restore's caution also ends with a link that the user gives, even that of the present
-// deal. It does not end with any other message, which may be older than the deal that the device has lost.
-func (s *Set) add(sealed *deal.Sealed, to *card.Identity, byUser bool, kept func()) error {
-	held := &s.stored
+func (s *Set) open(sealed *deal.Sealed, to *card.Identity) (*signedDeal, error) {
 	dealt, enroller, err := sealed.Open(to, s.env.Roster())
-	if err != nil {
-		return err
-	}
-	isPresent := dealt.Serial == held.Serial && slices.Equal(dealt.Bridges, held.Bridges)
-	if !s.yieldsTo(dealt.Serial) && !(byUser && isPresent) {
+	return &signedDeal{dealt, enroller}, err
+}
+
+// add takes a deal. It takes effect once it is on disk, and kept is then called. Only a dealer's changes the mode, and only
+// his Direct ends Only. A restore's caution also ends with a link that the user gives, even that of the present
+// deal. It does not end with any other message, which may be older than the deal that the device has lost.
+func (s *Set) add(dealt *signedDeal, byUser bool, kept func()) error {
+	held := &s.stored
+	byDealer := byUser || s.dealers.have(dealt.enroller) || s.showsLedger(dealt)
+	outranksStranger := byDealer && !held.fallback.isNone() && dealt.Serial > held.fallback.Serial
+	if !s.yieldsTo(dealt.Serial) && !outranksStranger && !(byUser && held.isSame(dealt)) {
 		return report.ErrOldDeal
 	}
-	next := heldDeal{Deal: dealt, enroller: enroller}
-	if !dealt.Direct {
+	next := heldDeal{signedDeal: *dealt}
+	switch {
+	case !byDealer:
+		next.Only, next.cautious = held.Only, held.cautious
+	case !dealt.Direct:
 		next.Only, next.cautious = dealt.Only || held.Only, held.cautious && !byUser
 	}
 	if next.forbidsDirect() && len(next.Bridges) == 0 {
 		return errors.New("this device uses only bridges, and the deal has none")
+	}
+	next.unheeded = !next.heeds(dealt)
+	if !byUser {
+		next.probation = s.probationFor(dealt, byDealer)
+	}
+	if byDealer && !s.dealers.have(dealt.enroller) {
+		s.setDealers(append(s.dealers.keys, dealt.enroller))
 	}
 	held.heldDeal = next
 	s.keep(kept)
 	return nil
 }
 
-// AllowDirect takes the user's word that a restored device may call relays directly, and calls kept once that is on disk.
-func (s *Set) AllowDirect(kept func()) error {
+func (d *signedDeal) isSame(other *signedDeal) bool {
+	return d.Serial == other.Serial && slices.Equal(d.Bridges, other.Bridges)
+}
+
+// AllowDirect takes the user's word that the device may call relays directly, and calls kept once that is on disk. It ends a restored
+// device's caution, and an Only too if she has been warned. That may be the word of a dealer's thief, so none can then repeat it.
+func (s *Set) AllowDirect(warned bool, kept func()) error {
+	held := &s.stored
 	switch {
-	case s.stored.Only:
+	case held.Only && !warned:
 		return report.ErrBridgesOnly
 	case !s.takeRoom():
 		return report.ErrNoRoom
+	case held.Only:
+		s.setDealers(nil)
 	}
-	s.stored.cautious = false
+	held.Only, held.cautious, held.unheeded = false, false, false
 	s.keep(kept)
 	return nil
 }
@@ -178,24 +217,28 @@ func (s *Set) keep(kept func()) {
 // yieldsTo reports whether a deal with that serial replaces the device's. That of an enroller that was disowned is
 // still used, since the device may have no other way, but any replaces it.
 func (s *Set) yieldsTo(serial uint64) bool {
-	listing := s.env.Roster()
-	return serial > s.stored.Serial || !slices.Contains(slices.Concat(listing.Enrollers, listing.RetiredEnrollers), s.stored.enroller)
+	return serial > s.stored.Serial || !s.isListed(s.stored.enroller)
 }
 
-// Add is add for a caller that can be refused.
+// Add takes a link that the user gives, which is sealed to this device or to the invitee that it was.
 func (s *Set) Add(sealed *deal.Sealed, to *card.Identity, kept func()) error {
 	if !s.takeRoom() {
 		return report.ErrNoRoom
 	}
-	return s.add(sealed, to, true, kept)
+	dealt, err := s.open(sealed, to)
+	if err != nil {
+		return err
+	}
+	return s.add(dealt, true, kept)
 }
 
 func (s *Set) followDeal() {
 	before := s.usual
-	s.list(s.stored.Bridges, s.urlsOf(report.Lender), s.stored.forbidsDirect())
+	s.list(s.bridges(), s.urlsOf(report.Lender), s.stored.forbidsDirect())
 	s.env.Log.Info("holding bridges", "count", len(s.stored.Bridges), "only", s.stored.forbidsDirect(), "serial", s.stored.Serial)
 	s.useNewWays()
-	// A bridge that was taken away may have been seized, and must see no more of this device.
+	s.followProbation()
+	// A bridge that was taken away may have been seized, and must carry no more of this device's links.
 	for _, w := range before {
 		if !s.allowed(w) {
 			s.EndFetches(w.url)

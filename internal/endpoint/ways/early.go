@@ -32,11 +32,11 @@ func (r *earlyDeals) Code(c *wire.Coder) {
 	})
 }
 
-// TakeMessage takes a deal that some device has sent.
+// TakeMessage takes a deal that some device has sent, or a reply to one.
 func (s *Set) TakeMessage(from string, value []byte) {
 	d := earlyDeal{from: from}
-	if err := wire.Unmarshal(value, &d.sealed); err != nil {
-		s.noteRefused(err)
+	if wire.Unmarshal(value, &d.sealed) != nil {
+		s.takeReply(from, value)
 		return
 	}
 	if s.settle(d) {
@@ -51,11 +51,17 @@ func (s *Set) TakeMessage(from string, value []byte) {
 
 // settle takes or refuses a deal, and reports false if only a later roster can decide that.
 func (s *Set) settle(d earlyDeal) bool {
-	err := s.add(&d.sealed, s.env.Identity, false, func() {})
+	dealt, err := s.open(&d.sealed, s.env.Identity)
 	if errors.Is(err, deal.ErrSigner) {
 		return false
 	}
-	if err != nil && !errors.Is(err, report.ErrOldDeal) {
+	reply := func() { s.replyTo(d, dealt) }
+	if err == nil {
+		err = s.add(dealt, false, reply)
+	}
+	if errors.Is(err, report.ErrOldDeal) {
+		s.env.Store.Sync(reply)
+	} else if err != nil {
 		s.noteRefused(err)
 	}
 	return true
@@ -65,8 +71,9 @@ func (s *Set) noteRefused(err error) {
 	s.env.Log.Warn("refused the bridges in a message", "reason", err)
 }
 
-// FollowRoster looks again at the deals whose enrollers were not known.
+// FollowRoster looks again at the deal that is held, and at those whose enrollers were not known.
 func (s *Set) FollowRoster() {
+	s.fallBack()
 	if sealed := s.stored.early; len(sealed) > 0 {
 		s.stored.early = nil
 		s.store()

@@ -80,7 +80,15 @@ func (s *Set) askForRoster(w *way) {
 		return
 	}
 	w.nextRosterAt = s.Now() + timers.MirrorEvery
-	s.fetchBy(w, w.url, s.env.Keeper.Bundle().ETag(), func(body []byte, _ error) {
+	s.fetchRoster(w, w.url)
+}
+
+// fetchRoster polls an address beside the keeper, which takes a newer roster from it and no word that there is none.
+func (s *Set) fetchRoster(w *way, url string) {
+	if s.polling[pollBy{w, url}] {
+		return
+	}
+	s.fetchBy(w, url, s.env.Keeper.Bundle().ETag(), func(body []byte, _ error) {
 		if body != nil {
 			s.env.Keeper.Offer(body, nil)
 		}

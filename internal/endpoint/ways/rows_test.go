@@ -8,5 +8,7 @@ import (
 )
 
 func FuzzRows(f *testing.F) {
-	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(stored), new(heldDeal), new(earlyDeals)} })
+	wiretest.Fuzz(f, func() []wire.Layout {
+		return []wire.Layout{new(stored), new(heldDeal), new(earlyDeals), new(dealers), new(reply)}
+	})
 }

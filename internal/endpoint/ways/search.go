@@ -43,6 +43,11 @@ type search struct {
 // begins where the last one ended unless the hour is over.
 func (s *Set) Start(brief bool) {
 	s.enter(settled)
+	s.fallBack() // the last run may have ended just after it stored a roster
+	if brief {
+		s.planLookout(0)
+	}
+	s.planLookout(timers.ShortGrace) // the first links go first
 	age := s.Clock().Wall.Sub(s.stored.lastSince)
 	if (brief || s.onlyIndirect()) && s.last != s.order[0] && age >= 0 && age < timers.WayReturn {
 		s.putFirst(s.last)

@@ -1,14 +1,17 @@
 // Package ways chooses how a device reaches relays and mirrors: directly, through a bridge, or through a
 // neighbour that lends its link. A way only carries links. It has no vote, and no place in the ranking of relays.
 //
-//	ways.go    the ways, and their order
-//	search.go  the states by which a device turns to its other ways, and back
-//	trials.go  puts a way last that connects and does not help
-//	race.go    tries the ways one after another, for dial.go and poll.go
-//	line.go    paces the tries that can wait
-//	deals.go   takes and stores the deal that names the bridges
-//	early.go   keeps the deals that come ahead of their enroller's roster
-//	spare.go   keeps a copy of the deal outside the store
+//	ways.go       the ways, and their order
+//	search.go     the states by which a device turns to its other ways, and back
+//	trials.go     puts a way last that connects and does not help
+//	race.go       tries the ways one after another, for dial.go and poll.go
+//	line.go       paces the tries that can wait
+//	deals.go      takes and stores the deal that names the bridges
+//	dealers.go    says whose deal may forbid or allow direct calls
+//	probation.go  looks for rosters by the ways that a deal has taken away
+//	replies.go    tells a deal's sender whether its mode holds
+//	early.go      keeps the deals that come ahead of their enroller's roster
+//	spare.go      keeps a copy of the deal outside the store
 package ways
 
 import (
@@ -34,6 +37,8 @@ type Hooks struct {
 	Reconnect func()                 // some links take a way that is no longer allowed
 	Forbidden func()                 // a way is no longer allowed, to the device's borrowers either
 	Changed   func()                 // the device's status may have changed
+
+	Reply func(to string, value []byte) // sends what TakeMessage takes there
 }
 
 type way struct {
@@ -55,12 +60,14 @@ type Set struct {
 	env   *env.Env
 	hooks Hooks
 
-	stored stored
-	spare  host.Vault
-	direct *way
-	usual  []*way // direct unless the deal forbids that, then the bridges, then the lenders
-	order  []*way // the same, as they are tried now
-	last   *way   // that worked
+	stored  stored
+	dealers dealers
+	lookout lookout
+	spare   host.Vault
+	direct  *way
+	usual   []*way // direct unless the deal forbids that, then the bridges, then the lenders
+	order   []*way // the same, as they are tried now
+	last    *way   // that worked
 	search
 	line
 
@@ -80,6 +87,7 @@ func New(env *env.Env, hooks Hooks) *Set {
 	return &Set{
 		Host: env.Host, env: env, hooks: hooks, direct: direct, last: direct, usual: []*way{direct}, order: []*way{direct},
 		dials: make(map[host.Link]*dial), polling: make(map[pollBy]bool), mirrorWay: make(map[string]*way),
+		lookout: lookout{ways: make(map[string]*way)},
 	}
 }
 
@@ -203,13 +211,14 @@ func (s *Set) Probe(address string, datagram []byte, answered func([]byte)) host
 }
 
 func (s *Set) describe(w *way) report.Way {
-	return report.Way{Kind: w.kind, Bridge: slices.Index(s.stored.Bridges, w.url) + 1}
+	return report.Way{Kind: w.kind, Bridge: slices.Index(s.urlsOf(report.Bridge), w.url) + 1}
 }
 
 // Status says how the device stands, given its best link, which may be nil.
 func (s *Set) Status(lead host.Link) report.Ways {
-	status := report.Ways{Bridges: len(s.stored.Bridges), Only: s.stored.forbidsDirect(), Serial: s.stored.Serial}
+	status := report.Ways{Bridges: len(s.bridges()), Only: s.stored.forbidsDirect(), Serial: s.stored.Serial}
 	status.Cautious = s.stored.cautious && !s.stored.Only
+	status.Unheeded = s.stored.unheeded && s.isListed(s.stored.enroller)
 	if d, open := lead.(*dial); open {
 		status.Way = s.describe(d.way)
 	} else {

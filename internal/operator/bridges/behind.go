@@ -97,11 +97,23 @@ func (l *Ledger) learn(h hearing, now time.Time) (changed bool) {
 	if len(missed) > 0 {
 		l.Gap = Gap{append(l.Gap.Editions, missed...), now.UTC().Truncate(time.Second), true}
 		l.newEdition(l.missedSerial(now))
-		for _, name := range l.Names(func(*Dealt) bool { return true }) {
-			l.People[name].Latest().State = Doubted
-		}
+		l.doubtAll()
 	}
 	return len(retired)+len(missed) > 0
+}
+
+func (l *Ledger) doubtAll() {
+	for _, name := range l.Names(func(*Dealt) bool { return true }) {
+		l.People[name].Latest().State = Doubted
+	}
+}
+
+// FollowRoot comes before a deal under a root of that generation. A thief of the last one may have dealt to anybody, and told no gate.
+func (l *Ledger) FollowRoot(generation uint64) {
+	if generation > l.Root {
+		l.Root = generation
+		l.doubtAll()
+	}
 }
 
 func (h hearing) hasShut(b *Bridge) bool {

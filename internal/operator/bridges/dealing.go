@@ -30,7 +30,7 @@ type Wish struct {
 }
 
 // Deal logs a deal for each of those whose latest is not what they should have: it is for another phone or
-// from another enroller, has a retired bridge or too few, is doubted, or her team has changed. A stated mode always makes a new deal,
+// from another enroller, has a retired bridge or too few, is doubted or refused, or her team has changed. A stated mode always makes a new deal,
 // since her phone may be in another mode than the ledger knows of. Everyone keeps the bridges that she can, since each
 // new one is one more that her phone can betray.
 func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (changed int, err error) {
@@ -56,7 +56,7 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 		next := &Dealt{Serial: serial, At: now.UTC().Truncate(time.Second), Key: w.Key(), Invited: w.Card == nil,
 			Signer: enroller.Start().String(), Only: p.Only, Direct: w.Only != nil && !p.Only && !w.Joining, Hosts: d.hand(w.Name, p), State: Logged}
 		last := p.Latest()
-		if last != nil && last.sameAs(next) && last.State != Doubted && (w.Only == nil || w.Joining) {
+		if last != nil && last.sameAs(next) && !last.State.isSpent() && (w.Only == nil || w.Joining) {
 			continue
 		}
 		if last != nil {

@@ -26,6 +26,7 @@ type Ledger struct {
 
 	Editions []Edition `json:"editions,omitempty"` // that it has, the newest last
 	Gap      Gap       `json:"gap,omitzero"`
+	Root     uint64    `json:"root,omitempty"` // the generation under which it last dealt
 }
 
 // A Bridge is a web site with a secret path to a gate.
@@ -98,8 +99,12 @@ const (
 	Logged    State = "not sent" // by this desk's device, though it may have been given as a link
 	Sent      State = "sent"
 	Delivered State = "delivered"
-	Doubted   State = "unknown" // a deal that the ledger lacks may have replaced it
+	Doubted   State = "unknown"                            // a deal that the ledger lacks may have replaced it
+	Unheeded  State = "delivered, but its mode is refused" // the device takes that from this enroller only in a link that its user gives it
 )
+
+// isSpent reports whether only a new deal can bring the device to what this one says.
+func (s State) isSpent() bool { return s == Doubted || s == Unheeded }
 
 // Latest is nil for someone who has had no deal.
 func (p *Person) Latest() *Dealt {
@@ -107,6 +112,23 @@ func (p *Person) Latest() *Dealt {
 		return nil
 	}
 	return p.Deals[len(p.Deals)-1]
+}
+
+// ChangesMode reports whether her latest deal states a mode that its device is not known to have had before.
+func (p *Person) ChangesMode() bool {
+	last := p.Latest()
+	if !last.Only && !last.Direct {
+		return false
+	}
+	for _, d := range slices.Backward(p.Deals[:len(p.Deals)-1]) {
+		if d.Only != last.Only || d.Key != last.Key || d.State == Unheeded {
+			break
+		}
+		if d.State == Delivered {
+			return false
+		}
+	}
+	return true
 }
 
 // Only reports whether the ledger has a name use only bridges.

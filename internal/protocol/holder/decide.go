@@ -28,6 +28,8 @@ type Name struct {
 
 	name   string
 	passes Moment // see Pass
+
+	formerEnrollers []roster.KeyStart
 }
 
 // Read sorts a name's verified records by what the roster makes of their signers.
@@ -38,7 +40,7 @@ func Read(name string, records []*card.Card, r *roster.Roster) *Name {
 		}
 		return card.Void
 	}
-	return &Name{View: Judge(records, r), Void: judge(records, onlyVoid, nil), name: name}
+	return &Name{View: Judge(records, r), Void: judge(records, onlyVoid, nil), name: name, formerEnrollers: r.FormerEnrollers}
 }
 
 // Pass has the next serial and withdrawal also outbid the void records that another roster would count. It passes

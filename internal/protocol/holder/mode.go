@@ -1,8 +1,11 @@
 package holder
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // A mode is a desk's word to other desks on whether a name's phones may use only bridges. It travels as a nameplate
@@ -10,6 +13,7 @@ import (
 type mode struct {
 	number uint64 // the highest counts
 	only   bool
+	signer roster.KeyStart // of its record
 }
 
 var modeAddress = wire.KeyID([]byte("bridges."))
@@ -21,7 +25,7 @@ func (m *mode) Code(c *wire.Coder) { c.Uint(&m.number); c.Flags(&m.only) }
 
 func (v *View) modes() (modes []mode) {
 	for _, e := range v.records {
-		var m mode
+		m := mode{signer: e.Enroller}
 		if terms := e.Terms(); terms.SealedTo == modeAddress && wire.Unmarshal(terms.Nameplate, &m) == nil {
 			modes = append(modes, m)
 		}
@@ -29,11 +33,13 @@ func (v *View) modes() (modes []mode) {
 	return modes
 }
 
-// mode errs towards bridges: they win a tie, and a disowned enroller's word counts only if it is for them.
+// mode errs towards bridges: they win a tie, and a disowned enroller's word counts only if it is for them. An enroller that the
+// roster does not even call a former one was listed by the thief of a replaced root, and its word is nothing.
 func (n *Name) mode() (latest mode) {
 	modes := n.modes()
 	for _, m := range n.Void.modes() {
-		if m.only && m.number < mostModes {
+		wasOurs := slices.Contains(n.formerEnrollers, m.signer) || len(n.formerEnrollers) == roster.MaxFormerEnrollers
+		if m.only && m.number < mostModes && wasOurs {
 			modes = append(modes, m)
 		}
 	}
@@ -55,6 +61,6 @@ func (n *Name) SetBridgesOnly(only bool) []*card.Card {
 		return nil
 	}
 	draft := &card.Card{Name: n.name, Revoked: true}
-	draft.SetTerms(card.Terms{SealedTo: modeAddress, Nameplate: wire.Marshal(nil, &mode{latest.number + 1, only})})
+	draft.SetTerms(card.Terms{SealedTo: modeAddress, Nameplate: wire.Marshal(nil, &mode{number: latest.number + 1, only: only})})
 	return []*card.Card{draft}
 }

@@ -143,7 +143,7 @@ function showBanner(warning, offerImport) {
     status.can_send && !!status.devices?.some((device) => device.new) && { key: ["device"], make: checkOwnDevice },
     offerImport && { key: [], make: () => button(words.importRoster, importRoster) },
     offerImport && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
-    offerImport && !!status.bridges_cautious && (status.cut_off || !!status.bridges_blocked) && { key: ["direct"], make: () => button(words.allowDirect, allowDirect) },
+    offerImport && !!status.bridges_only && (status.cut_off || !!status.bridges_blocked) && { key: ["direct"], make: () => button(words.allowDirect, allowDirect) },
   ]);
 }
 

@@ -29,7 +29,7 @@ export function openSettings(changed) {
       button(words.importRoster, importRoster),
       host.point(element("a", { className: "plain", download: "newest.roster" }, words.exportRoster), "v1/roster")),
     fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
-    box("buttons", button(words.addBridges, addBridges), !!status.bridges_cautious && button(words.allowDirect, allowDirect)),
+    box("buttons", button(words.addBridges, addBridges), !!status.bridges_only && button(words.allowDirect, allowDirect)),
     ...(host.isApp ? [] : campRows()),
     fact(words.lock, words.protection[protection]),
     protection !== "key" && box("buttons", button(protection === "none" ? words.setPassphrase : words.changePassphrase, () => setPassphrase(changed))),
@@ -55,7 +55,8 @@ export function addBridges() {
 }
 
 export function allowDirect() {
-  confirmSheet(words.allowDirect, words.allowDirectQuestion, () => post("v1/bridges/direct"));
+  const [question, path] = status.bridges_cautious ? [words.allowDirectQuestion, "v1/bridges/direct"] : [words.endBridgesOnlyQuestion, "v1/bridges/direct/anyway"];
+  confirmSheet(words.allowDirect, question, () => post(path));
 }
 
 export function importRoster() {

@@ -406,6 +406,7 @@ export default {
   addBridges: "إضافة رابط جسور",
   allowDirect: "السماح بالاتصال المباشر",
   allowDirectQuestion: "استُعيد هذا الجهاز من نسخة احتياطية، ولا يعرف هل طُلب منه استخدام الجسور فقط. لا تسمح بذلك إلا إذا كنت متأكدًا أنه لم يُطلب منه. من يراقب الشبكة سيرى اتصاله بالمرحّلات.",
+  endBridgesOnlyQuestion: "أُمر هذا الجهاز باستخدام الجسور فقط حتى لا يُلاحَظ وجودك. من يراقب الشبكة سيراه يتصل بالمرحّلات، وقد يعثر على جسوره. لا تسمح بذلك إلا إذا طلبه مشغّل الشبكة، أو إذا خشيت أن يكون سارق قد أصدر ذلك الأمر.",
   pasteBridgeLink: "الصق الرابط الذي أعدّه مشغّل الشبكة لهذا الجهاز",
   bridgesAdded: "لدى الجهاز الآن جسوره الجديدة، وسيستخدمها عند الحاجة.",
   importRoster: "استيراد قائمة خوادم",
@@ -483,6 +484,8 @@ export default {
       "كانت صلاحية قائمة الخوادم منتهية. لن تغادر هذه الرسالة إلا إذا أعدت المحاولة بقائمة أحدث.",
     "The neighbour who lends a link has no more to lend to this device for now. Messages wait here. Shares are renewed at midnight UTC, or when the lender raises the limit.":
       "لم يعد لدى الجار الذي يُعير اتصاله ما يُعيره لهذا الجهاز الآن. تنتظر الرسائل هنا. تتجدد الحصص عند منتصف الليل بالتوقيت العالمي، أو حين يرفع المُعير الحد.",
+    "A key that this device does not know has told it to start or stop using only bridges, and it has not obeyed. Ask your operator, by another channel. If it was the operator, add the bridge link that you are given.":
+      "مفتاح لا يعرفه هذا الجهاز أمره بأن يبدأ استخدام الجسور فقط أو يتوقف عن ذلك، ولم يُطعه. اسأل مشغّل الشبكة بوسيلة أخرى. إن كان الأمر منه، فأضف رابط الجسور الذي يعطيك إياه.",
     "This device was restored, so it uses only its bridges, and none of them works. Ask your operator for a bridge link. Or, if you were never told to use only bridges, allow direct connections: on the page, or with 'driftwood bridge direct'.":
       "استُعيد هذا الجهاز، لذلك يستخدم جسوره فقط، ولا يعمل أي منها. اطلب رابط جسور من مشغّل الشبكة. وإذا لم يُطلب منك قط استخدام الجسور فقط فاسمح بالاتصال المباشر.",
     "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link.":

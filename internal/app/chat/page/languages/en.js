@@ -413,6 +413,7 @@ export default {
   addBridges: "Add a bridge link",
   allowDirect: "Allow direct connections",
   allowDirectQuestion: "This device was restored, and cannot know whether it was told to use only bridges. Allow this only if you know that it was not. Whoever watches the network will see it call the relays.",
+  endBridgesOnlyQuestion: "This device was told to use only bridges, to keep you from being noticed. Whoever watches the network will see it call the relays, and may find its bridges. Allow this only if your operator says so, or if you fear that a thief gave that order.",
   pasteBridgeLink: "Paste the link that your operator made for this device",
   bridgesAdded: "The device has its new bridges, and uses them when it needs to.",
   importRoster: "Import a roster",

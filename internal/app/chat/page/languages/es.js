@@ -423,6 +423,7 @@ export default {
   addBridges: "Añadir un enlace de puentes",
   allowDirect: "Permitir conexiones directas",
   allowDirectQuestion: "Este dispositivo se restauró, y no puede saber si debía usar solo puentes. Permita esto solo si sabe que no era así. Quien vigile la red lo verá llamar a los servidores.",
+  endBridgesOnlyQuestion: "A este dispositivo se le ordenó usar solo puentes, para que usted pase inadvertido. Quien vigile la red lo verá llamar a los servidores, y podrá encontrar sus puentes. Permítalo solo si su operador lo indica, o si teme que un ladrón haya dado esa orden.",
   pasteBridgeLink: "Pegue el enlace que su operador creó para este dispositivo",
   bridgesAdded: "El dispositivo tiene sus puentes nuevos, y los usa cuando hace falta.",
   importRoster: "Importar una lista de servidores",
@@ -504,6 +505,8 @@ export default {
       "La lista de servidores había caducado. Esto solo saldrá si lo reintenta, con una más reciente.",
     "The neighbour who lends a link has no more to lend to this device for now. Messages wait here. Shares are renewed at midnight UTC, or when the lender raises the limit.":
       "El vecino que presta su conexión no tiene más que prestar a este dispositivo por ahora. Los mensajes esperan aquí. Las cuotas se renuevan a medianoche UTC, o cuando él suba el límite.",
+    "A key that this device does not know has told it to start or stop using only bridges, and it has not obeyed. Ask your operator, by another channel. If it was the operator, add the bridge link that you are given.":
+      "Una clave que este dispositivo no conoce le ha ordenado empezar a usar solo puentes, o dejar de hacerlo, y no ha obedecido. Pregunte a su operador por otro medio. Si fue el operador, añada el enlace de puentes que le dé.",
     "This device was restored, so it uses only its bridges, and none of them works. Ask your operator for a bridge link. Or, if you were never told to use only bridges, allow direct connections: on the page, or with 'driftwood bridge direct'.":
       "Este dispositivo se restauró, así que solo usa sus puentes, y ninguno funciona. Pida a su operador un enlace de puentes. O, si nunca le dijeron que usara solo puentes, permita las conexiones directas.",
     "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link.":

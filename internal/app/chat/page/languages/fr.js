@@ -419,6 +419,7 @@ export default {
   addBridges: "Ajouter un lien de passerelles",
   allowDirect: "Autoriser les connexions directes",
   allowDirectQuestion: "Cet appareil a été restauré, et ne peut pas savoir s'il devait n'utiliser que des passerelles. N'autorisez ceci que si vous savez que ce n'était pas le cas. Quiconque surveille le réseau le verra appeler les relais.",
+  endBridgesOnlyQuestion: "Cet appareil a reçu l'ordre de n'utiliser que des passerelles, pour vous éviter d'être repéré. Quiconque surveille le réseau le verra appeler les relais, et pourra trouver ses passerelles. Ne l'autorisez que si votre opérateur le demande, ou si vous craignez qu'un voleur ait donné cet ordre.",
   pasteBridgeLink: "Collez le lien que votre opérateur a créé pour cet appareil",
   bridgesAdded: "L'appareil a ses nouvelles passerelles, et les utilise en cas de besoin.",
   importRoster: "Importer une liste des relais",
@@ -500,6 +501,8 @@ export default {
       "La liste des relais avait expiré. Ceci ne partira que si vous réessayez, avec une liste plus récente.",
     "The neighbour who lends a link has no more to lend to this device for now. Messages wait here. Shares are renewed at midnight UTC, or when the lender raises the limit.":
       "Le voisin qui prête sa connexion n'a plus rien à prêter à cet appareil pour l'instant. Les messages attendent ici. Les parts sont renouvelées à minuit UTC, ou quand le prêteur relève la limite.",
+    "A key that this device does not know has told it to start or stop using only bridges, and it has not obeyed. Ask your operator, by another channel. If it was the operator, add the bridge link that you are given.":
+      "Une clé que cet appareil ne connaît pas lui a ordonné de commencer à n'utiliser que des passerelles, ou de cesser, et il n'a pas obéi. Interrogez votre opérateur par un autre moyen. Si l'ordre vient de lui, ajoutez le lien de passerelles qu'il vous donne.",
     "This device was restored, so it uses only its bridges, and none of them works. Ask your operator for a bridge link. Or, if you were never told to use only bridges, allow direct connections: on the page, or with 'driftwood bridge direct'.":
       "Cet appareil a été restauré : il n'utilise que ses passerelles, et aucune ne fonctionne. Demandez un lien de passerelles à votre opérateur. Ou, si l'on ne vous a jamais dit de n'utiliser que des passerelles, autorisez les connexions directes.",
     "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link.":
