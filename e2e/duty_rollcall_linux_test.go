@@ -135,5 +135,5 @@ func TestDutyASharedRollCallOnThePage(t *testing.T) {
 	day.Shows("#rollcalls .row", "Reported safe: 1")
 	night.Tap("dialog button", "Ask all who are not safe")
 	night.Tap("dialog form button", "Ask all who are not safe")
-	day.Shows("#rollcalls", "0 of ") // she is asked too if the first seat is slow to confirm the copy
+	day.Shows("#rollcalls", "0 of 1")
 }

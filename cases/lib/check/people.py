@@ -252,8 +252,7 @@ class Staff(Brief):
                         o["body"] in row["answers"] and o["state"] == row["state"] and o["life"] in self.final and o["t"] > given[row["answer"]]["stored"] + 3 for o in answers):
                     self.broken["a row shows an older answer than her latest of that kind"].append(case)
                 if e.get("last") and e["mine"] and row["state"] != "help" and answers and (a := answers[-1])["stored"] < NEVER and a["life"] in self.final and row["state"] != a["state"]:
-                    deleted = any(d["id"] == e["id"] and d["code"] in (0, 200) and person(self.name(d["life"])) == who for d in self.of["call_deleted"])
-                    self.judge(row["doubt"] and a["state"] == "safe" and deleted and "a row doubts her `safe` for good, since she has deleted the roll call", "at rest a row lacks her last answer", (*case, a))
+                    self.broken["at rest a row lacks her last answer"].append((*case, a))
 
     def searches(self):
         staff, answered = self.of["staff"][0]["people"], defaultdict(int)

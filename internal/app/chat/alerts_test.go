@@ -174,3 +174,22 @@ func TestOnlyOneSoundKeepsAConnection(t *testing.T) {
 	p.run(`window.resumedAt = find("audio").currentTime`)
 	p.until(`resumedAt >= 100`)
 }
+
+func TestTwoWhoCallForHelpTogetherAreBothNamed(t *testing.T) {
+	n, amina, bilal, p := pair(t)
+	chidi := n.Device("chidi")
+	p.talkTo("nobody")
+	p.awaitEvents(amina)
+	p.recordAlerts()
+	id := ask(t, amina, device.Question{Text: "Fire", To: []string{"bilal", "chidi"}})
+	p.run(`const real = setTimeout, held = [];
+		window.setTimeout = (f, ms) => (ms === 500 ? held.push(f) : real(f, ms));
+		window.goOn = () => { window.setTimeout = real; held.forEach((f) => f()); }`)
+	answer(t, bilal, id, device.Help, "")
+	answer(t, chidi, id, device.Help, "")
+	p.shows("#conversations a", "bilal")
+	p.shows("#conversations a", "chidi")
+	p.run(`goOn()`)
+	p.alerted(1, "bilal: Someone has called for help")
+	p.alerted(1, "chidi: Someone has called for help")
+}

@@ -23,11 +23,11 @@ func TestAClosedCopyGoesStaleWithoutItsStartingSeat(t *testing.T) {
 			d.Run(time.Minute)
 			d.Never("the copy is stale", 2*c.within, func() bool { return d.at(d.seats[1]).Stale })
 			d.caller.Kill()
-			d.answer(rollcall.Help)
 			d.Run(c.within + time.Second)
 			if row := d.rowAt(d.seats[1]); row.State != rollcall.Seen || row.Doubt != rollcall.NotReceiving || !d.at(d.seats[1]).Stale {
 				t.Errorf("her row is %+v", row)
 			}
+			d.answer(rollcall.Help)
 			d.caller.Start()
 			d.awaitRows(rollcall.Help, d.seats...)
 		})

@@ -72,6 +72,8 @@ func (s *Set) give(c *call, p *peer, help bool, text string, place *label.Locati
 	a.pos = p.pos
 	p.answers = append(p.answers[max(len(p.answers)+1-mostKept, 0):], a)
 	p.seen, p.unsure, p.withdrawn, c.putAway = true, false, false, false
+	p.owesAhead = help && s.needsAheadHelp(c)
+	s.tellAheadIfOwed(c, p)
 	s.savePeer(c, p)
 	s.tellSiblings(c, p, s.Persons.Siblings()...)
 	if d := (duty{c.id, p.name}); len(p.answers) == 1 {

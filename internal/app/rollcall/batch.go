@@ -20,6 +20,7 @@ const (
 	reportsNote                          // some who are reported safe
 	returnNote                           // a call for help that the table may have lost
 	erasedNote                           // not between seats: a call for help from a phone that has deleted the roll call
+	aheadNote                            // nor is this: one that goes straight to the copies
 )
 
 // noteRoom leaves a letter room for the fields that any message may have.

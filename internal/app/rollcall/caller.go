@@ -315,6 +315,7 @@ func (s *Set) erase(c *call) {
 	trace, i := &call{caller: c.caller, closedMs: erasedMs, deleted: true, keySum: c.keySum}, traceID(c.caller, c.salt)
 	if !c.mine {
 		trace.source, trace.closedMs = c.source, max(c.closedMs, erasedMs)
+		trace.lastWord = s.lastWordOf(c)
 		s.armTrace(trace, i, c)
 	} else {
 		helps := c.erasedHelps

@@ -40,7 +40,6 @@ func TestAStaleCopyShowsNobodySafe(t *testing.T) {
 			d.Run(time.Minute)
 			d.startAndBeSafe(validFor)
 			d.caller.Kill()
-			d.answer(rollcall.Help)
 			d.Run(20 * time.Minute)
 			seat := d.seats[1]
 			if row, call := d.rowAt(seat), d.at(seat); row.State != rollcall.Seen || row.Doubt != rollcall.NotReceiving || !call.Stale || call.Counts[rollcall.Safe] != 0 {
@@ -49,6 +48,7 @@ func TestAStaleCopyShowsNobodySafe(t *testing.T) {
 			if names, err := seat.RollCalls.NotSafe(d.id, true); err != nil || len(names) != 1 {
 				t.Errorf("those who are not safe are %q: %v", names, err)
 			}
+			d.answer(rollcall.Help)
 			d.caller.Start()
 			d.awaitRows(rollcall.Help, d.seats...)
 		})

@@ -129,7 +129,10 @@ func (s *Set) answerErased(trace *call, open report.HelpCall) {
 	e.atMs, e.timed = s.nowMs()
 	field := label.Field{Kind: label.RollCall, Value: wire.Marshal(nil, &e)}
 	s.Outbox.SendFields(proof.MessageID{}, trace.caller, []byte(e.body()), append(label.Fields{field}, placeOf(open.Location)...))
-	trace.erasedHelps = []answerID{e.id}
+	if e.place = placeOf(open.Location); s.needsAheadHelp(trace) {
+		s.tellAhead(trace.caller, (*aheadHelp)(&e))
+	}
+	trace.erasedHelps, trace.lastWord = []answerID{e.id}, lastWord{}
 	s.save(trace)
 }
 

@@ -109,7 +109,12 @@ func (s *Set) repeatHelp(c *call) {
 	if c.mine || !s.mends(c) {
 		return
 	}
-	if p := s.peer(c, c.caller); p.deliveredAway && needsHelp(c, p) {
+	p := s.peer(c, c.caller)
+	if p.owesAhead {
+		s.tellAheadIfOwed(c, p)
+		s.savePeer(c, p)
+	}
+	if p.deliveredAway && needsHelp(c, p) {
 		p.deliveredAway = false
 		s.savePeer(c, p)
 		s.oweSparingly(duty{c.id, p.name})
@@ -152,7 +157,7 @@ func (s *Set) WentBack() {
 	}
 	s.doubtSharing()
 	for _, c := range s.calls {
-		if !s.mends(c) {
+		if s.doubtLastWord(c); !s.mends(c) {
 			continue
 		}
 		if c.restored, c.uncounted = c.mine, c.mine; c.mine {

@@ -37,6 +37,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		s.takeWord(m, field, by)
 		s.takeFromSeat(m, field, by)
 		s.takeFromErased(m, field, by)
+		s.takeAhead(m, field, by)
 		news = len(m.Body) > 0
 	case !n.fromCaller() && !n.isSound(),
 		s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
@@ -97,7 +98,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 		c, news = s.add(&call{caller: m.Peer, source: m.Peer, header: n.header, guessed: n.guessed, question: n.topic}), true
 	}
 	if c.deleted {
-		// Only its end is still news. It comes back by a reminder, or if the caller doubts a call for help that only she can end.
+		// Only its end is still news. It comes back by a reminder, or if the caller has a doubt that only she can end.
 		news = n.kind == closeNote && c.closedMs == erasedMs
 		m.MayRepeat = m.MayRepeat || (n.kind == closeNote && !news) // a trace has no text to compare
 		if news {
@@ -105,7 +106,8 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 			s.save(c)
 		}
 		reminds, doubtsHelp := n.kind == questionNote && m.Fields.Has(label.RollCall), n.again && len(n.helps) > 0
-		if !reminds && !doubtsHelp {
+		isUnconfirmed := n.again && !reminds && !doubtsHelp && !s.confirmLastWord(c, n) && n.kind == questionNote
+		if !reminds && !doubtsHelp && !isUnconfirmed {
 			return news && text != ""
 		}
 		c = s.revive(c)

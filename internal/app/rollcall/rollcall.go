@@ -69,7 +69,7 @@ type Set struct {
 	servedAt       time.Duration // when two owners last served it
 
 	helping  host.Alarm
-	touched  string // the id of the user's own call for help, when it last changed
+	touched  report.HelpCall // the user's own call for help, when it last changed
 	openedAt time.Duration
 	waiting  map[string]bool // the devices of whose mail the inbox has some that it cannot take yet
 	sharing
@@ -94,11 +94,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 	s.loadSharing()
 	s.judgeOldRows()
 	s.Duty.Changed, s.Duty.Needed = func() { s.noteTouch(); s.helpChanged() }, s.restsOn
-	for _, open := range s.Duty.List() {
-		if open.Device == s.Env.Identity.Name {
-			s.touched = open.ID
-		}
-	}
+	s.touched = s.ownCall()
 	s.helpChanged()
 	s.WatchWaits(s.followWaits)
 }

@@ -46,6 +46,7 @@ type call struct {
 	erasedHelps  []answerID // the calls for help that the user had seen when she deleted it; at an answerer, the last that it has sent since
 	answersCalls bool       // it is an answerer's trace, which still tells the caller of her calls for help
 	answered     bool       // and she had answered on this device
+	lastWord     lastWord   // in such a trace
 	putAway      bool       // it has ended, and the user has dealt with its calls for help so far
 	alerts       int        // how often it has had something urgent for the user
 	outageMs     int64      // when relays found the last outage of its caller's cell that it has allowed for
@@ -137,6 +138,7 @@ func (c *call) Code(w *wire.Coder) {
 	}
 	if w.More() {
 		w.Flags(&c.named)
+		c.lastWord.Code(w)
 	}
 }
 
@@ -191,6 +193,7 @@ type peer struct {
 	invited       bool       // to answer briefly, by a caller that has shown no sign of a loss since
 	askedAgain    bool       // and this device has yet to reply
 	byCall        bool       // her last answer goes with a call to the duty desk
+	owesAhead     bool       // and the copies of the table have yet to be told of it
 	helps         []answerID // hers that stood at the caller, when it last said
 
 	// These are not stored.
@@ -231,6 +234,9 @@ func (p *peer) Code(c *wire.Coder) {
 		c.Flags(&p.byCall, &p.unalarmed)
 		wire.Int(c, &p.alarmedMs, lastMs)
 		c.Uint(&p.change)
+	}
+	if c.More() {
+		c.Flags(&p.owesAhead)
 	}
 }
 

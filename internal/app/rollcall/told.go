@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 )
 
 // Her words and her place can get her found. So of her call for help, a roll call's caller is told only that she needs help, and only
-// while he may alarm her. He gets what she has said if he is of her duty addresses, or if the form named him when she last touched
-// the call. Someone whom she has blocked never does.
+// while he may alarm her. He gets what she has said if he is of her duty addresses, or if the form named him when she last added
+// to the call. Someone whom she has blocked never does.
 
 // ErrBlocked refuses an answer that says more than "safe" or "help".
 var ErrBlocked = fmt.Errorf("%w: you have blocked its caller, so answer with no text and no location, or accept the caller first", ErrInvalid)
@@ -31,15 +32,25 @@ func (s *Set) hearsHelp(c *call) bool {
 		(s.Cards.IsSeat(c.caller) || s.IsManager(s.Cards.AddressOf(c.caller)))
 }
 
+// ownCall is zero unless this device has an open call for help.
+func (s *Set) ownCall() report.HelpCall {
+	if open, _ := s.Duty.Calling(); open.Device == s.Env.Identity.Name {
+		return open
+	}
+	return report.HelpCall{}
+}
+
 // noteTouch follows any change to the calls for help. Only her touch gives her own call another id.
 func (s *Set) noteTouch() {
-	open, _ := s.Duty.Calling()
-	if open.Device != s.Env.Identity.Name || open.ID == s.touched {
+	before := s.touched
+	s.touched = s.ownCall()
+	addsText := s.touched.Text != "" && s.touched.Text != before.Text
+	addsPlace := s.touched.Location != nil && !reflect.DeepEqual(s.touched.Location, before.Location)
+	if s.touched.ID == before.ID || (s.touched.ID != "" && !addsText && !addsPlace) { // calling again has no form
 		return
 	}
-	s.touched = open.ID
 	for _, c := range s.calls {
-		if named := s.hearsHelp(c); named != c.named {
+		if named := s.touched.ID != "" && s.hearsHelp(c); named != c.named {
 			c.named = named
 			s.save(c)
 		}

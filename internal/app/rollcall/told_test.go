@@ -126,6 +126,7 @@ func TestACallerWhomTheFormDidNotNameGetsHerWordsOnlyAtHerNextTouch(t *testing.T
 	d.awaitRow(rollcall.Help, rollcall.NoDoubt)
 	d.her.Kill()
 	d.her.Start()
+	d.callForHelp(d.her, "")
 	d.expectOnlyTheDeskKnows()
 	d.callForHelp(d.her, "now three")
 	d.Await("her words", time.Minute, d.knowsHerHiding)

@@ -64,7 +64,13 @@ func TestACallThatSheHasDeletedComesBackOnlyByAReminder(t *testing.T) {
 	s.caller.Restore(sim.BackUpAndRestart(s.caller))
 	s.Never("it comes back", time.Minute, func() bool { return len(s.her.RollCalls.List()) > 0 })
 	s.wantInbox(s.her, "Are you safe?")
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+
+	s.her.Kill() // so that her row stays in doubt, and she is reminded
+	s.caller.Restore(sim.BackUpAndRestart(s.caller))
+	s.awaitRow(rollcall.Seen, rollcall.MailLost)
 	s.add()
+	s.her.Start()
 	s.awaitOwed()
 	s.answer(rollcall.Safe)
 	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)

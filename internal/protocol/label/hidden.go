@@ -23,6 +23,7 @@ var hiddenKinds = []Hidden{
 	{Kind: Duty, Perishes: true},
 	{Kind: Finder, Perishes: true},
 	{Kind: Retracted, Perishes: true},
+	{Kind: Choices, Perishes: true},
 	{Kind: Acceptance},
 	{Kind: GivenUp, Listed: true},
 	{Kind: Unread, Listed: true},

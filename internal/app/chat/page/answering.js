@@ -10,6 +10,7 @@ import { nameOf, who } from "./names.js";
 import { ending, heading, origin } from "./origin.js";
 import { sleep } from "./pace.js";
 import { placeField } from "./place.js";
+import { nameReaders, readersLine } from "./readers.js";
 import { closeSheet, field, formAbove, sheet, toast } from "./sheet.js";
 import { explain, words } from "./words.js";
 
@@ -115,7 +116,7 @@ function verdicts(roll) {
 /** @param {RollCall} roll */
 function addDetails(roll) {
   const note = element("textarea", { id: "help-note", rows: 3, dir: "auto" });
-  const [subject, place] = [box(""), placeField(false)];
+  const [subject, place, readers] = [box(""), placeField(false), readersLine()];
   const send = async () => {
     const sought = place.sought();
     // A place that cannot be read as one goes as words, so that it never holds back her text.
@@ -125,7 +126,8 @@ function addDetails(roll) {
     if (sought) followWithPosition(sent, sought);
   };
   const { dialog } = formAbove(words.iNeedHelp, words.send, send,
-    subject, element("p", {}, words.helpDetails), field(words.whatHappened, note), ...place.parts);
+    subject, element("p", {}, words.helpDetails), field(words.whatHappened, note), ...place.parts, readers);
+  nameReaders(dialog, readers, roll.id);
   const draw = (/** @type {RollCall} */ now) => arrange(subject, [{ key: [now.state], make: () => heading(now) }]);
   draw(roll);
   keepLive(dialog, roll.id, draw);

@@ -50,7 +50,7 @@ import { host } from "./host.js";
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
  *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean, put_away?: boolean, not_asked?: string[],
  *   shared_by?: string, as_of?: string, stale?: boolean, no_alarm?: boolean,
- *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, quiet?: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
+ *   recovered?: boolean, uncounted?: boolean, unconfirmed?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, quiet?: boolean, blocked?: boolean, hears_help?: boolean, backlog?: boolean, answered_on?: string, help_elsewhere?: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {{id: string, from: string, device: string, desk_name?: string, mine: boolean, revoked?: boolean, to: string[], text?: string, location?: Place,
  *   since: string, updated: string, withheld?: string[], hindrance?: "no_duty" | "no_dispatcher" | "expired" | "revoked", put_away?: boolean,
  *   state: "not_sent" | "saved" | "delivered" | "taken" | "closed", ringing?: boolean, by?: string, by_name?: string, reply?: string, at?: string}} HelpCall

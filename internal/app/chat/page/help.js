@@ -9,6 +9,7 @@ import { who } from "./names.js";
 import { urgencyWatch } from "./notify.js";
 import { paced, sleep } from "./pace.js";
 import { placeField } from "./place.js";
+import { nameReaders, readersLine } from "./readers.js";
 import { linkTo } from "./route.js";
 import { attempt, field, formSheet, toast } from "./sheet.js";
 import { status } from "./status.js";
@@ -102,10 +103,10 @@ const callForHelp = (note, location) => call(address("v1/help", { location }), {
 /**
  * Opens the form, whose fields may all stay empty.
  * @param {string} title
- * @param {HelpCall} [open]
  */
-function ask(title, open) {
+function ask(title) {
   const [note, place] = [element("textarea", { id: "help-note", rows: 2, maxLength: 500, dir: "auto" }), placeField(false)];
+  const readers = readersLine();
   const isFirst = title === words.callForHelp;
   const send = async () => {
     const sought = place.sought();
@@ -115,19 +116,10 @@ function ask(title, open) {
     }
     if (sought) followWithPosition(sought);
   };
-  const { dialog } = formSheet(title, isFirst ? words.callNow : words.send, send, field(words.whatHappened, note), ...place.parts,
-    element("p", { id: "help-readers", className: "hint" }, fill(words.goesTo, { name: readersOf(open).join(", ") })));
+  const { dialog } = formSheet(title, isFirst ? words.callNow : words.send, send, field(words.whatHappened, note), ...place.parts, readers);
+  nameReaders(dialog, readers);
   dialog.querySelector("form > button.solid")?.classList.add("danger");
   dialog.focus(); // a keyboard would cover the button
-}
-
-/**
- * Lists those who will get her words and her place.
- * @param {HelpCall} [open]
- */
-function readersOf(open) {
-  const first = open?.device === status.name ? open.to.filter((name) => !open.withheld?.includes(name)) : [];
-  return [...new Set([...first, ...(status.duty ?? [])])];
 }
 
 /** @param {Promise<string>} sought */
@@ -165,7 +157,7 @@ function ownCall(one) {
   const held = hindrance ? words.helpHindrances[hindrance] : !by && (state === "not_sent" || (isHere && !status.connected.length)) && words.useRadio;
   const withheld = one.withheld?.filter((name) => status.duty?.includes(name)).join(", ");
   const buttons = () => (to.length
-    ? box("buttons", button(words.addDetails, () => ask(words.addDetails, one)), button(words.callAgain, () => attempt(() => callForHelp())))
+    ? box("buttons", button(words.addDetails, () => ask(words.addDetails)), button(words.callAgain, () => attempt(() => callForHelp())))
     : box("buttons", button(words.cancel, () => attempt(() => post(`v1/help/${id}/close`)))));
   return {
     key: [device],

@@ -5,8 +5,8 @@ import { paced } from "./pace.js";
 
 /** @import {RollCall} from "./api.js" */
 
-/** @type {Map<HTMLDialogElement, () => unknown>} */
-const followers = new Map();
+/** @type {Set<() => unknown>} */
+const followers = new Set();
 
 /**
  * @param {string} id
@@ -21,15 +21,24 @@ export const readRollCall = async (id) => (await call(rollCallPath(id)))[0];
  * @param {(roll: RollCall) => unknown} draw
  */
 export function keepLive(dialog, id, draw) {
+  return followRollCalls(dialog, () => readRollCall(id).then(draw).catch((error) => (error.code === "no_rollcall" ? dialog.close() : Promise.reject(error))));
+}
+
+/**
+ * Calls a function now and at each change to any roll call, until a dialog closes.
+ * @param {HTMLDialogElement} dialog
+ * @param {() => Promise<unknown>} follow
+ */
+export function followRollCalls(dialog, follow) {
   const refresh = paced(async () => {
-    if (dialog.open) await readRollCall(id).then(draw).catch((error) => (error.code === "no_rollcall" ? dialog.close() : Promise.reject(error)));
+    if (dialog.open) await follow();
   });
-  followers.set(dialog, refresh);
-  dialog.addEventListener("close", () => followers.delete(dialog));
+  followers.add(refresh);
+  dialog.addEventListener("close", () => followers.delete(refresh));
   refresh();
   return refresh;
 }
 
 export function refreshDialogs() {
-  for (const refresh of followers.values()) refresh();
+  for (const refresh of followers) refresh();
 }

@@ -16,10 +16,11 @@ import { words } from "./words.js";
 const graceMs = 500;
 /** A flood names only its newest few conversations. */
 const mostAtOnce = 3;
+const mostCalls = 10;
 
 /** @type {Set<string>} */
 const arrived = new Set();
-/** @type {Map<string, Incoming>} the latest urgent message of each roll call, by the tag of its notification */
+/** @type {Map<string, Incoming>} the latest urgent messages, by the tag of its notification */
 const urgent = new Map();
 let leading = false;
 /** How many urgent messages have come since the device was last asked what waits. */
@@ -74,6 +75,14 @@ export function urgencyWatch() {
   };
 }
 
+/** @param {Incoming} incoming */
+function tagOf({ from, rollcall }) {
+  const tag = `roll call ${rollcall?.id}`;
+  const other = urgent.get(tag);
+  // Those who call for help together are each named, but a flood must not fill the screen.
+  return rollcall?.kind === "help" && other && other.from !== from && urgent.size < mostCalls ? `${tag} ${from}` : tag;
+}
+
 /** Each roll call has a notification of its own, which stays until it is touched. No flood of other mail pushes that out. */
 function announceUrgent() {
   const senders = new Set();
@@ -117,7 +126,7 @@ const announceRevived = paced(async () => {
 export function notify(news, forAllTabs) {
   leading = forAllTabs;
   for (const id of news.arrived) arrived.add(id);
-  if (leading) for (const incoming of news.urgent) urgent.set(`roll call ${incoming.rollcall?.id}`, incoming);
+  if (leading) for (const incoming of news.urgent) urgent.set(tagOf(incoming), incoming);
   if (leading) urgentSince += news.urgent.length;
   if (leading && news.fresh) (watch = urgencyWatch())();
   if (leading && news.rollCalls) announceRevived();
