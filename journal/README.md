@@ -66,6 +66,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [cards-at-scale](cards-at-scale.md): Three cells keep a first card, and every relay keeps every revocation.
 - [display-names](display-names.md): The desk seals a display name to its own phone, which passes it on in mail.
 - [people](people.md): Each of a person's devices is a name of its own, and senders that find one late catch it up.
+- [losses-that-no-fix-can-end](losses-that-no-fix-can-end.md): What is left of lost, late and cancelled mail, why, and who is told.
 - [a-missing-key-leaves-the-claim-open](a-missing-key-leaves-the-claim-open.md): A restored phone refuses a file's letter that it cannot open, and its sender seals another.
 - [forward-secrecy](forward-secrecy.md): A phone erases the key of each message that it takes. A ratchet would lose saved mail at a restore.
 - [curve-libraries](curve-libraries.md): Deterministic sealing through `crypto/hpke` stays, and so does curve25519-voi.
