@@ -274,6 +274,7 @@ func (r cardObserver) CardChanged(c *card.Card) {
 	r.owner.TellSenders(c)
 	r.claims.TellSenders(c.Name)
 	r.wakes.FollowCard(c.Name)
+	r.ingress.NoteEnds(c)
 	r.ingress.FollowCard(c.Name)
 }
 

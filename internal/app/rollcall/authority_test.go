@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/known"
 )
 
 func TestAManagersRollCallAlarmsAPhoneThatHasLostHerTeam(t *testing.T) {
@@ -39,4 +40,22 @@ func TestAManagersRollCallAlarmsAPhoneThatHasLostHerTeam(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownARestoredPhoneAlarmsHerThoughItsManagerHasGoneOffline(t *testing.T) {
+	known.Bug(t, "A manager's roll call can be silent on a restored phone", "in vain for her alarm")
+	d := newDesk(t)
+	d.caller = d.stranger
+	backup := d.her.Backup()
+	d.changeTeam(d.caller, team.Update{Replace: true, Add: []team.Member{{Name: d.her.Address()}}})
+	d.On(d.her, func() { _, err := d.her.Endpoint.Teams().Accept("north"); d.Must(err) })
+	d.Run(time.Minute)
+	d.her.Kill()
+	d.start(0)
+	d.Run(time.Minute)
+	d.caller.Kill()
+	if d.her.Restore(backup); !d.her.Up() {
+		d.her.Start()
+	}
+	d.Await("her alarm", 5*time.Minute, func() bool { return d.at(d.her).Owed })
 }

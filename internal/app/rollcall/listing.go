@@ -4,14 +4,17 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // listed is what paging needs of a row, so that a page of a large table reads only its own.
 type listed struct {
 	name      string
 	state     State
-	shown     State // of the person, if this is her first row and the call has its folds
-	doubt     Doubt // as in a standing
+	shown     State         // of the person, if this is her first row and the call has its folds
+	doubt     Doubt         // as in a standing
+	key       wire.EndedKey // of its device; not in a mirror
 	further   bool
 	alarmedMs int64
 	change    uint64 // the number of its last; in a mirror, the epoch of that
@@ -62,7 +65,7 @@ func (l *listing) all() []listed {
 }
 
 func (p *peer) listed() listed {
-	row := listed{name: p.name, state: p.state, shown: p.state, further: p.address != "", alarmedMs: p.alarmedMs, change: p.change}
+	row := listed{name: p.name, state: p.state, shown: p.state, key: wire.EndedKey(p.key[:]), further: p.address != "", alarmedMs: p.alarmedMs, change: p.change}
 	if !p.revoked {
 		row.doubt = p.doubt()
 	}

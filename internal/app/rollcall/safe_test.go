@@ -2,10 +2,12 @@ package rollcall_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/testkit/sim"
 )
 
 func TestATableIsNotDeletedBesideAnOpenCall(t *testing.T) {
@@ -73,6 +75,39 @@ func TestTheCopiesShowHerHelpAtOnceThoughTheStartingSeatIsDeadAndHerDeskIsAnothe
 			d.closeCall(elsewhere)
 			d.awaitOwed()
 			d.answer(rollcall.Safe)
+			d.awaitRows(rollcall.Safe, d.seats...)
+		})
+	}
+}
+
+// holdUpMail has a device's next messages to a seat wait there behind a long text.
+func (d *desk) holdUpMail(from, seat *sim.Device) {
+	seat.CutPower()
+	d.On(from, func() {
+		from.RollCalls.Outbox.SendFields([8]byte{}, seat.Identity.Name, make([]byte, 4<<20), nil)
+		from.RollCalls.Outbox.SendFields([8]byte{}, seat.Identity.Name, []byte("They are back"), nil)
+		from.Endpoint.Sync(func() {})
+	})
+	d.Run(time.Minute)
+	sim.Radio(seat, 1000, 100*time.Millisecond)
+	seat.Start()
+}
+
+func TestNoTableShowsHerSafeWhileMailFromAnyOfHerDevicesWaitsAtItsDesk(t *testing.T) {
+	for name, seat := range map[string]int{"at the starting seat": 0, "at a copy": 1} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			laptop := d.AddDevice(d.her.Address())
+			d.Run(time.Second)
+			laptop.Start()
+			d.Run(time.Minute)
+			d.startAndBeSafe(0)
+			d.holdUpMail(laptop, d.seats[seat])
+			d.Await("the doubt", 20*time.Second, func() bool {
+				return !slices.ContainsFunc(d.seats[seat:2], func(at *sim.Device) bool {
+					return d.rowAt(at).Doubt != rollcall.MailWaiting || d.at(at).Counts[rollcall.Safe] > 0
+				})
+			})
 			d.awaitRows(rollcall.Safe, d.seats...)
 		})
 	}

@@ -22,7 +22,9 @@ type watch struct {
 	// These are not stored.
 	alarm      host.Alarm
 	asking     *lookUps
-	screenFrom string // the name with which the next screening begins
+	suspects   []string // those who are screened first
+	isHurried  bool     // the last rest was put off for them
+	screenFrom string   // the name with which the next screening begins
 }
 
 // pacing is shared by all watches, as the link is. It is not stored, since the next run may have another link.
@@ -241,6 +243,12 @@ func (s *Set) endBatch(c *call) {
 		w.round, rest = round{}, rest+s.pause(c)
 	default:
 		w.round.safeDone = true
+	}
+	// The rest is only put off, so a relay that lies gains no more of the link.
+	if s.followRumours(); len(w.suspects) > 0 && !w.isHurried {
+		rest, w.isHurried = min(rest, shortestPause), true
+	} else {
+		w.isHurried = false
 	}
 	s.rest(c, rest)
 	if s.hasRoomForRow() {

@@ -164,6 +164,37 @@ func TestOnAThinLinkARevokedPhoneIsNotSafeForAWholeRound(t *testing.T) {
 	}
 }
 
+func TestOnAThinLinkARevocationIsFoundAsSoonInALargeTable(t *testing.T) {
+	t.Parallel()
+	n, caller, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 501, RollCalls: true})
+	s := &scene{Network: n, caller: caller}
+	asked := slices.DeleteFunc(slices.Clone(s.Devices), func(d *sim.Device) bool { return d == caller })
+	var names []string
+	for _, s.her = range asked {
+		names = append(names, s.her.Identity.Name)
+	}
+	s.start(0, names...)
+	s.Await("all to be asked", time.Minute, func() bool { return s.at(caller).Counts[rollcall.Reached] == len(asked) })
+	for _, s.her = range asked {
+		s.answer(rollcall.Safe)
+	}
+	s.Await("all to be safe", time.Minute, func() bool { return s.at(caller).Counts[rollcall.Safe] == len(asked) })
+	s.Run(10 * time.Second)
+	for _, d := range asked {
+		d.Kill()
+	}
+	s.restartOnRadio(2, time.Second)
+	s.Run(2 * time.Minute)
+	for _, at := range []int{70, 410, 230, 20, 340} {
+		s.her = asked[at]
+		s.PublishCards(s.her.Revoke())
+		began := s.Elapsed()
+		// A rest takes two minutes here, and up to three of them may come first.
+		s.Await("her row to change", 7*time.Minute, func() bool { return s.row().State == rollcall.Revoked })
+		t.Log(s.Elapsed() - began)
+	}
+}
+
 func TestManyOpenCallsTakeNoMoreOfAThinLinkThanOne(t *testing.T) {
 	const kbit, span = 4, 10 * time.Minute
 	s, names := crowdOnACable(t)

@@ -20,6 +20,7 @@ type screening struct {
 	waiting []wire.HeldKey
 	asked   map[string]bool // the names of the latest, whose records are welcome
 	nextAt  time.Duration
+	ended   []wire.EndedKey // by the relays' bare word, the oldest first
 }
 
 // Screen asks, with the next routine look-up, whether the present keys of some names have ended. It takes as many of the first names
@@ -41,4 +42,18 @@ func (d *Directory) Screen(names []string, mostBytes int) (taken, bytes int) {
 		taken++
 	}
 	return taken, bytes
+}
+
+// mostEnded is what the relays that are asked can say in two rounds.
+const mostEnded = 2 * screenedAt * wire.MaxEnded
+
+func (s *screening) takeEnded(keys []wire.EndedKey) {
+	s.ended = append(s.ended, keys...)
+	s.ended = s.ended[max(len(s.ended)-mostEnded, 0):]
+}
+
+// RumouredEnds returns the keys that relays have called ended since it was last called. Those are the first to screen.
+func (d *Directory) RumouredEnds() (keys []wire.EndedKey) {
+	keys, d.screening.ended = d.screening.ended, nil
+	return keys
 }

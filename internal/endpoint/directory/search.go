@@ -70,6 +70,7 @@ func (d *Directory) searchFor(name string) *search {
 
 // TakeCards ignores cards that nothing here needs, so that a relay cannot fill the disk.
 func (d *Directory) TakeCards(p *links.Path, f *wire.Cards) {
+	d.screening.takeEnded(f.Ended)
 	if len(f.Cards) == 0 || len(f.Cards) > holder.MaxSummary {
 		return
 	}

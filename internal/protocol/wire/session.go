@@ -178,6 +178,9 @@ type Lookup struct {
 // MaxScreened bounds those.
 const MaxScreened = 128
 
+// MaxScreenedEnds bounds the records that one such question brings to a thin link. The device asks about the others again.
+const MaxScreenedEnds = 4
+
 // A HeldKey is a name, and the start of the id of the key that a device takes to hold it.
 type HeldKey struct {
 	Name  string
@@ -196,10 +199,23 @@ func (f *Lookup) Code(c *Coder) {
 
 // Cards carries cards: an answer, news, or an enroller's publication. The Status that answers
 // a later StatusRequest on the same link shows that they are on disk.
-type Cards struct{ Cards [][]byte }
+type Cards struct {
+	Cards [][]byte
+	// Ended follows a Lookup that screens, in a frame with no cards. It has the keys of which the relay has lately learned an end.
+	Ended []EndedKey
+}
+
+// An EndedKey is the start of the id of one. It names nobody to a device that does not know the key.
+type EndedKey [4]byte
+
+// MaxEnded bounds those of one frame.
+const MaxEnded = 32
 
 func (f *Cards) Code(c *Coder) {
 	List(c, &f.Cards, MaxBatch, func(card *[]byte, c *Coder) { c.Bytes(card) })
+	if (c.reading && c.More()) || f.Ended != nil {
+		List(c, &f.Ended, MaxEnded, func(k *EndedKey, c *Coder) { c.Fixed(k[:]) })
+	}
 }
 
 // Unknown says that the relay has no card for a name.

@@ -58,6 +58,7 @@ type Ingress struct {
 	crowded    map[string]bool       // the names that have several; see copies.go
 	copied     map[string]copied
 	awaiting   awaiting
+	ends       recentEnds
 	outages    []wire.Outage // see outages.go
 	nextReview host.Alarm    // of those
 	standIn    *standIn

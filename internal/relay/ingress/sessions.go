@@ -42,6 +42,9 @@ type session struct {
 	feed      *deliver.Feed // nil unless this relay serves its mailbox
 	// toldOfStranded says that it has been told of more stranded mail, and has not asked since.
 	toldOfStranded bool
+
+	hasScreened bool
+	endsTold    int // see tellOfEnds
 }
 
 // sessionOn returns nil for a link that is not a device's.
