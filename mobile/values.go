@@ -25,6 +25,7 @@ type Incoming struct {
 
 	OrderUnknown bool // mail that was sent before it may be missing, or may yet come
 	MayRepeat    bool // the device may have shown it before it was restored
+	BeforeCall   bool // its sender wrote it before a call for help that has already rung
 
 	Received    int64         // by this device's clock; 0 for what the first release stored
 	DisplayName string        // of its sender; a colleague may have chosen it, so show it only beside From
@@ -48,7 +49,7 @@ func incoming(m device.Incoming) *Incoming {
 	return &Incoming{
 		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Device: m.Device, To: m.To, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
-		OrderUnknown: m.OrderUnknown, MayRepeat: m.MayRepeat,
+		OrderUnknown: m.OrderUnknown, MayRepeat: m.MayRepeat, BeforeCall: m.BeforeCall,
 		Received: millis(m.Received), DisplayName: m.DisplayName, DeskName: m.DeskName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
 		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location), RollCallID: m.RollCall.ID, Nearby: m.Nearby, CardConfirmed: millis(m.CardConfirmed),
 		Attachments: int64(len(m.Attachments)), attachments: m.Attachments, RollCall: rollCallMark(m.RollCall),

@@ -288,6 +288,9 @@ func shownSender(m localapi.Incoming) string {
 	if m.OrderUnknown {
 		from += " (order unknown: it may be out of order with their other messages)"
 	}
+	if m.BeforeCall {
+		from += " (older: written before their call for help)"
+	}
 	if m.MayRepeat {
 		from += " (possible repeat: you may have had it before)"
 	}

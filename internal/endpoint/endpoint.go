@@ -328,6 +328,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		HasSiblings: func() bool { return len(e.people.Siblings()) > 0 },
 		Timer:       e.heedTimer,
 		Taking:      func(m *rows.Message, by wire.KeyID) { e.taking(m, by); e.finder.Take(m, by) },
+		Alarm:       func(m *rows.Message, by wire.KeyID) { e.duty.Take(m, by) },
 		Gap: func(from string) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {
@@ -436,6 +437,8 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.fresh.TakeProofs(f)
 	case *wire.Roll:
 		e.fresh.TakeRoll(p, f)
+	case *wire.Ping:
+		e.links.TakePing(p, f)
 	case *wire.SlowDown:
 		e.links.Overload().TakeSlowDown(p, f)
 	case *wire.Welcome:

@@ -23,6 +23,7 @@ type Status struct {
 	Expired    bool
 	ClockWrong bool
 	CutOff     bool // no relays have lately vouched for its roster, so it may be out of date
+	Backlog    bool // its lead relay has said that mail waits in line for it
 	Revoked    bool
 	Wiped      bool // an enroller has told it to erase itself
 	Alarm      bool // it has seen two rosters under one version
@@ -88,6 +89,7 @@ func (e *Endpoint) Status() Status {
 		Expired:          !gate.Accept,
 		ClockWrong:       gate.ClockWrong,
 		CutOff:           !e.offline && e.fresh.CutOff(),
+		Backlog:          e.links.Backlog(),
 		Revoked:          e.cards.Revoked(),
 		Wiped:            e.cards.Wiped(),
 		Alarm:            e.env.Keeper.Alarm() != nil,
@@ -149,8 +151,8 @@ func (e *Endpoint) Status() Status {
 func (e *Endpoint) reportStatus() {
 	e.rollCalls.Review()
 	now, was := e.Status(), e.shown
-	flags := func(s Status) [13]bool {
-		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching, s.TellingCancels, s.HomeDown}
+	flags := func(s Status) [14]bool {
+		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching, s.TellingCancels, s.HomeDown, s.Backlog}
 	}
 	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || now.Pouches != was.Pouches || !slices.Equal(now.Connected, was.Connected) ||
 		!slices.Equal(now.CellsDown, was.CellsDown) {

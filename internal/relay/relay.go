@@ -149,6 +149,7 @@ func New(config Config) (*Relay, error) {
 		Local:   func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
 		Stored:  func(entry host.Link, sender string) { r.gate.NoteStored(entry, sender) },
 		Claimed: func(from node.Origin, device roster.Key, f *wire.OfferClaim) { r.claims.TakeOffer(from, device, f) },
+		Alarmed: func(l *wire.Letter, sender *card.Card, forSeat bool) { r.ingress.TakeAlarm(l, sender, forSeat) },
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key, r.replicator.Ready)
 	r.gate = admit.New(r.node, r.mesh)

@@ -46,6 +46,7 @@ type Incoming struct {
 	Late         bool      `json:"late,omitempty"`
 	OrderUnknown bool      `json:"order_unknown,omitempty"`
 	MayRepeat    bool      `json:"may_repeat,omitempty"`
+	BeforeCall   bool      `json:"before_call,omitempty"`
 	Unreadable   string    `json:"unreadable,omitempty"` // kept, dropped, garbled or incomplete
 	KeyChanged   bool      `json:"key_changed,omitempty"`
 
@@ -67,7 +68,7 @@ type Incoming struct {
 func incoming(m device.Incoming, maxBody uint64) Incoming {
 	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
 	in.Device, in.To = m.Device, m.To
-	in.OrderUnknown, in.MayRepeat = m.OrderUnknown, m.MayRepeat
+	in.OrderUnknown, in.MayRepeat, in.BeforeCall = m.OrderUnknown, m.MayRepeat, m.BeforeCall
 	in.DeskName, in.Nearby, in.CardConfirmed = m.DeskName, m.Nearby, m.CardConfirmed.UTC()
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(cmp.Or(m.To, m.From), m.Team, m.Order, m.ReplyTo, m.Location)
 	in.Attachments, in.RollCall = attachments(m.Attachments), RollCallMark(m.RollCall)

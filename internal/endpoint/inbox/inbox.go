@@ -56,6 +56,7 @@ type Hooks struct {
 	Timer    func(*rows.Message)    // a new message that can be read, from a phone that has its name; it may be given a life
 
 	Taking   func(m *rows.Message, by wire.KeyID) // a new message that can be read; it may cease to be automatic
+	Alarm    func(m *rows.Message, by wire.KeyID) // a call for help or a word on one, ahead of its turn; Taking follows in that
 	Gap      func(from string)
 	RollCall func(*rows.Message) report.RollCallMark
 }
@@ -136,6 +137,8 @@ func (in *Inbox) Received(way Way, frame wire.Frame) {
 		in.pushed++
 		in.files.noteCarrier(f.Letter.From, way)
 		in.takeLetter(way, f)
+	case *wire.Alarm:
+		in.takeAlarm(way, f)
 	case *wire.Offer:
 		in.takeNotice(way, f)
 	case *wire.Reply:

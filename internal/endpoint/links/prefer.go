@@ -70,7 +70,7 @@ func (pr *preferences) tell() {
 func (pr *preferences) tellBelow(share float64) {
 	// Only handshakes and look-ups time the downlink, and two lost packets would make it seem thin for
 	// good. It is hardly ever slower than the uplink.
-	now := wire.Prefer{RetryTimeout: min(pr.budget.AckTimeout(), wire.MaxRetryTimeout), Rate: pr.budget.BestRate()}
+	now := wire.Prefer{RetryTimeout: min(pr.budget.AckTimeout(), wire.MaxRetryTimeout), Rate: pr.budget.BestRate(), Alarms: true}
 	lead, standbyRank := pr.mailLead(), now.Rank
 	for _, p := range *pr.ranked {
 		if p.seat == nil {

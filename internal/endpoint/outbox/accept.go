@@ -175,6 +175,9 @@ func (o *Outbox) enter(to string, p parcel) *message {
 	o.parts.Index.Add(rows.OutboxTable, m.pos, &m.row)
 	m.insert(o.env.Store, text, labelSize)
 	o.env.Store.Sync(func() { o.synced = m.pos })
+	if m.priority() == calling { // its letter may not be sealed for long
+		o.env.Store.Sync(func() { o.transmitter.reviewAlarms(s) })
+	}
 
 	if s.standing == unaddressed {
 		o.address(s)

@@ -98,6 +98,7 @@ func (x *transmitter) followReceipts(p *links.Path, m *message) {
 	}
 	x.countReceipts(s)
 	x.moved(s, p, s.confirmed)
+	x.followAlarms(s, p, first.pos, s.confirmed)
 	x.proceed(s)
 }
 

@@ -31,7 +31,9 @@ type stream struct {
 	queue    []*message // those that are neither acknowledged nor set aside, by position
 	enclosed []*message // those that have claims, by position; they may outlast their letters
 
-	pressing [priorities]int // how many of its messages have each
+	pressing    [priorities]int // how many of its messages have each
+	alarms      []*alarm        // of its calls for help and words on them, by position
+	alarmRation pace.Ration
 
 	sealed  uint64
 	durable uint64 // on disk too, so they may leave
@@ -209,6 +211,7 @@ func (o *Outbox) track(m *message) {
 	if len(m.claims) > 0 {
 		s.enclosed = append(s.enclosed, m)
 	}
+	s.trackAlarm(m)
 	m.shown = m.state()
 	if m.shown == report.Queued {
 		o.unsaved++
@@ -229,6 +232,7 @@ func (o *Outbox) untrack(m *message) {
 	o.dequeue(m)
 	s.enclosed = without(s.enclosed, m)
 	s.pressing[m.priority()]--
+	s.endAlarm(m)
 	for _, c := range m.claims {
 		o.claimer.forget(c)
 	}

@@ -31,6 +31,7 @@ type transmitter struct {
 	firstRetries pace.Ration
 	nextFlush    host.Alarm
 	polling      polling
+	alarms       alarms
 	bundling     bundling
 	copies       [2]copyQueue // for the second way and the third
 	halted       bool         // the gate, the links or the want of the time stopped something
@@ -72,6 +73,9 @@ func (x *transmitter) proceed(s *stream) {
 
 // review gives the stream a turn if it has letters to upload, and sets its alarm.
 func (x *transmitter) review(s *stream) {
+	if len(s.alarms) > 0 {
+		x.reviewAlarms(s)
+	}
 	x.giveTurn(s)
 	if deadline, waits := x.deadline(s); waits {
 		s.alarm.NoLater(x.env.Host, x.nextLook(s, deadline), func() { x.expire(s) })

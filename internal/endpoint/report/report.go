@@ -150,6 +150,8 @@ type Incoming struct {
 	OrderUnknown bool
 	// MayRepeat marks a message that an earlier copy of this device, or a former phone, may have shown. Too few relays could say.
 	MayRepeat bool
+	// BeforeCall marks a message that its sender wrote before a call for help, and that came after the call had rung.
+	BeforeCall bool
 	// KeyChanged marks the first message from a key, if this device has known the name by another.
 	KeyChanged bool
 	// Nearby marks a message that came straight from a member of the camp, whose phone may have been revoked unseen.

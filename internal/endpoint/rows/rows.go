@@ -115,6 +115,7 @@ type Message struct {
 	OrderUnknown bool
 	SeemsLate    bool // it may have waited in a backup while mail that has been shown was written; not stored
 	MayRepeat    bool
+	BeforeCall   bool
 	KeyChanged   bool
 	Nearby       bool // it came straight from its sender, whose card was last confirmed at ConfirmedMs
 	ConfirmedMs  int64
@@ -145,7 +146,7 @@ func (m *Message) Code(c *wire.Coder) {
 	if c.More() {
 		m.Fields.Code(c)
 		wire.Int(c, &m.Fate, label.Incomplete)
-		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost, &m.Delivered, &m.OrderUnknown, &m.MayRepeat)
+		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost, &m.Delivered, &m.OrderUnknown, &m.MayRepeat, &m.BeforeCall)
 		c.Count(&m.ExpiresMs)
 	}
 	if c.More() {
@@ -211,7 +212,7 @@ func (m *Message) Hidden() bool { return m.Erased && !m.Lost }
 // Incoming describes a row of the inbox.
 func (m *Message) Incoming(pos uint64) report.Incoming {
 	in := report.Incoming{Pos: pos, ID: hex.EncodeToString(m.ShownID()), From: m.Person(), Device: m.device(), To: m.To, Sent: time.UnixMilli(m.SentMs), Late: m.Late}
-	in.OrderUnknown, in.MayRepeat = m.OrderUnknown, m.MayRepeat
+	in.OrderUnknown, in.MayRepeat, in.BeforeCall = m.OrderUnknown, m.MayRepeat, m.BeforeCall
 	in.Expires, in.Received = timeOf(m.ExpiresMs), timeOf(m.ReceivedMs)
 	in.Order, in.Team, in.Unlisted = m.Order, m.team(), m.Unlisted
 	if m.Fate == label.Readable {

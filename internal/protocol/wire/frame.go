@@ -62,6 +62,7 @@ var frameTypes = [...]func() Frame{
 	50: blank[Roll],
 	51: blank[RollQuery],
 	52: blank[RollAnswer],
+	53: blank[Alarm],
 	54: blank[Bundle],
 	55: blank[BundleAnswers],
 	56: blank[ReadersRequest],

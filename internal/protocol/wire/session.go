@@ -80,6 +80,8 @@ type Prefer struct {
 	Rate         int // of the device's downlink, in bytes a second, from which the relay works out its share
 	// Resting asks a standby for fewer heartbeats, since every third keep-alive goes through it anyway.
 	Resting bool
+	// Alarms says that the device reads those. One that does not would count them against the relay.
+	Alarms bool
 }
 
 func (f *Prefer) Code(c *Coder) {
@@ -92,8 +94,8 @@ func (f *Prefer) Code(c *Coder) {
 		}
 	}
 	Int(c, &f.Rate, MaxRate)
-	if c.More() && (c.reading || f.Resting) {
-		c.Flags(&f.Resting)
+	if c.More() && (c.reading || f.Resting || f.Alarms) {
+		c.Flags(&f.Resting, &f.Alarms)
 	}
 }
 
@@ -112,9 +114,16 @@ const MaxRetryTimeout = time.Minute
 const Heartbeat = 26 * time.Second
 
 // Ping keeps a link, and the address translators along it, alive. It has no answer.
-type Ping struct{}
+type Ping struct {
+	// Backlog, from a device's lead, says that mail waits in line for the device. The lead sends a Ping whenever that changes.
+	Backlog bool
+}
 
-func (*Ping) Code(*Coder) {}
+func (f *Ping) Code(c *Coder) {
+	if c.More() && (c.reading || f.Backlog) {
+		c.Flags(&f.Backlog)
+	}
+}
 
 // FreshnessRequest asks, through any relay, which roster the relays of a cell hold.
 type FreshnessRequest struct {

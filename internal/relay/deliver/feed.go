@@ -1,7 +1,7 @@
 // Package deliver takes a mailbox's letters to its connected device. The owner that the device
 // ranks first pushes every letter (push.go), and the second a copy of each text (copy.go). All
 // three watch for the answers, and step in for a letter whose answer is late (standby.go). Most texts take a
-// shorter way through all that (young.go).
+// shorter way through all that (young.go). Streams take turns by class (turns.go), and calls for help go first (alarms.go).
 package deliver
 
 import (
@@ -22,6 +22,7 @@ type Feeds struct {
 	stepIns  pace.Ration
 	copies   pace.Ration
 	backlogs backlogs
+	alarms   alarms
 	written  correspondents // nil until there are any
 
 	watches, postponed         int // in all feeds
@@ -55,6 +56,8 @@ type Feed struct {
 	watcher watcher
 	quiet   quietLine
 	sweeps  sweeps
+	sounder sounder
+	warning warning
 
 	youngAlarm   host.Alarm
 	onYoungAlarm func() // reviewYoung, made once
@@ -91,6 +94,8 @@ func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) 
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	f.mailbox = all.mail.Open(to, f)
 	f.backlog, f.quiet.noticeAt = f.mailbox.Bytes(), f.host.Now()
+	f.warnOfMailbox()
+	f.soundHeld()
 	f.sweep(&f.sweeps.start, func(st *stream) {
 		f.watchFront(st, f.host.Now())
 		f.enqueue(st)
@@ -107,6 +112,8 @@ func (f *Feed) Stop() {
 	f.nextBurst.Stop()
 	f.quiet.alarm.Stop()
 	f.sweeps.stop()
+	f.sounder.next.Stop()
+	f.warning.alarm.Stop()
 	for _, q := range f.mailbox.Queues() {
 		if st, begun := q.Progress.(*stream); begun {
 			st.end()
@@ -141,8 +148,10 @@ func (f *Feed) Prefer(prefer wire.Prefer) {
 		f.endQuietWaits()
 	}
 	if promoted {
+		f.warnOfMailbox()
 		f.sweep(&f.sweeps.promotion, f.enqueue)
 	}
+	f.reviewLine()
 	f.reviewYoung()
 	f.checkWatches()
 }

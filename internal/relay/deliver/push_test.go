@@ -19,12 +19,15 @@ type phone struct {
 	feed    *deliver.Feed
 	pushed  []*wire.Deliver
 	noticed []wire.Ref
+	alarms  []*wire.Alarm
 }
 
 func (p *phone) Send(frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Deliver:
 		p.pushed = append(p.pushed, f)
+	case *wire.Alarm:
+		p.alarms = append(p.alarms, f)
 	case *wire.Offer:
 		p.noticed = append(p.noticed, f.Refs...)
 	}

@@ -14,14 +14,19 @@ import (
 type class uint8
 
 const (
-	mail      class = iota
-	unawaited       // an ask or a grant, for which no user waits
+	calls class = iota // its sender has sounded an alarm
+	mail
+	unawaited // an ask or a grant, for which no user waits
 	classes
 )
 
 // enqueue follows whatever may have given a stream something else to push. Its turn shows whether that is only an ask or a grant.
 func (f *Feed) enqueue(st *stream) {
-	if !st.ended() && (f.leads() || len(st.asked) > 0) {
+	switch {
+	case st.ended() || !f.leads() && len(st.asked) == 0:
+	case f.sounder.ahead[st.queue.From()] > 0:
+		f.turns[calls].Add(&st.turn, st)
+	default:
 		f.turns[mail].Add(&st.turn, st)
 	}
 }
@@ -69,6 +74,7 @@ func (f *Feed) pushSome(most int) (pushed int) {
 	} else if looks == 0 {
 		f.nextBurst.NoLater(f.host, now+timers.Breather, f.pump)
 	}
+	f.reviewLine()
 	return pushed
 }
 
@@ -94,6 +100,9 @@ func (f *Feed) pushNext(room pace.Room, looks *pace.Looks) bool {
 		})
 		if found {
 			f.window.Serve(small, func() { f.push(st, next, asked) })
+			if c == calls {
+				f.spendAhead(st, next)
+			}
 			return true
 		}
 	}

@@ -13,7 +13,7 @@ func (s *session) beat() {
 // scheduleBeat also follows a Prefer, since the device expects a shorter period at once.
 func (s *session) scheduleBeat() {
 	s.heartbeat.NoLater(s.in.node.Host, s.beatAt+s.prefer.Heartbeat(), func() {
-		s.contact.Send(&wire.Ping{})
+		s.contact.Send(&wire.Ping{Backlog: s.feed.Backlogged()})
 		s.beat()
 	})
 }

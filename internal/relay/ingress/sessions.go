@@ -37,6 +37,7 @@ type session struct {
 	awaited   awaited
 	pages     pace.Ration // of its senders
 	searches  pace.Ration // through its answers
+	alarms    pace.Ration
 	credits   map[*mesh.Peer]credit
 	prefer    *wire.Prefer  // nil until the device asks for its mail
 	feed      *deliver.Feed // nil unless this relay serves its mailbox
@@ -164,6 +165,8 @@ func (s *session) Receive(frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Upload:
 		s.sender.Upload(f)
+	case *wire.Alarm:
+		s.enterAlarm(f)
 	case *wire.Bundle:
 		s.takeBundle(f)
 	case *wire.ReadersRequest:

@@ -34,6 +34,8 @@ type Config struct {
 	Stored func(entry host.Link, sender string)
 	// Claimed takes a claim on a blob.
 	Claimed func(from node.Origin, device roster.Key, f *wire.OfferClaim)
+	// Alarmed takes an alarm whose sender is proved.
+	Alarmed func(l *wire.Letter, sender *card.Card, forSeat bool)
 }
 
 // An Owner serves requests, whichever relay they entered through.
@@ -46,6 +48,7 @@ type Owner struct {
 	local      func(uint64, wire.Frame)
 	stored     func(host.Link, string)
 	claimed    func(node.Origin, roster.Key, *wire.OfferClaim)
+	alarmed    func(*wire.Letter, *card.Card, bool)
 	pairs      *proof.Pairs
 	signatures pace.Ration
 	shared     *recent.Map[sharedSigning, struct{}] // that have proved true
@@ -73,7 +76,8 @@ const rememberedSignings = 1 << 10
 func New(c Config) *Owner {
 	return &Owner{
 		node: c.Node, mesh: c.Mesh, cards: c.Cards, mail: c.Mail, replicator: c.Replicator, local: c.Local, stored: c.Stored, claimed: c.Claimed,
-		pairs: proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
+		alarmed: c.Alarmed,
+		pairs:   proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
 	}
 }
 
@@ -82,6 +86,8 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Upload:
 		o.serveUpload(from, device, f)
+	case *wire.Alarm:
+		o.serveAlarm(device, f)
 	case *wire.Offer:
 		o.serveOffer(from, device, f)
 	case *wire.Ask:

@@ -114,6 +114,12 @@ const (
 	// device and for all of them together.
 	DeviceStepIn = time.Second
 	RelayStepIn  = time.Second / 200
+	// EnteredAlarm is the average gap between the alarms that a relay passes on for one device.
+	EnteredAlarm = time.Second / 20
+	// LongestAlarmWait is how long the lead gives a call's own letter, at most, before it pushes the alarm.
+	LongestAlarmWait = time.Second
+	// LineWarning is how long mail waits in line for a device before that is told.
+	LineWarning = time.Second
 	// NeedlessStepIn is the longest gap between those for one device, in an overload in which they bring only repeats.
 	NeedlessStepIn = 3 * time.Second
 )

@@ -69,6 +69,7 @@ export function messagePart(message, continues, context) {
         incoming?.to && { key: ["own"], make: () => box("hint", fill(words.sentFrom, { device: incoming.device ?? incoming.from })) },
         incoming?.late && { key: ["late"], make: () => box("remark", words.late) },
         incoming?.order_unknown && { key: ["order"], make: () => box("remark", words.placeUnknown) },
+        incoming?.before_call && { key: ["older"], make: () => box("remark", words.beforeCall) },
         incoming?.may_repeat && { key: ["repeat"], make: () => box("remark", words.mayRepeat) },
         incoming?.nearby && { key: ["nearby"], make: () => box(incoming.card_confirmed ? "hint" : "remark", nearbyNote(incoming)) },
         incoming?.unlisted && { key: ["unlisted"], make: () => box("remark", words.unlisted) },

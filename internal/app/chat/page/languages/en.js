@@ -271,6 +271,7 @@ export default {
   quoteGone: "An earlier message",
   late: "Late: sent before their messages above",
   placeUnknown: "Order unknown: it may be out of order with their other messages",
+  beforeCall: "Older: written before their call for help",
   mayRepeat: "Possible repeat: you may have had this message before",
   unlisted: "The sender is not on this team's list",
   gap: "Messages are missing here: they reached this device before it was restored from a backup. Ask for them again.",

@@ -278,6 +278,7 @@ export default {
   quoteGone: "Un mensaje anterior",
   late: "Con retraso: enviado antes que sus mensajes de arriba",
   placeUnknown: "Orden desconocido: puede estar desordenado respecto a sus otros mensajes",
+  beforeCall: "Anterior: escrito antes de su petición de ayuda",
   mayRepeat: "Posible repetición: puede que ya haya recibido este mensaje",
   unlisted: "El remitente no está en la lista de este equipo",
   gap: "Aquí faltan mensajes: llegaron a este dispositivo antes de restaurarlo desde una copia de seguridad. Pídalos de nuevo.",

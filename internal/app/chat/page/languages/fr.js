@@ -274,6 +274,7 @@ export default {
   quoteGone: "Un message antérieur",
   late: "En retard : envoyé avant ses messages ci-dessus",
   placeUnknown: "Ordre inconnu : il n'est peut-être pas à sa place parmi ses autres messages",
+  beforeCall: "Plus ancien : écrit avant son appel à l'aide",
   mayRepeat: "Doublon possible : vous avez peut-être déjà reçu ce message",
   unlisted: "L'expéditeur n'est pas sur la liste de cette équipe",
   gap: "Des messages manquent ici : ils sont arrivés sur cet appareil avant sa restauration depuis une sauvegarde. Redemandez-les.",

@@ -1,0 +1,142 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A call for help, or a word on one, keeps its place among its stream's letters. It also goes as an alarm (wire.Alarm), which waits for
+// no other mail. Nobody answers that, so it goes again, ever more slowly and by each way in turn, until the message is acknowledged.
+
+// An alarm is how far that has come for one message. None of it is stored.
+type alarm struct {
+	*message
+	sounded  int         // times
+	via      *links.Path // of the last
+	rationed bool        // it has been counted against its stream's ration
+	syncing  bool        // it waits for the disk to have that the message has left
+	next     host.Alarm
+	place    pace.Place[*alarm]
+}
+
+// alarms paces those that are due, since a desk may answer thousands of calls at once.
+type alarms struct {
+	due     pace.Line[*alarm]
+	account pace.Account
+	next    host.Alarm
+}
+
+func (s *stream) trackAlarm(m *message) {
+	if m.priority() == calling && len(m.claims) == 0 {
+		s.alarms = append(s.alarms, &alarm{message: m})
+	}
+}
+
+func (s *stream) endAlarm(m *message) {
+	if at := slices.IndexFunc(s.alarms, func(a *alarm) bool { return a.message == m }); at >= 0 {
+		s.alarms[at].next.Stop()
+		s.alarms[at].place.Leave()
+		s.alarms = slices.Delete(s.alarms, at, at+1)
+	}
+}
+
+// reviewAlarms follows any change to a stream. Owners keep only a pair's latest few.
+func (x *transmitter) reviewAlarms(s *stream) {
+	for _, a := range s.alarms[max(len(s.alarms)-wire.AlarmsAtOnce, 0):] {
+		if !a.next.IsSet() && x.maySound(a) {
+			x.alarms.due.Join(&a.place, a)
+		}
+	}
+	x.serveAlarms()
+}
+
+// followAlarms follows receipts that came through p. An alarm that went another way may be lost, and a short command is about to end.
+func (x *transmitter) followAlarms(s *stream, p *links.Path, from, upTo uint64) {
+	for _, a := range s.alarms {
+		if a.pos >= from && a.pos <= upTo && a.via != p {
+			a.next.Stop()
+			a.via, a.sounded = p, 0
+		}
+	}
+}
+
+func (x *transmitter) maySound(a *alarm) bool {
+	o, s, m := x.outbox, a.stream, a.message
+	switch {
+	case a.syncing || m.pos > o.synced || s.standing != addressed || !s.queues(m) || m.mayBeCancelled || m.awaitsWelcome || m.row.Erased || m.givenUp:
+		return false
+	case !o.parts.Cards.IsSeat(s.to) && !o.parts.Cards.Own().Terms().Role.Duty:
+		return false
+	case m.saved && time.Duration(o.nowMs()-m.row.SentMs)*time.Millisecond > wire.AlarmLife:
+		return false
+	case x.links.Budget().Thin() && s.after(s.confirmed) == m: // its letter is next, and rings as soon
+		return false
+	}
+	return m.pos <= s.durable || m.pos > s.sealed
+}
+
+func (x *transmitter) serveAlarms() {
+	as, link := &x.alarms, x.links.Budget()
+	for as.due.Len() > 0 && x.mayUpload() {
+		share := pace.Share{OneIn: 2, Ceiling: 1 << 20, Burst: time.Second}
+		if !link.MeasuredThin() {
+			share.Burst = max(share.Burst, pace.Transfer(budget.BlindBytes, share.Rate(link.Rate())))
+		}
+		if wait := as.account.Wait(share, x.env.Now()); wait > 0 {
+			as.next.NoLater(x.env.Host, x.env.Now()+wait, x.serveAlarms)
+			return
+		}
+		a := as.due.First()
+		if a.place.Leave(); x.maySound(a) {
+			as.account.Spend(share, x.env.Now(), x.sound(a), link.Rate())
+		}
+	}
+}
+
+// sound returns what the alarm has cost the link.
+func (x *transmitter) sound(a *alarm) (cost int) {
+	o, s, m := x.outbox, a.stream, a.message
+	now, _, timed := o.dater.now(o.parts.BreakUndated())
+	box, err := o.boxFor(o.parts.Cards.Usable(s.to))
+	if !timed || err != nil {
+		return 0
+	}
+	if route := box.Route(); m.pos > s.sealed && (!m.left || m.toKey != route.ToKey) {
+		// Its letter will take the same key, so the recipient's erasing of that closes both. And it can no longer be cancelled.
+		m.key = o.keyFor(m, route, now)
+		m.left, m.toKey, a.syncing = true, route.ToKey, true
+		m.save(x.env.Store)
+		x.env.Store.Sync(func() { a.syncing = false; x.reviewAlarms(s) })
+		return 0
+	}
+	if !a.rationed && !s.alarmRation.Take(x.env.Now(), wire.AlarmGap, wire.AlarmsAtOnce) { // owners would drop it
+		x.env.After(&a.next, wire.AlarmGap, func() { x.reviewAlarms(s) })
+		return 0
+	}
+	a.rationed = true
+	frame := &wire.Alarm{Letter: wire.Letter{Date: now}}
+	if m.timedByRelays() {
+		frame.Letter.Waited = now - min(m.writtenAt, now)
+	}
+	if box.SealUnder(m.key, &frame.Letter, m.salt, m.label(m.text(x.env.Store))); frame.Letter.ID != m.ref.ID {
+		return 0 // the disk has damaged its text
+	}
+	letter.SignAlarm(x.env.Identity.Key, &frame.Letter)
+	frame.Tags = x.env.LetterTags(s.to, letter.AlarmRef(&frame.Letter))
+	if ways := x.ways(s); a.sounded > 0 || a.via == nil || a.via.Closed() {
+		a.via = ways[a.sounded%len(ways)]
+	}
+	first := max(timers.FirstAlarmRepeat, 2*x.links.Budget().RetryTimeout())
+	x.env.After(&a.next, pace.Backoff(first, 2*a.sounded, timers.SlowestAlarmRepeat), func() { x.reviewAlarms(s) })
+	m.left, a.sounded = true, a.sounded+1
+	a.via.Send(frame)
+	return links.Cost(frame)
+}
