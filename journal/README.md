@@ -170,6 +170,8 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [link-bytes](link-bytes.md): Each frame's bytes were counted, and cut.
 - [device-cpu](device-cpu.md): A device uses the quickest library for each curve operation.
 - [device-memory](device-memory.md): A device aims at 8 MB, and no longer forces collections.
+- [lines-and-classes](lines-and-classes.md): Feeds and windows have classes, each cell has its own account, and a turn's work does not grow with the line.
+- [alarms](alarms.md): A call for help is sealed once more as an alarm, which passes other mail within a ration.
 - [letters-to-many](letters-to-many.md): The letters of one text to many share a body and a signature, and go up in bundles that the entry relay unpacks.
 - [long-lists](long-lists.md): A message to 40,000 names is sealed and stored in parts.
 

@@ -26,7 +26,6 @@ Independent tests left these. Those that were only read may be no bugs.
 | Three large refills of the benchmark ended when a relay refused a light device's letter for a missing predecessor. | [The figures' runs](figures-5.0.0.md). Not traced |
 | Firefox's own process crashed once as the web app was reloaded, on an overloaded machine. | Not traced |
 | With one owner gone and another whose takeover is incomplete, a restored phone takes under two letters a second. After worse faults, mail stood still for two minutes. | Three `Harsh` seeds of [the storms](storms-5.0.0.md#traced-and-left-as-they-are) |
-| In an overload beside a relay that lags, quiet senders' p99 was 4.1 s, against the 2 s of `TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload`. | One of eight draws: seed 1, with [a change to a device's first start](bugs/two-relays-each-sent-a-long-roster.md) that was then narrowed. To see it, have `expectsLongRoster` ignore the roster's length. A delay, and not traced. |
 | A restored sender showed `saved` for 225 s, though the recipient had long had the files. | `load-of-people`, seed 5100212, once. Her cell had moved, and about 50 other polls shared the sender's link. A delay, and not traced. |
 
 ## Leads that were followed

@@ -9,7 +9,8 @@
 //
 // The transmitter stores nothing. It schedules (transmitter.go) the uploads of letters (upload.go) and of their copies
 // (copy.go), and checks receipts (receipts.go). It tries again when those are late (retry.go, offer.go), or when links
-// or the roster change (events.go). The claimer does the same for attachments and large bodies (claims.go).
+// or the roster change (events.go). Sends take turns (rota.go), each cell has its own account (cells.go), and a call for help
+// also goes ahead of its letter (alarms.go). The claimer does the same for attachments and large bodies (claims.go).
 //
 // A text to many goes up once (crowd.go).
 package outbox

@@ -110,3 +110,25 @@ func TestTheWorkOfOneTurnDoesNotGrowWithTheSenders(t *testing.T) {
 		t.Errorf("the dearest turn touched %d rows among 1,000 senders, and %d among 40,000. An ack took %d looks, and %d", fewRows, rows, fewLooks, looks)
 	}
 }
+
+func TestAStandbyNamesALetterThatALaggingLeadHasNotPushed(t *testing.T) {
+	d := newDesk(t)
+	d.connect(1)
+	d.Machine.Do(func() {
+		d.feed.Prefer(wire.Prefer{Rank: 1, RetryTimeout: 60 * milli, Rate: 1 << 20})
+		d.feed.Prefer(wire.Prefer{Rank: 1, RetryTimeout: 600 * milli, Rate: 1 << 20}) // as the overload has made it
+	})
+	d.Node.NoteOverload(time.Hour)
+	d.Node.NoteMateLags(true)
+	var texts []*relaytest.Letter
+	for from := range 100 {
+		texts = append(texts, d.write(1+from, 0, asText))
+	}
+	for _, l := range texts[:10] { // the lead still makes progress
+		d.World.Run(100 * milli)
+		d.Acknowledge(l)
+	}
+	if !slices.Contains(d.noticed, texts[len(texts)-1].Ref) {
+		t.Errorf("%d letters were noticed, and not the newest", len(d.noticed))
+	}
+}
