@@ -135,7 +135,7 @@ func (l *listSend) sendChecked(ctx context.Context, names []string) (unchecked [
 	answered := make(chan struct{}, 1)
 	ask := func(name string) {
 		asked[name] = true
-		d.core.Lookup(name, func(err error) {
+		d.core.LookupListed(name, func(err error) {
 			switch {
 			case !asked[name]:
 			case err == nil || d.core.SentUnder(l.terms.Key, name, true): // a repeat reports the first message

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/roster"
@@ -106,7 +107,13 @@ func (e *Endpoint) GapsFrom(first uint64, limit int) (gaps []report.Gap, next ui
 
 // Lookup says whether a name can be sent to: ErrUnknownName once two relays say that it
 // cannot. It gives no answer while no relay can be asked.
-func (e *Endpoint) Lookup(name string, done func(error)) { e.cards.Lookup(name, done) }
+func (e *Endpoint) Lookup(name string, done func(error)) {
+	e.cards.Lookup(name, done)
+	e.cards.Hasten(name, directory.ForOne)
+}
+
+// LookupListed is Lookup for one of a list's names, which give way to others.
+func (e *Endpoint) LookupListed(name string, done func(error)) { e.cards.Lookup(name, done) }
 
 // SetNeighbours replaces the addresses that the device keeps a link to.
 func (e *Endpoint) SetNeighbours(addresses []string) {

@@ -53,3 +53,19 @@ func TestATextDoesNotWaitForAPostToMany(t *testing.T) {
 	}
 	n.AwaitSaved(3*minute, post...)
 }
+
+// Such a text needs four round trips, and shares the link with the photos.
+func TestALongTextDoesNotWaitForTheClaimsOfAPost(t *testing.T) {
+	n, from, to := dispatcher(t, 1, 400)
+	post := from.SendToAll(to[1:], 100, 150_000, 150_001, 150_002)
+	var waits []time.Duration
+	for !post[len(post)-1].Saved && len(waits) < 100 {
+		began := n.Elapsed()
+		n.AwaitSaved(minute, from.Send(to[0], 5000))
+		waits = append(waits, n.Elapsed()-began)
+		n.Run(2 * second)
+	}
+	if slices.Max(waits) > 8*second || !post[len(post)-1].Saved {
+		t.Errorf("the texts waited for %v", waits)
+	}
+}

@@ -21,11 +21,11 @@ const answerBytes = 300
 
 // asker is the state that all searches share.
 type asker struct {
-	window             pace.Window
-	urgentQueue, queue []*search // that wait for room in the window
-	resting            []*search // that were denied, and wait for the link's background share
-	nextAsk, nextWake  host.Alarm
-	wakePlace          budget.Place
+	window            pace.Window
+	queues            [hastes]pace.Line[*search] // that wait for room in the window
+	resting           []*search                  // that were denied, and wait for the link's background share
+	nextAsk, nextWake host.Alarm
+	wakePlace         budget.Place
 
 	inBurst  int // see pauses
 	burstEnd time.Duration
@@ -33,6 +33,7 @@ type asker struct {
 
 // asking is the state of one search's questions.
 type asking struct {
+	place  pace.Place[*search]
 	step   step
 	tries  int
 	since  time.Duration // of the first of these tries
@@ -70,22 +71,17 @@ func (d *Directory) askForCard(s *search) {
 
 func (d *Directory) enqueue(s *search) {
 	s.step = queued
-	if s.urgent {
-		d.urgentQueue = append(d.urgentQueue, s)
-	} else {
-		d.queue = append(d.queue, s)
-	}
+	d.queues[s.haste].Join(&s.place, s)
 }
 
-func (d *Directory) dequeue() (s *search) {
-	if len(d.urgentQueue) > 0 {
-		s = d.urgentQueue[0]
-		d.urgentQueue = pace.Shift(d.urgentQueue)
-	} else {
-		s = d.queue[0]
-		d.queue = pace.Shift(d.queue)
+// next is the search that is asked first, or nil.
+func (d *Directory) next() *search {
+	for h := range hastes {
+		if s := d.queues[ForHelp-h].First(); s != nil {
+			return s
+		}
 	}
-	return s
+	return nil
 }
 
 func (d *Directory) stopAsking(s *search) {
@@ -98,14 +94,12 @@ func (d *Directory) stopAsking(s *search) {
 
 func (d *Directory) ask() {
 	d.window.Fit(d.links.Budget().DownRate(), d.links.Budget().RetryTimeout())
-	for len(d.urgentQueue)+len(d.queue) > 0 && d.links.Connected() && d.window.Open() {
-		if len(d.urgentQueue) != 1 && !d.links.HasRoom(budget.Lookups, &d.resuming, d.ask) { // one urgent name may be that of a call for help
+	for s := d.next(); s != nil && d.links.Connected() && d.window.Open(); s = d.next() {
+		isLoneCall := s.haste >= ForRollCall && d.queues[s.haste].Len() == 1 // a call for help may be an answer to a roll call
+		if !isLoneCall && (!d.links.HasRoom(budget.Lookups, &d.resuming, d.ask) || d.pauses()) {
 			return
 		}
-		if len(d.urgentQueue) != 1 && d.pauses() {
-			return
-		}
-		s := d.dequeue()
+		s.place.Leave()
 		if s.step != queued {
 			continue
 		}

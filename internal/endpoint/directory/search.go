@@ -11,10 +11,21 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
+// A Haste says which look-ups go first. A list of thousands takes a slow link for minutes.
+type Haste uint8
+
+const (
+	ForMany Haste = iota // or for the device's own ends
+	ForOne               // a user's message to one name
+	ForRollCall
+	ForHelp
+	hastes
+)
+
 // A search asks one relay after another for a card, until there is one that can be used.
 type search struct {
 	name     string
-	urgent   bool
+	haste    Haste
 	checking bool          // an answer is among the finds
 	deniers  []*links.Path // the relays that know no such device
 	denial   string        // the reason, once two have said so
@@ -43,17 +54,20 @@ func (d *Directory) Exists(name string) bool {
 }
 
 // Search starts looking for a name's card, unless that is under way. New mail hears the last denial at once.
-// An urgent search goes ahead of the others.
-func (d *Directory) Search(name string, urgent bool) {
+func (d *Directory) Search(name string, haste Haste) {
 	s := d.searchFor(name)
-	if urgent && !s.urgent {
-		s.urgent = true
-		if s.step == queued {
-			d.enqueue(s)
-		}
-	}
+	d.Hasten(name, haste)
 	if s.denial != "" {
 		d.hooks.Denied(name, s.denial)
+	}
+}
+
+// Hasten moves a search ahead, if one is under way.
+func (d *Directory) Hasten(name string, haste Haste) {
+	if s := d.searches[name]; s != nil && haste > s.haste {
+		if s.haste = haste; s.step == queued {
+			d.enqueue(s)
+		}
 	}
 }
 

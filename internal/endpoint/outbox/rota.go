@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -36,6 +37,24 @@ func (s *stream) priority() (p priority) {
 	return p
 }
 
+// haste is that of the search for the stream's card.
+func (s *stream) haste() directory.Haste {
+	switch p := s.priority(); {
+	case p == calling:
+		return directory.ForHelp
+	case p == ahead:
+		return directory.ForRollCall
+	case s.endsAlone():
+		return directory.ForOne
+	}
+	return directory.ForMany
+}
+
+// endsAlone reports whether the stream's newest message is for its name alone.
+func (s *stream) endsAlone() bool {
+	return len(s.queue) > 0 && s.queue[len(s.queue)-1].row.Post == noPost
+}
+
 // A rota is the sends of one priority that have letters to upload.
 type rota struct {
 	sends pace.Turns[*send]
@@ -64,7 +83,7 @@ func (x *transmitter) giveTurn(s *stream) {
 		return
 	}
 	p, key := s.priority(), sendKey{post: m.row.Post}
-	if s.queue[len(s.queue)-1].row.Post == noPost {
+	if s.endsAlone() {
 		key.post = noPost
 	}
 	if was := s.send; s.turn.Waits() && p >= was.priority && (was.cell == nil || !m.left) && (key.post != noPost || was.post == noPost) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -44,4 +45,21 @@ func TestACallForHelpIsUploadedBeforeARollCall(t *testing.T) {
 	r.vouchFor(flying[0], 0, 1)
 	next := r.uploads()[0].Letter.To
 	r.Expect(next == "bilal", "the next letter is to %s", next)
+}
+
+func TestTheCardsForACallAndForALoneTextAreLookedUpBeforeAList(t *testing.T) {
+	for name, c := range map[string]struct{ many, one parcel }{
+		"a call behind a roll call": {rollCall, parcel{fields: label.Fields{{Kind: label.Duty}}}},
+		"a text behind a list":      {parcel{post: proof.MessageID{1}}, parcel{}},
+	} {
+		r := start(t)
+		for i := range 500 {
+			r.enter(fmt.Sprint("staff", i), c.many)
+		}
+		r.enter("chen", c.one)
+		r.sent()
+		r.enrolAs("staff0", 1)
+		next := await[*wire.Lookup](r, 30*second).Name
+		r.Expect(next == "chen", "%s: the next look-up is of %s", name, next)
+	}
 }

@@ -67,7 +67,7 @@ func (o *Outbox) address(s *stream) {
 			o.explain(s, wire.RecipientRevoked.String())
 			o.inquirer.settled(s, wire.KeyID{})
 		}
-		o.parts.Cards.Search(s.to, s.priority() < ordinary)
+		o.parts.Cards.Search(s.to, s.haste())
 		o.blankHidden(s)
 		return
 	}

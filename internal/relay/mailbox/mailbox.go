@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -122,7 +123,12 @@ func (m *Mailbox) queueFrom(from string, refused bool) *Queue {
 func (m *Mailbox) forgetQueue(q *Queue) {
 	list := m.list(q.refused)
 	at, _ := findQueue(*list, q.from)
-	*list = slices.Delete(*list, at, at+1)
+	if at < len(*list)/2 { // a backlog is delivered from the front, which must not cost all the rest a move
+		copy((*list)[1:], (*list)[:at])
+		*list = pace.Shift(*list)
+	} else {
+		*list = slices.Delete(*list, at, at+1)
+	}
 	if len(*list) == 0 && cap(*list) > 8 {
 		*list = nil
 	}

@@ -40,14 +40,18 @@ func (f *File) contents() []byte {
 
 // SendFiles sends each recipient a text with the same attachments, of the given sizes.
 func (d *Device) SendFiles(sizes []int, to ...*Device) (messages []*Message) {
-	var files []*File
-	for i, size := range sizes {
-		files = append(files, &File{Size: size, name: fmt.Sprintf("m%d-%d", len(d.Net.Messages), i)})
-	}
+	files := d.newFiles(sizes)
 	for _, recipient := range to {
 		messages = append(messages, d.send(recipient, 100, files))
 	}
 	return messages
+}
+
+func (d *Device) newFiles(sizes []int) (files []*File) {
+	for i, size := range sizes {
+		files = append(files, &File{Size: size, name: fmt.Sprintf("m%d-%d", len(d.Net.Messages), i)})
+	}
+	return files
 }
 
 // SendFile is SendFiles for one of each.

@@ -43,9 +43,10 @@ func (s listingStore) Put(key, value []byte) {
 }
 
 // SendToAll hands the device one text for several others, who must have different names.
-func (d *Device) SendToAll(to []*Device, size int) (list []*Message) {
+func (d *Device) SendToAll(to []*Device, size int, fileSizes ...int) (list []*Message) {
+	files := d.newFiles(fileSizes)
 	for _, each := range to {
-		list = append(list, d.newMessage(each, size, nil))
+		list = append(list, d.newMessage(each, size, files))
 	}
 	for _, m := range list {
 		m.list, m.Life = list, list[0].Life
@@ -65,11 +66,15 @@ func (d *Device) handOverList(m *Message) {
 	for _, m := range rest {
 		names, answers[m.To] = append(names, m.To), d.noteHanded(m)
 	}
-	terms := report.Terms{Key: fmt.Sprint(m.list[0].Number), ExpiresIn: m.Life}
+	files, drafts := d.storeFiles(m)
+	terms := report.Terms{Key: fmt.Sprint(m.list[0].Number), Attachments: files, ExpiresIn: m.Life}
 	post, err := d.Endpoint.PostFor(names, m.Body(), terms)
 	d.Net.Must(err)
 	d.listing.busy, d.listing.current = true, make(map[string]bool)
 	d.Endpoint.SendListed(post, names, len(m.list), m.Body(), terms, func(name string, out report.Outgoing, err error) { answers[name](out, err) }, func() {
+		for _, draft := range drafts {
+			draft.Close()
+		}
 		behind := d.listing.behind
 		d.listing = listing{}
 		for _, m := range behind {
