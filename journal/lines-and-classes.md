@@ -44,3 +44,7 @@ The chosen rule first counted letters that were only being moved to another rela
 | A sender's retries and polls | All recipients | The cells take turns. A silent cell gets four retries in each timeout. |
 | Sealing ahead | All posts | Each post has its own bound, so a new list does not wait for a long one. |
 | The end of a feed | | It still visits every stream, but reads no row. |
+| Look-ups of cards | All new names | A call shared a line with a roll call, and a lone text with any list. Each now has its own (`TestTheCardsForACallAndForALoneTextAreLookedUpBeforeAList`). |
+| Claims that are due | All posts | Still one line. A line of their own for lone messages changed no wait in `TestALongTextDoesNotWaitForTheClaimsOfAPost`, since such a claim goes with its letter. |
+| A mailbox's list of queues | All senders | The first now leaves without a move. One in the middle still moves up to 160 kB. |
+| Blobs that wait to go up | One device's files | Each frame still looks at all of them. Their number is that of files, and not of recipients. |

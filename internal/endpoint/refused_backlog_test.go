@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -93,4 +94,36 @@ func TestARefusedLetterIsNotSavedByReceiptsForThoseBehindIt(t *testing.T) {
 			n.AwaitReceived(minute, mail...)
 		})
 	}
+}
+
+// Each new sealing names the letter before, whose refusal the owners then show. That alone would take a round trip for each.
+func TestASenderThatMissesItsFirstRefusalsAsksForThem(t *testing.T) {
+	const texts = 200
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	n.Acquaint([]*sim.Device{from}, []*sim.Device{to})
+	from.Delay = 100 * milli
+	var last wire.Ref
+	heard := false // the sender has answered the refusal of its last letter
+	for _, r := range from.Home() {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if forward, is := f.(*wire.Forward); is {
+				if upload, is := forward.Frame.(*wire.Upload); is && upload.Letter.Form == wire.Ticked && upload.Letter.Date > last.Date {
+					last = letter.RefOf(&upload.Letter)
+				} else if is && upload.Letter.Form == wire.Boxed {
+					heard = true
+				}
+			}
+			if told, is := f.(*wire.Delivered); !is || heard || told.Answer.Ref == last {
+				l.Send(f)
+			}
+		}
+	}
+	to.Kill()
+	backlog := sim.SendSome(from, to, texts, 100)
+	n.AwaitSaved(minute, backlog...)
+	n.Run(60 * minute) // so that polls are rare
+	to.LoseTrees()
+	n.Await("the last refusal", 2*minute, func() bool { return heard })
+	n.AwaitReceived(20*second, backlog...)
 }

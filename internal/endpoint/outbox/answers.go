@@ -42,6 +42,7 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 		o.replaceCover(p, m)
 	case a.Kind == wire.Refused:
 		o.takeRefusal(m)
+		o.transmitter.chaseAcks(m.stream, m.pos) // a letter is refused only in its turn, so those before it have their answers
 	default:
 		o.transmitter.takeAck(p, m, a)
 		if body := m.body(); body != nil && body.earlyAck != nil && body.open() {
