@@ -25,7 +25,10 @@ Owners check a tag first, and count no replay, so an entry relay can use up neit
 **Cost.** About 400 bytes and the text go up once more for each seat. For a seat that is off they go four more times in the first three minutes, and then ever more rarely, for a day.
 On a thin link the alarm follows a letter that is next anyway, so as not to delay `saved`.
 
-**Not covered.** Mail through a stand-in, a camp or a pouch has no alarm. Nor has a call whose entry relay runs 5.0.0, until it is repeated through another.
+In a camp and through a stand-in, the alarm goes straight to the recipient, if any letter is ahead of the call's.
+
+**Not covered.** A pouch has no alarm. On those two ways a call behind over 128 of her own letters has none yet, and a stand-in joins callers to the desk in their turn.
+An entry relay of 5.0.0 drops an alarm, which is then repeated through another.
 
 ## The word of a backlog
 

@@ -155,3 +155,26 @@ func TestADeskIsToldOfItsBacklogUntilThatIsSent(t *testing.T) {
 	n.AwaitReceived(5*second, from.Send(to, 3000))
 	n.Never("a warning", minute, func() bool { return to.Status().Backlog })
 }
+
+func TestACallRingsAheadOfHerReportThroughAStandIn(t *testing.T) {
+	w := startWatch(t)
+	desk := w.first[slices.IndexFunc(w.first, func(d *sim.Device) bool { return d.Home()[0] != w.a.Home()[0] })]
+	w.write(w.a, "security", []byte("Good morning"))
+	w.Run(minute)
+	w.PowerDown(desk.Home()...)
+	w.Await("the outage to be known", sim.OutageNotice, func() bool { return len(w.a.Status().CellsDown) > 0 && desk.Status().HomeDown })
+	for _, seat := range w.seats() {
+		if seat != desk { // or they would hand the call on
+			seat.Kill()
+		}
+	}
+	sim.Radio(desk, 30, 300*time.Millisecond)
+	noise := make([]byte, 400_000)
+	w.Read(noise)
+	w.write(w.a, "security", noise)
+	w.Run(10 * second)
+	w.press(w.a, "armed men")
+	w.Await("the desk to ring", 20*second, ring(desk))
+	want := []string{"report*", "HELP: armed men"}
+	w.Await("her texts", 10*minute, func() bool { return slices.Equal(marksAt(desk, 2), want) })
+}

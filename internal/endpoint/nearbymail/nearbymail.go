@@ -127,7 +127,7 @@ func (x *Exchange) Drop(m Peer) {
 func (x *Exchange) Take(m Peer, frame wire.Frame) {
 	s := x.sessionWith(m)
 	switch f := frame.(type) {
-	case *wire.Deliver, *wire.ClaimNotice, *wire.Shown:
+	case *wire.Deliver, *wire.Alarm, *wire.ClaimNotice, *wire.Shown:
 		s.receive(frame)
 	case *wire.Chunks:
 		s.takeChunks(f)

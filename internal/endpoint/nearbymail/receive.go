@@ -37,6 +37,8 @@ func (s *session) receive(frame wire.Frame) {
 		own = f.Letter.From == c.Name && f.Letter.FromKey == c.KeyID() && f.Letter.Form != wire.Converted
 		f.Card, f.Behind = nil, false
 		s.unanswered = append(s.unanswered, letter.RefOf(&f.Letter))
+	case *wire.Alarm:
+		own, f.Card = f.Letter.From == c.Name && f.Letter.FromKey == c.KeyID(), nil
 	case *wire.ClaimNotice:
 		own = f.From == c.Name && f.Sender == c.Key && f.Ack == nil
 	case *wire.Shown:

@@ -19,6 +19,7 @@ const lettersAtOnce, claimsAtOnce, claimsForTexts = 64, 1024, 2 * 64
 // sending is what this device has given the member, and has no answer to yet.
 type sending struct {
 	given    []wire.Ref
+	alarmed  uint64 // the last position in the outbox whose alarm it has been given
 	claims   map[wire.ID]wire.Blob
 	parked   map[wire.ID]bool // those of the claims that the member keeps apart, so that they take no place
 	nextSend host.Alarm
@@ -49,6 +50,7 @@ func (s *session) send() {
 		return
 	}
 	s.Outbox.SealToCarry(s.name, 2*lettersAtOnce)
+	s.alarmed = s.Outbox.CarryAlarms(s.name, s.alarmed, func(f *wire.Alarm) { s.member.Send(f) })
 	if len(s.given) < lettersAtOnce {
 		s.Outbox.Carry(s.name, func(ref wire.Ref) bool { return slices.Contains(s.given, ref) }, s.give)
 	}

@@ -48,9 +48,12 @@ func (s *stream) endAlarm(m *message) {
 	}
 }
 
-// reviewAlarms follows any change to a stream. Owners keep only a pair's latest few.
+// latestAlarms are as many as owners keep.
+func (s *stream) latestAlarms() []*alarm { return s.alarms[max(len(s.alarms)-wire.AlarmsAtOnce, 0):] }
+
+// reviewAlarms follows any change to a stream.
 func (x *transmitter) reviewAlarms(s *stream) {
-	for _, a := range s.alarms[max(len(s.alarms)-wire.AlarmsAtOnce, 0):] {
+	for _, a := range s.latestAlarms() {
 		if !a.next.IsSet() && x.maySound(a) {
 			x.alarms.due.Join(&a.place, a)
 		}
@@ -105,11 +108,11 @@ func (x *transmitter) serveAlarms() {
 func (x *transmitter) sound(a *alarm) (cost int) {
 	o, s, m := x.outbox, a.stream, a.message
 	now, _, timed := o.dater.now(o.parts.BreakUndated())
-	box, err := o.boxFor(o.parts.Cards.Usable(s.to))
-	if !timed || err != nil {
+	to := o.parts.Cards.Usable(s.to)
+	if !timed || to == nil {
 		return 0
 	}
-	if route := box.Route(); m.pos > s.sealed && (!m.left || m.toKey != route.ToKey) {
+	if route := (wire.Route{To: s.to, ToKey: to.KeyID()}); m.pos > s.sealed && (!m.left || m.toKey != route.ToKey) {
 		// Its letter will take the same key, so the recipient's erasing of that closes both. And it can no longer be cancelled.
 		m.key = o.keyFor(m, route, now)
 		m.left, m.toKey, a.syncing = true, route.ToKey, true
@@ -122,14 +125,10 @@ func (x *transmitter) sound(a *alarm) (cost int) {
 		return 0
 	}
 	a.rationed = true
-	frame := &wire.Alarm{Letter: wire.Letter{Date: now}}
-	if m.timedByRelays() {
-		frame.Letter.Waited = now - min(m.writtenAt, now)
+	frame := o.alarmOf(m, now)
+	if frame == nil {
+		return 0
 	}
-	if box.SealUnder(m.key, &frame.Letter, m.salt, m.label(m.text(x.env.Store))); frame.Letter.ID != m.ref.ID {
-		return 0 // the disk has damaged its text
-	}
-	letter.SignAlarm(x.env.Identity.Key, &frame.Letter)
 	frame.Tags = x.env.LetterTags(s.to, letter.AlarmRef(&frame.Letter))
 	if ways := x.ways(s); a.sounded > 0 || a.via == nil || a.via.Closed() {
 		a.via = ways[a.sounded%len(ways)]
@@ -139,4 +138,40 @@ func (x *transmitter) sound(a *alarm) (cost int) {
 	m.left, a.sounded = true, a.sounded+1
 	a.via.Send(frame)
 	return links.Cost(frame)
+}
+
+// alarmOf returns nil if the message cannot be sealed.
+func (o *Outbox) alarmOf(m *message, now wire.Date) *wire.Alarm {
+	box, err := o.boxFor(o.parts.Cards.Usable(m.row.Peer))
+	if err != nil {
+		return nil
+	}
+	frame := &wire.Alarm{Letter: wire.Letter{Date: now}}
+	if m.timedByRelays() {
+		frame.Letter.Waited = now - min(m.writtenAt, now)
+	}
+	if box.SealUnder(m.key, &frame.Letter, m.salt, m.label(m.text(o.env.Store))); frame.Letter.ID != m.ref.ID {
+		return nil // the disk has damaged its text
+	}
+	letter.SignAlarm(o.env.Identity.Key, &frame.Letter)
+	return frame
+}
+
+// CarryAlarms is Carry for the alarms of the sealed messages after a position, if they wait behind others. It returns the position to go on from.
+func (o *Outbox) CarryAlarms(name string, after uint64, take func(*wire.Alarm)) (last uint64) {
+	s := o.carriable(name)
+	if s == nil {
+		return after
+	}
+	for _, a := range s.latestAlarms() {
+		if a.pos <= after || a.pos > s.durable || !s.queues(a.message) || s.before(a.pos) == nil || a.row.Erased || a.givenUp {
+			continue
+		}
+		now, _ := o.dater.atOnce(o.parts.BreakUndated())
+		if frame := o.alarmOf(a.message, now); frame != nil {
+			a.left, after = true, a.pos
+			take(frame)
+		}
+	}
+	return after
 }

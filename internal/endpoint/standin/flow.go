@@ -53,9 +53,12 @@ func (p *passage) Send(frame wire.Frame) {
 		p.Close()
 		return
 	}
-	if _, isBulk := frame.(*wire.Chunks); isBulk {
+	switch frame.(type) {
+	case *wire.Chunks:
 		p.chunks = append(p.chunks, data)
-	} else {
+	case *wire.Alarm:
+		p.texts = append([][]byte{data}, p.texts...)
+	default:
 		p.texts = append(p.texts, data)
 	}
 	p.queued += len(data)

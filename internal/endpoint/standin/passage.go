@@ -173,7 +173,7 @@ func (p *passage) takeFrames(data []byte) {
 		}
 		data, p.checks = data[n+int(size):], 0
 		switch frame.(type) {
-		case *wire.Deliver, *wire.ClaimNotice, *wire.Shown, *wire.Chunks:
+		case *wire.Deliver, *wire.Alarm, *wire.ClaimNotice, *wire.Shown, *wire.Chunks:
 			if p.called {
 				p.Mail.Take(p, frame)
 			}
