@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -30,7 +31,7 @@ type evidenceLine struct {
 	Name     string    `json:"name"`
 	Cell     string    `json:"cell"`
 	Burn     uint64    `json:"burn_version"`
-	Held     bool      `json:"held"`
+	Held     *bool     `json:"held"` // null for a name that has no device now, of which relays do not say
 	HeldBy   time.Time `json:"held_by,omitzero"`
 	Exposed  *bool     `json:"mailbox_exposed"` // null if it is not known
 	Seen     time.Time `json:"seen,omitzero"`
@@ -63,12 +64,15 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 	}
 	out := newTable(c.JSON, headings...)
 	for _, d := range evidence.Devices {
-		line := evidenceLine{d.Name, d.Cell, burn.Version, !d.HeldBy.IsZero(), d.HeldBy, nil, d.Seen, d.StandingInWords(), dealt.Knew(d.Name)}
+		line := evidenceLine{d.Name, d.Cell, burn.Version, nil, d.HeldBy, nil, d.Seen, d.StandingInWords(), dealt.Knew(d.Name)}
 		if d.Exposure != ops.MaybeExposed {
 			line.Exposed = new(d.Exposure != ops.NotExposed)
 		}
+		if d.Standing <= wire.Unadopted || !d.HeldBy.IsZero() {
+			line.Held = new(!d.HeldBy.IsZero())
+		}
 		held := cmp.Or(line.Standing, "not yet")
-		if line.Held {
+		if !d.HeldBy.IsZero() {
 			held = moment(d.HeldBy)
 		}
 		cells := []any{d.Name, d.Cell, held, exposureWords[d.Exposure], moment(d.Seen), cmp.Or(strings.Join(line.Bridges, " "), "-")}

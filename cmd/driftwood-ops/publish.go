@@ -113,7 +113,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		}
 		for _, relay := range s.RemovedRelays() {
 			if relay.SafeToDestroy {
-				line.SafeToDestroy = append(line.SafeToDestroy, relay.Name)
+				line.SafeToDestroy = append(line.SafeToDestroy, relay.Title) // its replacement may have its name
 			}
 		}
 		return errors.Join(err, c.print(line, "%s", strings.Join(verdict(s), "\n")))

@@ -32,8 +32,10 @@ func (c *mergeCommand) Run(ctx context.Context) error {
 	for _, outcome := range outcomes {
 		if outcome.Whole {
 			fmt.Println("merged", outcome.Store)
+		} else if c.Whole {
+			err = errors.Join(err, fmt.Errorf("%s is damaged or cut short, and all that could be read of it is merged", outcome.Store))
 		} else {
-			err = errors.Join(err, fmt.Errorf("%s may lack its last mail, and the rest is merged: finish copying it and merge it again or, if you know that it is whole, pass --whole", outcome.Store))
+			err = errors.Join(err, fmt.Errorf("%s may lack its last mail or be damaged, and the rest is merged: finish copying it and merge it again or, if you know that it is whole, pass --whole", outcome.Store))
 		}
 	}
 	if err == nil && len(outcomes) == 0 {

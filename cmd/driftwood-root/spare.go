@@ -37,6 +37,9 @@ func (c *spareCommand) Run() error {
 			return err
 		}
 	}
+	if len(c.Forget) > 0 {
+		cli.Remarkf("Only this signer knows that until a roster says so. Sign the next with 'driftwood-root renew', and publish it.")
+	}
 	if err := s.NoteSpares(relays); err != nil {
 		return err
 	}

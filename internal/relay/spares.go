@@ -28,10 +28,12 @@ func (s *spares) note(c *mesh.Contact, release int) {
 	}
 }
 
-// countSpares counts those that run a release up to one.
+// countSpares counts those that run a release up to one. It leaves out those that no signer would seat.
 func (r *Relay) countSpares(newest int) (n int64) {
 	for _, c := range r.spares {
-		if c.release <= newest && !c.Closed() && c.Role() == mesh.Stranger && !r.node.Roster().Unseated(c.Link().Peer()) {
+		key, listed := c.Link().Peer(), r.node.Roster()
+		givenUp := listed.Unseated(key) || slices.Contains(listed.FormerSpares, key.Start())
+		if c.release <= newest && !c.Closed() && c.Role() == mesh.Stranger && !givenUp {
 			n++
 		}
 	}

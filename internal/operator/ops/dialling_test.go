@@ -101,3 +101,14 @@ func TestARelayOnAPortThatBrowsersRefuseIsNamed(t *testing.T) {
 		t.Errorf("the warnings are %q", said)
 	}
 }
+
+func TestAForgottenSpareIsNotCounted(t *testing.T) {
+	n, c := start(t, 1)
+	first := n.Bundle
+	n.Burn("c01-a") // which starts a spare, and is never published
+	n.Bundle = first
+	watchUntil(t, c, first, func(s *ops.Survey) bool { return s.Spares() == 1 })
+	b := n.Sign(func(r *roster.Roster) { r.FormerSpares = []roster.KeyStart{n.Relays["c01-a2"].Key.Start()} })
+	publish(t, c, b)
+	watchUntil(t, c, b, func(s *ops.Survey) bool { return s.Settled() && s.LacksSpares() })
+}

@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/ops/opstest"
 	"tideline.example/driftwood/internal/testkit/devicetest"
+	"tideline.example/driftwood/roster"
 )
 
 func TestEvidenceOutlivesEveryRelayThatSawIt(t *testing.T) {
@@ -45,4 +46,43 @@ func TestEvidenceOutlivesEveryRelayThatSawIt(t *testing.T) {
 	if is := evidence(); is[0].HeldBy.Sub(was[0].HeldBy).Abs() > opstest.Patience || !is[1].HeldBy.IsZero() {
 		t.Errorf("the evidence was %+v, and is %+v", was, is)
 	}
+}
+
+func TestEvidenceFollowsAMailboxToAnotherCell(t *testing.T) {
+	for name, c := range map[string]struct {
+		cells int
+		move  func(*opstest.Network) *roster.Bundle
+	}{
+		"added":   {1, func(n *opstest.Network) *roster.Bundle { return n.AddCell("c02") }},
+		"retired": {2, retireSecondCell},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, client := start(t, c.cells)
+			both, mover := roster.Roster{Cells: []roster.Cell{{Name: "c01"}, {Name: "c02"}}}, "amina"
+			for both.Home(mover) != 1 {
+				mover += "a"
+			}
+			amina := opstest.Identity(mover)
+			cards := n.Issue(amina)
+			devicetest.Check(client.PublishCards(t.Context(), n.Bundle, cards))
+			burn := n.Burn("c01-a")
+			publish(t, client, burn)
+			watchUntil(t, client, burn, (*ops.Survey).Settled)
+			n.Appear(amina, cards[0], burn)
+			publish(t, client, c.move(n))
+			opstest.Eventually(t, "her new relays have the evidence", func() bool {
+				mailboxes, _ := client.Mailboxes(t.Context(), n.Bundle, []string{mover})
+				return !mailboxes[mover].HeldBy(burn.Roster.Version, n.Bundle.Roster.Version).IsZero()
+			})
+		})
+	}
+}
+
+func retireSecondCell(n *opstest.Network) *roster.Bundle {
+	return n.Sign(func(r *roster.Roster) {
+		for _, relay := range r.Cells[1].Relays {
+			r.Removed = append(r.Removed, roster.Removed{Relay: relay, Cell: "c02", Version: n.Bundle.Roster.Version + 1, At: r.Issued, Awaited: true})
+		}
+		r.Cells = r.Cells[:1]
+	})
 }

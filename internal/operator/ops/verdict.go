@@ -67,10 +67,13 @@ func (s *Survey) Settled() bool {
 // or are of these cells. It makes nothing safe to destroy: what only they hold is given up.
 func (s *Survey) WriteOff(names []string) error {
 	for _, name := range names {
+		if err := s.checkNamesakes(name); err != nil {
+			return err
+		}
 		found := false
 		for i := range s.Relays {
 			relay := &s.Relays[i]
-			if relay.Name != name && relay.Cell != name {
+			if relay.Name != name && relay.Cell != name && relay.Key.String() != name {
 				continue
 			}
 			relay.WrittenOff = relay.Removed
@@ -84,6 +87,20 @@ func (s *Survey) WriteOff(names []string) error {
 	}
 	s.judge()
 	return nil
+}
+
+// checkNamesakes keeps one relay's write-off from giving up the mail of another that has its name.
+func (s *Survey) checkNamesakes(name string) error {
+	var meant []string
+	for _, relay := range s.Relays {
+		if relay.Name == name && (relay.Removed && !relay.SafeToDestroy && !relay.WrittenOff || relay.lostStore()) {
+			meant = append(meant, fmt.Sprintf("\n  %s for %s", relay.Key, relay.Title))
+		}
+	}
+	if len(meant) < 2 {
+		return nil
+	}
+	return fmt.Errorf("%q names more than one relay that may hold mail, so give a key in its place:%s", name, strings.Join(meant, ""))
 }
 
 // judge fills in what is safe to destroy and to burn. What it finds of a removed relay's past

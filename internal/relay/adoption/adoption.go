@@ -1,5 +1,5 @@
 // Package adoption records when each of a cell's devices first held each roster that removed a
-// relay. That is an operator's evidence after a burn, so a replacement learns it from the others.
+// relay. That is an operator's evidence after a burn, so a replacement, or a mailbox's new cell, learns it from the others.
 package adoption
 
 import (
@@ -21,7 +21,13 @@ type Register struct {
 	mesh *mesh.Mesh
 
 	sent  map[roster.Key]*mesh.Contact // the link on which each peer was last sent the register
-	heard map[node.Device]claim        // what one relay has said, until a second does
+	heard map[topic]claim              // what one relay has said, until a second does
+}
+
+// A topic is a device, as one cell knows it.
+type topic struct {
+	node.Device
+	cell string
 }
 
 type claim struct {
@@ -34,7 +40,7 @@ const mostClaims = 1 << 15
 
 // New returns the register in a node's store.
 func New(n *node.Node, links *mesh.Mesh) *Register {
-	return &Register{node: n, mesh: links, sent: make(map[roster.Key]*mesh.Contact), heard: make(map[node.Device]claim)}
+	return &Register{node: n, mesh: links, sent: make(map[roster.Key]*mesh.Contact), heard: make(map[topic]claim)}
 }
 
 // Of returns what is known of a device.
@@ -90,20 +96,52 @@ func (r *Register) prune(all []wire.Adoption) (kept []wire.Adoption) {
 	return kept[max(len(kept)-wire.MaxAdoptions, 0):]
 }
 
-// Share sends the register to each relay that sits in this one's cell, or in the cell that it has
-// just left, once on each link.
+// Share sends each heir its part of the register, once on each link.
 func (r *Register) Share() {
-	cell := r.cellOf(r.node.Key)
-	replaced := slices.ContainsFunc(r.node.Roster().Removed, func(old roster.Removed) bool { return old.Cell == cell })
+	own := r.cellOf(r.node.Key)
 	for _, p := range r.mesh.Peers() {
-		if !replaced || p.Version() != r.node.Version() || r.node.Roster().Cells[p.Cell()].Name != cell {
+		if p.Version() != r.node.Version() || r.sent[p.Key()] == p.Contact() {
 			continue
 		}
-		if key := p.Contact().Link().Peer(); r.sent[key] != p.Contact() {
-			r.sent[key] = p.Contact()
-			r.sendAfter(p.Contact(), nil)
+		if cell := &r.node.Roster().Cells[p.Cell()]; r.isHeir(cell, own) {
+			r.sent[p.Key()] = p.Contact()
+			r.sendAfter(p.Contact(), cell.Name, nil)
 		}
 	}
+}
+
+// isHeir reports whether a cell's relays may have got mailboxes from those of another, or the same, since a listed removal.
+func (r *Register) isHeir(cell *roster.Cell, from string) bool {
+	return from != "" && slices.ContainsFunc(r.node.Roster().Removed, func(old roster.Removed) bool {
+		if cell.Name == from {
+			return old.Cell == from
+		}
+		return !cell.Added.Before(old.At) || old.Cell == from && r.cellNamed(from) == nil
+	})
+}
+
+// cellNamed is nil for a cell that has been retired.
+func (r *Register) cellNamed(name string) *roster.Cell {
+	cells := r.node.Roster().Cells
+	if i := slices.IndexFunc(cells, func(c roster.Cell) bool { return c.Name == name }); i >= 0 {
+		return &cells[i]
+	}
+	return nil
+}
+
+// mayHaveKept reports whether a cell is the home of one of this relay's names, or can have been. No other has a say on it.
+func (r *Register) mayHaveKept(cell, name string) bool {
+	current, former := r.node.Roster(), r.cellNamed(cell)
+	if former == nil {
+		rivals := roster.Roster{Cells: []roster.Cell{{Name: cell}, {Name: r.node.CellName()}}}
+		return rivals.Home(name) == 0
+	}
+	for _, i := range current.CellsInLine(name) {
+		if ahead := &current.Cells[i]; !ahead.Added.After(former.Added) {
+			return ahead == former
+		}
+	}
+	return false
 }
 
 // FollowRoster has the register shared again, since a new cellmate needs two relays' word.
@@ -112,15 +150,18 @@ func (r *Register) FollowRoster() {
 	r.Share()
 }
 
-func (r *Register) sendAfter(to *mesh.Contact, from []byte) {
+func (r *Register) sendAfter(to *mesh.Contact, cell string, from []byte) {
 	var page wire.Adoptions
 	var next []byte
+	read, current := 0, r.node.Roster()
 	for key, adopted := range record.Values[wire.Adopted](r.node.Store, []byte{node.AdoptionTable}, from) {
-		if len(page.Items) == wire.MaxBatch {
+		if read++; read > wire.MaxBatch {
 			next = key
 			break
 		}
-		page.Items, page.Keys = append(page.Items, *adopted), append(page.Keys, node.KeyInRow(key))
+		if current.Cells[current.Home(adopted.Name)].Name == cell {
+			page.Items, page.Keys = append(page.Items, *adopted), append(page.Keys, node.KeyInRow(key))
+		}
 	}
 	if len(page.Items) > 0 {
 		to.Send(&page)
@@ -128,7 +169,7 @@ func (r *Register) sendAfter(to *mesh.Contact, from []byte) {
 	if next != nil {
 		r.node.Host.After(timers.AdoptionPage, func() {
 			if !to.Closed() {
-				r.sendAfter(to, next)
+				r.sendAfter(to, cell, next)
 			}
 		})
 	}
@@ -146,25 +187,28 @@ func (r *Register) cellOf(key roster.Key) string {
 	return ""
 }
 
-// Take believes the later of two relays' times. One of them may be a liar, which would hide a
+// Take believes the later time of two relays of one cell. One of them may be a liar, which would hide a
 // device that it had kept frozen.
 func (r *Register) Take(from *mesh.Contact, f *wire.Adoptions) {
 	key := from.Link().Peer()
-	if !r.node.Seated() || r.cellOf(key) != r.node.CellName() {
+	cell := r.cellOf(key)
+	if !r.node.Seated() || cell == "" {
 		return
 	}
 	r.mesh.Enqueue(from, len(f.Items)*wire.MaxAdoptions, func(done func()) {
 		for i, item := range f.Items {
-			r.takeClaim(node.Device{Name: item.Name, Key: f.Keys[i]}, claim{key, item.Adoptions})
+			if r.node.Owns(item.Name) && r.mayHaveKept(cell, item.Name) {
+				r.takeClaim(topic{node.Device{Name: item.Name, Key: f.Keys[i]}, cell}, claim{key, item.Adoptions})
+			}
 		}
 		done()
 	})
 }
 
-func (r *Register) takeClaim(d node.Device, second claim) {
+func (r *Register) takeClaim(d topic, second claim) {
 	first, heard := r.heard[d]
 	if !heard || first.from == second.from || r.cellOf(first.from) == "" {
-		if heard || len(r.heard) < mostClaims && r.node.Owns(d.Name) {
+		if heard || len(r.heard) < mostClaims {
 			r.heard[d] = second
 		}
 		return
@@ -178,5 +222,5 @@ func (r *Register) takeClaim(d node.Device, second claim) {
 			agreed = append(agreed, wire.Adoption{Version: a.Version, By: slices.MaxFunc([]time.Time{one, other}, time.Time.Compare)})
 		}
 	}
-	r.add(d, agreed...)
+	r.add(d.Device, agreed...)
 }

@@ -108,6 +108,8 @@ func (d *daemon) health(w http.ResponseWriter, _ *http.Request) {
 		problem = "removed from the roster"
 	case !s.Ready:
 		problem = "waiting for its seat, or catching up with its cell"
+	case s.LacksRecords:
+		problem = "it saves and delivers no mail until it has learnt who is revoked"
 	default:
 		fmt.Fprintln(w, "ready")
 		return

@@ -67,7 +67,7 @@ func mergeLetter(into, from host.Store, key, index []byte) {
 	bodyKey := inTable(node.LetterBodyTable, key)
 	body := from.Get(bodyKey)
 	if body == nil {
-		return // that store has found damage, which fails the merge
+		return // that store has found damage, which fails the merge or leaves this letter out
 	}
 	into.Put(key, index)
 	into.Put(bodyKey, body)

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/merge"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
 )
 
@@ -26,13 +29,14 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, sure Assuran
 	m.Files = listFiles(files)
 	options := f.storeOptions()
 	condition := pebblekv.Inspect(from, options)
-	if condition == pebblekv.LacksFiles || condition == pebblekv.Spoiled {
+	if condition == pebblekv.LacksFiles || condition == pebblekv.Spoiled && !sure.salvage {
 		return m, fmt.Errorf("%s cannot be read: %w", from, errUnreadable)
 	}
 	if need, room := roomFor(files), f.room(into); need > room {
 		return m, fmt.Errorf("%w to copy %s: free %d MiB more, or give the relay a larger disk. That store has not been changed", errNoRoom, from, (need-room)>>20+1)
 	}
 	options.ReadOnly, options.TrustLog = true, sure.Whole && condition != pebblekv.LacksLog
+	options.Salvage = sure.salvage
 	source, err := pebblekv.Open(from, options)
 	if errors.Is(err, kv.ErrDamaged) {
 		return m, fmt.Errorf("%s cannot be read: %w: %w", from, errUnreadable, err)
@@ -40,7 +44,7 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, sure Assuran
 		return m, fmt.Errorf("%s: %w", from, err)
 	}
 	m.Whole, err = f.copyRows(ctx, into, source, sure)
-	if err != nil && source.Damage() != nil {
+	if err != nil && (source.Damage() != nil || source.Lacks(nil) && errors.Is(err, kv.ErrDamaged)) {
 		return m, fmt.Errorf("%s cannot be read to its end: %w: %w", from, errUnreadable, err)
 	} else if err != nil {
 		return m, fmt.Errorf("merging %s: %w", from, err)
@@ -50,8 +54,11 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, sure Assuran
 
 var errOthersStore = errors.New("another relay's store")
 
+// vitalRows say whose a store is, and who sent its mail. A relay can load a store that lacks any others.
+var vitalRows = [][]byte{record.FormatKey, {node.NetworkTable}, {node.StartTable}, {node.SenderTable}}
+
 // copyRows closes the source.
-func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend, sure Assurance) (whole bool, err error) {
+func (f *Folder) copyRows(ctx context.Context, into string, source *pebblekv.DB, sure Assurance) (whole bool, err error) {
 	target, err := pebblekv.Open(into, f.storeOptions())
 	if err != nil {
 		source.Close()
@@ -66,7 +73,9 @@ func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend, s
 	var job *merge.Merge
 	loop.Do(func() {
 		whole = theirs.Get(stamps.LostCommitsRow) == nil
-		if legacy.Wrote(theirs) {
+		if slices.ContainsFunc(vitalRows, source.Lacks) || source.Lacks(nil) && legacy.Wrote(theirs) {
+			err = kv.Damaged(errors.New("the damage hides rows that the rest depends on"))
+		} else if legacy.Wrote(theirs) {
 			job, err = legacy.Convert(ours, theirs, f.Stamp.Last())
 		} else {
 			job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())

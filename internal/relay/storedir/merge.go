@@ -21,13 +21,15 @@ var placesInACopy = slices.Concat([]string{".", storeDir}, places)
 // An Outcome says how one store, or folder of attachments, was merged.
 type Outcome struct {
 	Store string
-	Whole bool // or its last commits are missing, or it cannot show that they are not
+	Whole bool // or it is damaged or cut short, or cannot show that it is not
 }
 
 // An Assurance is what is known of some stores that they may be unable to show.
 type Assurance struct {
 	Whole bool // each was copied to its end
 	Own   bool // each is this relay's
+
+	salvage bool // an operator has asked, so a damaged one gives what it can. A start waits for the disk to recover instead
 }
 
 // Merge adds to the relay's store all the mail that lies under a path, and only reads that. The path is a store, a
@@ -36,6 +38,7 @@ func (f *Folder) Merge(ctx context.Context, root string, sure Assurance) (outcom
 	if _, err := f.FS.Stat(root); err != nil {
 		return nil, err
 	}
+	sure.salvage = true
 	stores, err := f.storesUnder(root, placesInACopy)
 	if err != nil {
 		return nil, err

@@ -57,14 +57,23 @@ func (db *DB) resume() error {
 		return err
 	}
 	checkpointed := db.commits.last
-	if err := db.commits.replay(db.fs, db.dir, func(w kv.Write) { db.young.add(w) }); err != nil {
+	logs := db.fs
+	if db.salvage {
+		logs = zeroedDisk{logs}
+		if err := db.findHoles(); err != nil {
+			return err
+		}
+	}
+	err := db.commits.replay(logs, db.dir, func(w kv.Write) { db.young.add(w) })
+	hasGap := db.salvage && errors.Is(err, errMissingCommits)
+	if err != nil && !hasGap {
 		return err
 	}
-	end, err := db.commits.readEnd(db.fs, db.dir)
+	end, err := db.commits.readEnd(logs, db.dir)
 	if err != nil {
 		return err
 	}
-	db.wentBack = end > db.commits.last || (!db.trustLog && db.mayBeCutShort(checkpointed, end))
+	db.wentBack = hasGap || db.holes != nil || end > db.commits.last || (!db.trustLog && db.mayBeCutShort(checkpointed, end))
 	if db.wentBack && db.lossRow != nil {
 		db.young.add(kv.Write{Key: db.lossRow, Value: []byte{1}})
 	}

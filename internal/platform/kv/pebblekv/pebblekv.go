@@ -43,6 +43,8 @@ type Options struct {
 	// TrustLog is for a store that is only read, and is known to be no copy that broke off. Its log then counts as
 	// whole unless it shows that it is not, as it does for a store that is opened for writing.
 	TrustLog bool
+	// Salvage is for a store that is only read, and may be damaged. It gives what can be read, and sets LossRow if that is not all.
+	Salvage bool
 }
 
 // A DB is a kv.Backend. Keys from "\xff\xff\xff" on are its own.
@@ -53,8 +55,10 @@ type DB struct {
 	lossRow  []byte
 	readOnly bool
 	trustLog bool
-	wentBack bool // as it was last opened
-	hadEnd   bool // and whether it then had endKey
+	salvage  bool
+	holes    []hole // in order; only a store that is salvaged has any
+	wentBack bool   // as it was last opened
+	hadEnd   bool   // and whether it then had endKey
 	ballast  ballast
 	damage   atomic.Pointer[error] // the first that was found
 
@@ -78,7 +82,7 @@ type DB struct {
 // Open opens the store in dir, or starts one. Damage is a kv.ErrDamaged, and leaves the files as they are. On a full
 // disk the store opens and can be read, and commits fail until there is room.
 func Open(dir string, options Options) (*DB, error) {
-	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, readOnly: options.ReadOnly, trustLog: options.TrustLog || !options.ReadOnly, dueAt: 1}
+	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, readOnly: options.ReadOnly, trustLog: options.TrustLog || !options.ReadOnly, salvage: options.Salvage, dueAt: 1}
 	if db.fs == nil {
 		db.fs = vfs.Default
 	}
@@ -176,7 +180,9 @@ func (db *DB) classify(err error) error {
 		return err
 	}
 	err = kv.Damaged(err)
-	db.damage.CompareAndSwap(nil, &err)
+	if !db.salvage {
+		db.damage.CompareAndSwap(nil, &err)
+	}
 	return err
 }
 

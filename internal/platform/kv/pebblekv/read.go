@@ -25,6 +25,13 @@ func (db *DB) use(f func(*pebble.DB) error) error {
 
 // Get implements kv.Backend.
 func (db *DB) Get(key []byte) (value []byte, err error) {
+	if db.salvage && bytes.Compare(key, stateKey) < 0 { // a scan needs no filter, which may be damaged too
+		err = db.Scan(key, append(bytes.Clone(key), 0), func(_, found []byte) bool {
+			value = bytes.Clone(found)
+			return false
+		})
+		return value, err
+	}
 	err = db.use(func(p *pebble.DB) (err error) {
 		var found bool
 		value, found = db.young.get(key)
@@ -84,7 +91,12 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 	if bytes.Compare(from, limit) >= 0 {
 		return nil
 	}
-	return db.use(func(p *pebble.DB) error { return db.young.scanOver(rowsOf(p), from, limit, visit) })
+	return db.use(func(p *pebble.DB) error {
+		if db.salvage {
+			return db.young.scanOver(db.aroundHoles, from, limit, visit)
+		}
+		return db.young.scanOver(rowsOf(p), from, limit, visit)
+	})
 }
 
 func rowsOf(p *pebble.DB) kv.Source {
