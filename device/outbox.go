@@ -95,17 +95,17 @@ func ownCopy(body []byte) ([]byte, error) {
 	return slices.Clone(body), nil
 }
 
-// Wait returns once the message at an outbox position has come as far as state. If ctx ends
-// first, it returns the message as it stands, with ctx's error. A cancelled one gives ErrCancelled,
+// Wait returns once the message at an outbox position has come as far as state. For Saved and Delivered, it
+// must also be saved for each of the recipient's devices that lacks it. If ctx ends first, it returns the message as it stands, with ctx's error. A cancelled one gives ErrCancelled,
 // and an abandoned one ErrAbandoned.
 func (d *Device) Wait(ctx context.Context, pos uint64, state State) (Outgoing, error) {
-	return d.waitUntil(ctx, pos, state, func(o Outgoing) bool { return o.State >= state })
+	return d.waitUntil(ctx, pos, state, func(o Outgoing) bool { return o.HasCome(state) })
 }
 
 // WaitForTwoRelays is Wait for Saved, but it also returns a queued message whose place is WithTwoRelays. Beside a silent
 // relay or mirror, that can be a minute sooner.
 func (d *Device) WaitForTwoRelays(ctx context.Context, pos uint64) (Outgoing, error) {
-	return d.waitUntil(ctx, pos, Saved, func(o Outgoing) bool { return o.State >= Saved || o.Where.Place == WithTwoRelays })
+	return d.waitUntil(ctx, pos, Saved, func(o Outgoing) bool { return o.HasCome(Saved) || o.Where.Place == WithTwoRelays })
 }
 
 func (d *Device) waitUntil(ctx context.Context, pos uint64, state State, enough func(Outgoing) bool) (Outgoing, error) {
@@ -117,8 +117,7 @@ func (d *Device) waitUntil(ctx context.Context, pos uint64, state State, enough 
 			return
 		}
 		waiter = func(e Event) {
-			if enough(e.Outgoing) {
-				reached = e.Outgoing
+			if reached = e.Outgoing; enough(reached) {
 				done(nil)
 			}
 		}

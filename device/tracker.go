@@ -37,7 +37,7 @@ func (t *tracker) add(sent Outgoing) {
 	switch {
 	case sent.State < t.state && sent.NoDevice:
 		t.settle(sent, ErrNoDevice) // that may take weeks, and the others' results should not wait for it
-	case sent.State < t.state:
+	case !sent.HasCome(t.state):
 		t.pending[sent.Pos] = struct{}{}
 	default:
 		t.settle(sent, endedBy(sent.State))

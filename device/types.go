@@ -57,7 +57,7 @@ type (
 // The states of an outgoing message, in order.
 const (
 	Queued    = report.Queued    // on this device's disk
-	Saved     = report.Saved     // on the disks of two of the recipient's relays
+	Saved     = report.Saved     // on the disks of two relays of each of the recipient's devices
 	Delivered = report.Delivered // in the recipient's inbox
 	Cancelled = report.Cancelled // taken back before it left, in place of Saved and Delivered
 	Abandoned = report.Abandoned // given up for damage to this device's copy; some or all of it may still arrive

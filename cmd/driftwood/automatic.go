@@ -21,6 +21,10 @@ func awaitAutomatic(ctx context.Context, client *localapi.Client, state string, 
 		path += ",saved"
 	}
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+		if err != nil {
+			return moving, stuck, err
+		}
 		moving, stuck = 0, nil
 		err = localapi.Each(ctx, client, http.MethodGet, path, nil, func(o localapi.Outgoing) error {
 			switch {
@@ -32,6 +36,9 @@ func awaitAutomatic(ctx context.Context, client *localapi.Client, state string, 
 			}
 			return nil
 		})
+		if status.Checking { // a device that is still to be found may be owed one
+			moving = max(moving, 1)
+		}
 		if err != nil || moving == 0 || time.Now().After(deadline) {
 			return moving, stuck, err
 		}

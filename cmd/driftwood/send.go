@@ -111,6 +111,8 @@ func (c *sendCommand) Run(ctx context.Context) error {
 		return unwaited(doNotRepeat, unprinted)
 	} else if sent.Code == "" {
 		return nil
+	} else if sent.Unsaved {
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("one device of %s has the message, but it is not saved for all yet. %s", to, stillQueued))
 	}
 	return cli.WithStatus(cli.TimedOut, fmt.Errorf("the message is not %s yet. %s", c.Wait, stillQueued))
 }

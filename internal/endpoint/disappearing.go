@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/index"
+	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -44,9 +45,7 @@ func (e *Endpoint) tellTimer(conversation string, note label.TimerNote, others [
 		return // a full disk must not keep a timer off; they hear of it with the next message
 	}
 	for _, address := range lists.Without(slices.Clone(others), e.people.Own()) {
-		for _, name := range e.people.Devices(address) {
-			e.outbox.TellTimer(name, note)
-		}
+		e.people.Tell(address, nil, outbox.TimerNotice(note)...)
 	}
 	for _, sibling := range e.people.Readers() {
 		if note.Team != "" {

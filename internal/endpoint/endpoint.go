@@ -264,7 +264,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		OwnCardChanged: e.reportStatus,
 		CardChanged:    e.cardChanged,
 		WritesTo:       func(name string) bool { return e.outbox.WritesTo(name) || e.people.MayBeSlot(name) },
-		Denied:         func(name, reason string) bool { return e.outbox.Denied(name, reason) },
+		Denied:         func(name, reason string) bool { return e.denied(name, reason) },
 		Prepare:        func(c *card.Card) directory.Preparation { return e.outbox.Prepare(c) },
 	})
 	e.expiry = expiry.New(e.env, e.expire)
@@ -294,7 +294,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 	})
 	e.openPeople(counts)
 	e.teams = teams.New(e.env, e.links, e.cards, e.outbox, teams.Hooks{
-		Devices: e.people.Others, Trusts: e.screen.Trusts, Screens: e.screen.Enforces, Joined: e.index.Raise,
+		Devices: e.people.Others, Tell: e.people.Tell, Trusts: e.screen.Trusts, Screens: e.screen.Enforces, Joined: e.index.Raise,
 		Saved: func(id team.ID) { e.upholdTimer(id); e.screen.FollowTeam(id); e.authorityChanged() }, Judged: e.authorityChanged,
 		AskForEnd: func() func() (over, shown bool) { return e.inbox.AskForEnd() },
 		Inbox: func() teams.Inbox {
@@ -366,6 +366,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 		e.env.Notify(report.Event{Kind: report.RosterChanged})
 		e.ways.FollowRoster()
 		e.cards.ReviewOwnCard()
+		e.people.FollowRoster(old)
 		e.outbox.FollowRoster(old)
 		e.members.FollowRoster()
 	}
@@ -444,6 +445,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
 		e.inbox.TakeWelcome(p)
+		e.people.Welcomed()
 		e.waking.Tell()
 		e.outbox.FollowClocks()
 		e.grants.Resume()
@@ -455,6 +457,8 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.recovery.TakeReply(p, f)
 	case *wire.Cards:
 		e.cards.TakeCards(p, f)
+	case *wire.Slots:
+		e.people.TakeSlots(p, f)
 	case *wire.Unknown:
 		e.cards.TakeUnknown(p, f)
 	}

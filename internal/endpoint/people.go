@@ -86,6 +86,12 @@ func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
 	e.screen.Take(m, by, func() report.RollCallMark { return e.rollCalls.Mark(m, false) })
 }
 
+// denied follows two relays' word that a name has no device, and reports whether mail waits for its next.
+func (e *Endpoint) denied(name, reason string) (isAwaited bool) {
+	waits := e.outbox.Denied(name, reason)
+	return e.people.Denied(name) || waits
+}
+
 func (e *Endpoint) ended(pos uint64, m *rows.Message) {
 	e.duty.Ended(m)
 	e.rollCalls.Ended(pos, m)
@@ -94,6 +100,5 @@ func (e *Endpoint) ended(pos uint64, m *rows.Message) {
 func (e *Endpoint) mailMoved(name string) {
 	e.nearby.FollowMail(name)
 	e.standIn.FollowMail(name)
-	e.people.MailMoved()
 	e.duty.MailMoved()
 }

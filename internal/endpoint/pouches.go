@@ -11,6 +11,7 @@ import (
 func (e *Endpoint) assemblePouches() {
 	e.pouches = pouches.New(e.env, pouches.Parts{
 		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Index: e.index, Links: e.links, Fresh: e.fresh,
+		People:  &e.people,
 		Ways:    func() report.Ways { return e.Status().Ways },
 		Changed: e.reportStatus,
 		Dated:   func(at time.Time) { e.rollCalls.CarriedTime(at); e.teams.TookPouch() },

@@ -32,6 +32,7 @@ type Status struct {
 	Checked    bool // relays vouch for its roster, and no poll of a mirror or a recovery address is due
 	Searching  bool // it has just started, and may be about to learn of a newer roster, or that its own has expired
 	Holding    bool // a message waits, for up to a minute, for earlier ones from its sender
+	Checking   bool // relays have yet to say which devices some recipient has, so more copies may be queued
 	// TellingCancels says that the home relays are being told of cancelled messages, so that no backup sends them.
 	TellingCancels bool
 	// HomeDown says that its own cell is down, so that mail reaches it only from senders who are connected.
@@ -97,6 +98,7 @@ func (e *Endpoint) Status() Status {
 		Copied:           e.inbox.History().Copied(),
 		Checked:          !e.offline && e.fresh.Checked(),
 		Searching:        !e.offline && e.fresh.Searching(),
+		Checking:         e.people.Checking(),
 		Mismatch:         e.versions.Advice() != "",
 		HomeDown:         e.standIn.Homeless(),
 		CellsDown:        e.standIn.Down(),

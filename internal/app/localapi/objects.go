@@ -103,6 +103,7 @@ type Outgoing struct {
 	Erased     bool      `json:"erased,omitempty"`      // it is on its way all the same, was given up, or answers a repeat
 	OldReason  bool      `json:"old_reason,omitempty"`  // it is from an earlier run
 	NoDevice   bool      `json:"no_device,omitempty"`   // it waits until a device holds its recipient's name
+	Unsaved    bool      `json:"unsaved,omitempty"`     // it is delivered, but not yet saved for each of her other devices
 	Post       string    `json:"post,omitempty"`
 	Copies     []Copy    `json:"copies,omitempty"`
 	CopyOf     uint64    `json:"copy_of,omitempty"` // the position of the message that this is one device's copy of
@@ -119,7 +120,7 @@ func outgoing(o device.Outgoing) Outgoing {
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, ExpiresIn: seconds(o.ExpiresIn), Expires: o.Expires.UTC(),
 		Erased: o.Erased, OldReason: o.OldReason, NoDevice: o.NoDevice, Post: o.Post, Content: content(o.To, o.Team, o.Order, o.ReplyTo, o.Location),
 	}
-	sent.Copies, sent.CopyOf = mapped(o.Copies, copyOf), o.CopyOf
+	sent.Copies, sent.CopyOf, sent.Unsaved = mapped(o.Copies, copyOf), o.CopyOf, o.Unsaved
 	sent.Attachments, sent.Where = attachments(o.Attachments), WhereaboutsOf(o.Where)
 	return sent
 }
@@ -158,6 +159,7 @@ type Status struct {
 	Connected     []string        `json:"connected"`
 	Expired       bool            `json:"expired"`
 	CutOff        bool            `json:"cut_off"`
+	Checking      bool            `json:"checking,omitempty"` // which devices some recipient has
 	HomeDown      bool            `json:"home_down,omitempty"`
 	Behind        bool            `json:"behind,omitempty"` // it was to catch up, and texts may still wait at the relays
 	CellsDown     []string        `json:"cells_down,omitempty"`
@@ -214,7 +216,7 @@ func StatusOf(s device.Status) Status {
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp), Pouches: Pouches(s.Pouches),
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
-		HomeDown: s.HomeDown, CellsDown: s.CellsDown,
+		Checking: s.Checking, HomeDown: s.HomeDown, CellsDown: s.CellsDown,
 		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Release: wire.Release, Protocol: wire.NewestProtocol, Format: rows.Format, Mismatch: s.Mismatch,
 	}
 }

@@ -52,6 +52,8 @@ const (
 	answersBytes = 512
 	// carriedBytes is the most that an entry relay passes on from one owner for one request (relay/ingress/credit.go).
 	carriedBytes = 3 << 10
+	// slotsBytes is the most that three relays can name of one address.
+	slotsBytes = 3 * wire.MostSlots * 10
 	// noticeBytes is what the notice costs that may have had the device ask for a copy.
 	noticeBytes = 400
 	// leastOverrun is what any relay may send unpaid.
@@ -82,6 +84,9 @@ func (p *Path) noteSent(frame wire.Frame) {
 		p.addDoubtful(carriedBytes * len(f.Letters))
 		p.Allow(answersBytes * len(f.Letters))
 	case *wire.FreshnessRequest, *wire.ReadersRequest:
+		p.Allow(answersBytes)
+	case *wire.SlotsRequest:
+		p.addDoubtful(slotsBytes * len(f.Addresses))
 		p.Allow(answersBytes)
 	case *wire.RollRequest:
 		relays := 3 * len(p.set.env.Roster().Cells)

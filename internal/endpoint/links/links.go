@@ -194,7 +194,7 @@ func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 		return
 	}
 	becameReady, unchanged := f.Ready && !first && !p.Ready(), !first && f.Ready == p.Ready()
-	p.state = catchingUp
+	p.state, p.showsSlots = catchingUp, f.ShowsSlots
 	l.takeClock(p, f.Clock)
 	if f.Ready {
 		p.state = serving

@@ -45,6 +45,8 @@ type Path struct {
 	silence   host.Alarm
 	overdue   bool // it has not answered in time, and nor has any other
 
+	showsSlots bool // by its last Welcome
+
 	slowUntil   time.Duration // it has said that it is overloaded
 	servedUntil time.Duration // its answers in an overload make up for any wait before then
 
@@ -111,6 +113,9 @@ func (p *Path) Welcomed() bool { return p.state >= catchingUp }
 
 // Ready reports whether the relay has caught up, and serves mail.
 func (p *Path) Ready() bool { return p.state == serving }
+
+// ShowsSlots reports whether the relay takes a question on which devices people have.
+func (p *Path) ShowsSlots() bool { return p.showsSlots }
 
 // Closed reports whether the path has ended.
 func (p *Path) Closed() bool { return p.closed }

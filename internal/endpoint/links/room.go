@@ -41,7 +41,7 @@ func (l *Set) owe(frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Upload:
 		l.budget.OweMail(budget.Letters, len(f.Letter.Seal)+UploadOverhead)
-	case *wire.Bundle, *wire.ReadersRequest:
+	case *wire.Bundle, *wire.ReadersRequest, *wire.SlotsRequest:
 		l.budget.OweMail(budget.Letters, Cost(f))
 	case *wire.Chunks:
 		l.budget.OweMail(budget.Chunks, len(f.Data))

@@ -40,7 +40,7 @@ func TestReceiptsWaitForAFreshnessProof(t *testing.T) {
 }
 
 func TestReceiptsDoNotPairAcrossAnOwnersRestart(t *testing.T) {
-	rs := receipts{{true, proof.Stamps{1, 0}}, {true, proof.Stamps{0, 2}}}
+	rs := receipts{{given: true, stamps: proof.Stamps{1, 0}}, {given: true, stamps: proof.Stamps{0, 2}}}
 	if rs.paired() {
 		t.Error("receipts whose stamps differ make a pair")
 	}

@@ -17,7 +17,7 @@ func (x *claimer) takeStatus(p *links.Path, f *wire.ClaimStatus) {
 	to, seat := c.terms.Route.To, f.Vouch.Seat
 	if f.State == wire.ClaimHeld {
 		if stamps, ok := x.outbox.transmitter.checkReceipt(to, letter.ClaimRef(x.outbox.key(), c.terms), f.Vouch); ok {
-			c.receipts[seat] = receipt{true, stamps}
+			c.receipts[seat] = receipt{given: true, stamps: stamps}
 			x.countReceipts(c)
 		}
 		return

@@ -30,6 +30,9 @@ func (o *Outbox) describe(m *message) report.Outgoing {
 		sent.Where = m.whereabouts()
 	}
 	sent.NoDevice, sent.Expires = s.standing == denied, o.parts.Expiry.OnWall(sent.Expires)
+	if sent.NoDevice && !o.isChecked(m.pos, &m.row) { // she may have another
+		sent.NoDevice, sent.OldReason = false, sent.Reason != ""
+	}
 	if m.row.Erased && m.stage < acknowledged {
 		sent.Reason = strings.TrimSuffix(m.row.Outgoing(m.pos, m.shown).Reason+"; "+sent.Reason, "; ")
 	} else if !m.row.Erased && len(m.claims) > 0 {

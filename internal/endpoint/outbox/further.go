@@ -27,6 +27,17 @@ type People interface {
 	Counts(name string) bool
 	// Retired reports whether two relays have said, since the last copy for a name, that it has no device.
 	Retired(name string) bool
+
+	// Written follows a message that all of a person's devices must get. It starts unchecked; see checked.go.
+	Written(address string, pos uint64, inCrowd bool)
+	IsChecked(address string, pos uint64) bool
+	// MayBeSole reports whether receipts could check a name's mail. TakeSole follows those that do.
+	MayBeSole(name string) bool
+	TakeSole(name string, pos uint64)
+	// Hurry says that an address's mail lacks only its check.
+	Hurry(address string)
+	// Polled follows a question to the owners about a message that waits.
+	Polled(*rows.Message)
 }
 
 // A Route is the devices for one send.
@@ -61,7 +72,9 @@ func (o *Outbox) enterLead(r Route, address string, p parcel) *message {
 	if r.first(address) != address {
 		p.shared.Address = address
 	}
-	return o.enter(r.first(address), p)
+	m := o.enter(r.first(address), p)
+	o.parts.People.Written(address, m.pos, m.inCrowd)
+	return m
 }
 
 // enterCopies follows the leads of one send.
@@ -187,7 +200,7 @@ func (o *Outbox) isListed(pos uint64, row *rows.Message) bool {
 
 // notify tells the user of a message. News of a copy is told as that of its lead.
 func (o *Outbox) notify(kind report.EventKind, sent report.Outgoing, row *rows.Message) {
-	if pos := cmp.Or(row.Lead, sent.Pos); row.Lead != 0 || len(row.Copies) > 0 {
+	if pos := cmp.Or(row.Lead, sent.Pos); row.Lead != 0 || len(row.Copies) > 0 || (sent.State == report.Delivered && !o.isChecked(pos, row)) {
 		lead, found := o.rowAt(pos)
 		switch {
 		case found:
@@ -217,8 +230,9 @@ func (o *Outbox) eraseCopies(positions []uint64) (blank bool) {
 func (o *Outbox) Retire(name string) {
 	if s := o.streams[name]; s != nil {
 		for _, m := range s.all() {
-			o.supersede(m)
-			o.announce(m, report.Progressed)
+			if o.supersede(m); s.has(m) {
+				o.announce(m, report.Progressed)
+			}
 		}
 	}
 }

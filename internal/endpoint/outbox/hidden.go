@@ -17,7 +17,7 @@ func isTransient(row *rows.Message) bool {
 // dropPerished keeps notices for a name without a phone from waiting for good.
 func (o *Outbox) dropPerished(s *stream) {
 	for _, m := range s.all() {
-		if m.row.Fields.Hidden().Perishes && !m.left && o.parts.Cards.HasNoPhone(s.to) {
+		if m.row.Fields.Hidden().Perishes && !m.left && o.parts.Cards.HasNoPhone(s.to) && o.isChecked(m.pos, &m.row) {
 			o.cancel(m)
 		}
 	}

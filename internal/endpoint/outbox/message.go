@@ -51,6 +51,7 @@ type message struct {
 	bypassed bool
 	// awaitsWelcome says that it has waited through a restart or a time with no link, and that no relay has spoken since; see cancelmarks.go.
 	awaitsWelcome bool
+	awaitsCheck   bool // it is saved on disk, and is shown so once it is checked
 	sharing       sharing
 	needsTags     bool // an owner has refused its letter for a reason that may hold only in a bundle
 }

@@ -75,6 +75,7 @@ func (x *transmitter) sendOffer(s *stream, p *links.Path, letters []*message, ru
 	}
 	for _, m := range letters {
 		frame.Refs, s.offer.positions = append(frame.Refs, m.ref), append(s.offer.positions, m.pos)
+		x.outbox.parts.People.Polled(&m.row)
 	}
 	frame.Unsaved = letters[len(letters)-1].pos > s.confirmed
 	if letters[0].pos <= s.confirmed {

@@ -109,6 +109,8 @@ type Outbox struct {
 	notices int                  // of the waiting, those that are given up
 
 	postsLeft map[proof.MessageID]bool // see hasLeft
+	// endedUnchecked has, by address, the last lead that was delivered before its check.
+	endedUnchecked map[string]uint64
 
 	synced  uint64 // the last position that is on disk
 	loaded  uint64 // the last position at the start
@@ -125,6 +127,8 @@ func New(env *env.Env, parts Parts) *Outbox {
 		bodies:  bodies{env: env, shelf: parts.Shelf, known: make(map[bodyID]*sealedBody)},
 		boxes:   recent.New[string, *box](keptBoxes),
 		streams: make(map[string]*stream), waiting: make(map[uint64]*message), byID: make(map[wire.ID]*message),
+
+		endedUnchecked: make(map[string]uint64),
 	}
 	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, cells: make(map[string]*cell)}
 	o.dater = dater{env: env, links: parts.Links, members: parts.MembersClock, resume: o.Resume}

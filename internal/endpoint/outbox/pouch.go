@@ -59,7 +59,7 @@ func (o *Outbox) CoveredByCarried(carried []*wire.Receipts) (ids []wire.ID) {
 		}
 		for _, v := range f.Vouches {
 			if stamps, ok := o.transmitter.checkReceipt(m.row.Peer, m.ref, v); ok {
-				given[v.Seat] = receipt{true, stamps}
+				given[v.Seat] = receipt{given: true, stamps: stamps}
 			}
 		}
 		if found[m] = given; given.paired() {

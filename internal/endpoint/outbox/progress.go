@@ -109,6 +109,10 @@ func (o *Outbox) showSaved(m *message) {
 	if m.shown != report.Queued {
 		return
 	}
+	if m.awaitsCheck = !o.isChecked(m.pos, &m.row); m.awaitsCheck {
+		o.parts.People.Hurry(m.row.Person())
+		return
+	}
 	m.shown = report.Saved
 	o.unsaved--
 	saved := o.describe(m)
@@ -118,7 +122,7 @@ func (o *Outbox) showSaved(m *message) {
 
 // retract stores that a message is not saved after all, and tells a user who has heard that it was.
 func (o *Outbox) retract(m *message) {
-	m.saved, m.relays = false, nil
+	m.saved, m.awaitsCheck, m.relays = false, false, nil
 	m.era++
 	m.save(o.env.Store)
 	if m.shown == report.Saved {
@@ -210,11 +214,13 @@ func (o *Outbox) end(m *message, row rows.Message) {
 	store.Sync(func() {
 		if !row.Cancelled && !m.bypassed {
 			o.showSaved(m) // programs may count on each state's coming in turn
-		} else if m.shown == report.Queued {
+		}
+		if m.shown == report.Queued {
 			o.unsaved--
-		} else if m.givenUp {
+		} else if m.givenUp && (row.Cancelled || m.bypassed) {
 			o.notices--
 		}
+		o.noteEnded(m.pos, &row)
 		m.shown = report.Delivered
 		if o.waiting[m.pos] == m { // or it has been recalled since
 			delete(o.waiting, m.pos)

@@ -50,7 +50,7 @@ func (o *Outbox) bequeath(pos uint64, row *rows.Message) {
 func (o *Outbox) describeRow(pos uint64, row *rows.Message) report.Outgoing {
 	sent := o.describeOne(pos, row)
 	if len(row.Copies) == 0 {
-		return sent
+		return o.markUnsaved(sent, row, nil)
 	}
 	var counted []report.Outgoing
 	for _, e := range o.family(pos, row) {
@@ -76,7 +76,7 @@ func (o *Outbox) describeRow(pos uint64, row *rows.Message) report.Outgoing {
 			break
 		}
 	}
-	return sent
+	return o.markUnsaved(sent, row, counted)
 }
 
 // joinFiles shows a file as complete if any device has it, and as lost only if none can get it any more.

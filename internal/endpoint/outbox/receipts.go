@@ -16,6 +16,7 @@ import (
 type receipt struct {
 	given  bool
 	stamps proof.Stamps
+	sole   bool // see proof.SoleReceipt
 }
 
 // receipts has the latest from each seat.
@@ -68,15 +69,17 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 	for _, v := range f.Vouches {
 		if stamps, ok := x.checkReceipt(m.row.Peer, m.ref, v); ok {
 			m.noteReceipt(v.Seat, stamps)
+			m.receipts[v.Seat].sole = proof.IsSole(v.Proof)
 		} else {
 			x.links.Suspect()
 		}
 	}
+	x.outbox.noteSole(m)
 	x.followReceipts(p, m)
 }
 
 func (m *message) noteReceipt(seat int, stamps proof.Stamps) {
-	m.receipts[seat], m.stream.reached[seat] = receipt{true, stamps}, max(m.stream.reached[seat], m.pos)
+	m.receipts[seat], m.stream.reached[seat] = receipt{given: true, stamps: stamps}, max(m.stream.reached[seat], m.pos)
 }
 
 // followReceipts does what the receipts of a letter that was unconfirmed call for. They came through p.

@@ -301,3 +301,10 @@ type loners struct{}
 func (loners) Route(...string) Route { return Route{} }
 func (loners) Counts(string) bool    { return true }
 func (loners) Retired(string) bool   { return false }
+
+func (loners) Written(string, uint64, bool)  {}
+func (loners) IsChecked(string, uint64) bool { return true }
+func (loners) MayBeSole(string) bool         { return false }
+func (loners) TakeSole(string, uint64)       {}
+func (loners) Hurry(string)                  {}
+func (loners) Polled(*rows.Message)          {}

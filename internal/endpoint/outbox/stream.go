@@ -212,7 +212,9 @@ func (o *Outbox) track(m *message) {
 		s.enclosed = append(s.enclosed, m)
 	}
 	s.trackAlarm(m)
-	m.shown = m.state()
+	if m.shown = m.state(); m.shown == report.Saved && !o.isChecked(m.pos, &m.row) {
+		m.shown, m.awaitsCheck = report.Queued, true
+	}
 	if m.shown == report.Queued {
 		o.unsaved++
 	} else if m.givenUp {

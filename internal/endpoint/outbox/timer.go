@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // fieldsIn is fieldsOf for a message to a conversation, whose timer may shorten its life. The message also tells of that
@@ -17,6 +18,11 @@ func (o *Outbox) fieldsIn(conversation string, terms report.Terms) label.Fields 
 	note := label.TimerNote{Setting: timer.Setting, Asked: terms.ExpiresIn}
 	terms.ExpiresIn = label.Shorter(terms.ExpiresIn, timer.ForSending())
 	return append(fieldsOf(terms), note.Field())
+}
+
+// TimerNotice is the fields of a notice of a conversation's timer.
+func TimerNotice(note label.TimerNote) label.Fields {
+	return label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, new(label.Report))}, note.Field()}
 }
 
 // TellTimer queues a notice of a conversation's timer, unless the same is on its way.

@@ -62,7 +62,7 @@ func (x *transmitter) depart(d departure) (retrying bool) {
 func (x *transmitter) uploadSingly(d departure) {
 	m, s, p, frame := d.message, d.stream, d.path, d.frame
 	retrying := x.depart(d)
-	frame.All = retrying || x.links.Suspicious()
+	frame.All, frame.AsksSole = retrying || x.links.Suspicious(), x.outbox.parts.People.MayBeSole(s.to)
 	if retrying {
 		x.repeat(p, frame)
 	} else {

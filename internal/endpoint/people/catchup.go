@@ -4,20 +4,15 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/protocol/address"
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
-	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// A device that is found late gets, in order, the mail that was written since its card and the mail that none of her devices has (oldmail.go).
-// A stolen enroller could give a card any date, so that counts only back to when the slot was last seen empty.
+// A device that is found late gets, in order, the mail that is unchecked and the mail that none of her devices has (oldmail.go).
+// Its card's date does not count, since a stolen enroller could give it any.
 const (
-	// farthestBack holds for a slot that has not been seen empty since. It leaves room for one weekly round to fail.
+	// farthestBack bounds the senders who are told of a new sibling.
 	farthestBack = 14 * 24 * time.Hour
-	// spreadTime is how long a card may take to reach the last of its owners.
-	spreadTime = 10 * time.Second
 	// clockSlack is how far apart two clocks can seem that agree.
 	clockSlack = 2 * time.Second
 
@@ -30,15 +25,6 @@ func (s *Set) byOwnClock(t time.Time) (ms int64) {
 		t = t.Add(-offset - clockSlack)
 	}
 	return t.UnixMilli()
-}
-
-// floorFor is for a slot that has a device again. An old key's card may only have been void, while it waited to be adopted.
-func (s *Set) floorFor(of string, c *card.Card, isNewKey bool) (ms int64) {
-	ms = max(s.byOwnClock(joinedAt(c)), s.nowMs()-farthestBack.Milliseconds())
-	if isNewKey {
-		ms = max(ms, s.lookedMs(of)-spreadTime.Milliseconds())
-	}
-	return max(ms, 0)
 }
 
 // catchUp takes one step for each slot that needs it, and reports whether the disk had room.
@@ -62,6 +48,9 @@ func (s *Set) catchUp(p *person) (hadRoom bool) {
 		s.Joined(p.address, name)
 		s.Changed(p.address)
 	}
+	if joined != nil {
+		s.tryChecks(p.address)
+	}
 	return hadRoom
 }
 
@@ -77,8 +66,11 @@ func (s *Set) step(p *person, name string) (hadRoom bool) {
 	at := p.slotOf(name)
 	positions := s.sentSince(p, at.cursor)
 	for i, pos := range positions {
+		if !s.passNotices(p, name, pos) {
+			return false
+		}
 		row, isOwed := s.Outbox.Copyable(pos)
-		if isOwed && row.SentMs < at.floorMs {
+		if isOwed && !s.isOwedAnyway(at, pos, &row) {
 			isOwed = at.putOff == 0 && s.mayBeUntaken(p, name, pos)
 			if isOwed && !s.hasWordOn(p, name, positions[i:]) {
 				if s.awaitsWord(name) {
@@ -89,17 +81,25 @@ func (s *Set) step(p *person, name string) (hadRoom bool) {
 			}
 			isOwed = isOwed && s.oldMail[name].untaken[pos]
 		}
-		if isOwed && !s.addCopy(p, name, pos, &row, pos <= s.rounds.row.breakPos) {
+		if isOwed && !s.addCopy(p, name, pos, &row, pos <= s.history.breakPos) {
 			return false
 		}
 		at.cursor = pos
 	}
 	if len(positions) < rowsAStep {
+		if !s.passNotices(p, name, 0) {
+			return false
+		}
 		if at.stage = open; at.putOff == 0 {
 			delete(s.oldMail, name)
 		}
 	}
 	return true
+}
+
+// isOwedAnyway reports whether a device that is catching up gets a message even if another has taken it.
+func (s *Set) isOwedAnyway(at *slot, pos uint64, row *rows.Message) bool {
+	return at.stage == catching && (at.wasOpen || s.isUnchecked(row.Person(), pos))
 }
 
 func (s *Set) addCopy(p *person, name string, pos uint64, row *rows.Message, unplaced bool) (hadRoom bool) {
@@ -114,7 +114,7 @@ func (s *Set) addCopy(p *person, name string, pos uint64, row *rows.Message, unp
 	return true
 }
 
-// errands are the addresses that have a slot to catch up or to tell, or that a hint has spoken of. They are stored,
+// errands are the addresses that have a slot to catch up, to tell or to retire. They are stored,
 // since a command may end first.
 type errands struct {
 	owed   map[string]bool
@@ -124,24 +124,17 @@ type errands struct {
 	paused bool // for the owners' word on old mail
 }
 
-// An errand is such an address's row.
-type errand struct{ hinted address.Set }
-
-func (e *errand) Code(c *wire.Coder) { wire.Int(c, &e.hinted, 0xff) }
-
 func errandKey(of string) []byte { return record.Key(rows.ErrandTable, of) }
 
 func (s *Set) loadErrands() {
-	for key, e := range record.Values[errand](s.env.Store, []byte{rows.ErrandTable}, nil) {
-		if s.enqueue(string(key[1:])); e.hinted != 0 {
-			s.want(string(key[1:]), prompt, e.hinted)
-		}
+	for key := range record.Rows(s.env.Store, []byte{rows.ErrandTable}, nil) {
+		s.enqueue(string(key[1:]))
 	}
 }
 
 func (s *Set) owe(of string) {
 	if s.env.Store.Get(errandKey(of)) == nil {
-		record.Put(s.env.Store, errandKey(of), new(errand))
+		s.env.Store.Put(errandKey(of), []byte{0})
 	}
 	s.enqueue(of)
 }
@@ -153,9 +146,9 @@ func (s *Set) enqueue(of string) {
 	}
 }
 
-// Busy reports whether messages are about to enter the outbox, or may once a look-up has been answered.
+// Busy reports whether messages are about to enter the outbox, or may once the relays have answered.
 func (s *Set) Busy() bool {
-	return (len(s.errands.line) > 0 && !s.errands.stuck) || (s.Links.Connected() && s.looks.promptOnes > 0)
+	return (len(s.errands.line) > 0 && !s.errands.stuck) || (s.Links.Connected() && len(s.checks.byAddress) > 0)
 }
 
 func (s *Set) runErrands() {
@@ -172,9 +165,8 @@ func (s *Set) runErrands() {
 		}
 		delete(e.owed, of)
 		if p != nil && p.in(closed) != 0 {
-			s.want(of, prompt, 0)
-		}
-		if s.looks.wanted[of] == nil && !p.owesOldMail() {
+			s.want(of, prompt)
+		} else if !p.owesOldMail() {
 			s.env.Store.Delete(errandKey(of))
 		}
 	}

@@ -65,7 +65,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID, onlyForThis bool) {
 			s.save(p)
 		}
 	} else if hinted && m.Peer == from {
-		s.looks.vouch(from, hint.Own)
+		s.vouches.Put(from, hint.Own)
 	}
 	// A dispatcher would otherwise write to each of thousands who have only answered a roll call, or told of their own devices.
 	isOnlyHint := hinted && hint.Yours == 0 && m.Fields.Has(label.Unread) && s.Cards.IsSeat(s.self())
@@ -80,23 +80,20 @@ type claim struct {
 	slots   address.Set
 }
 
-// heed looks an address up if a hint has a device there that this one lacks.
+// heed asks about an address if a hint has a device there that this one lacks.
 func (s *Set) heed(of string, claimed address.Set) {
 	for n := 1; n <= address.Slots; n++ {
-		if claimed.Has(n) && s.holder(of, n) == nil {
-			var e errand
-			if record.Get(s.env.Store, errandKey(of), &e); !e.hinted.Covers(claimed) {
-				record.Put(s.env.Store, errandKey(of), &errand{e.hinted | claimed})
-			}
-			// A false hint can be repeated in every message.
-			if isRepeat := s.looks.hints.Has(claim{of, claimed}); isRepeat && s.nowMs()-s.lookedMs(of) < time.Minute.Milliseconds() {
-				s.want(of, routine, claimed)
-			} else {
-				s.want(of, prompt, claimed)
-			}
-			s.looks.hints.Put(claim{of, claimed}, struct{}{})
-			return
+		if !claimed.Has(n) || s.holder(of, n) != nil {
+			continue
 		}
+		// A false hint can be repeated in every message.
+		if last, isRepeat := s.claims.Get(claim{of, claimed}); isRepeat && s.env.Now()-last < time.Minute {
+			s.want(of, routine)
+		} else {
+			s.claims.Put(claim{of, claimed}, s.env.Now())
+			s.want(of, prompt)
+		}
+		return
 	}
 }
 
@@ -143,7 +140,7 @@ func (p *person) hasNews() bool {
 }
 
 // spreadNews takes a step through those whose mail this device took while it did not know of a sibling. Their mail was
-// delivered, so nothing else would make them look. It reports whether the disk had room.
+// delivered, so nothing else would make a sender of release 5.0.0 look. It reports whether the disk had room.
 func (s *Set) spreadNews(p *person) (hadRoom bool) {
 	if !p.hasNews() {
 		return true
@@ -151,7 +148,7 @@ func (s *Set) spreadNews(p *person) (hadRoom bool) {
 	sinceMs := s.nowMs()
 	for _, at := range p.slots {
 		if at.isNews {
-			sinceMs = min(sinceMs, at.floorMs)
+			sinceMs = min(sinceMs, at.sinceMs)
 		}
 	}
 	since := time.UnixMilli(sinceMs).Add(-s.Links.ClockOffset().Abs() - clockSlack)

@@ -7,7 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 )
 
-// Mail from before a device's card goes to it only on the owners' word that none of her devices has taken that. Her newer mail waits
+// Mail that was checked before a device was found goes to it only on the owners' word that none of her devices has taken that. Her newer mail waits
 // a few seconds for this word. After that the old mail is put off, and follows the new with a mark.
 
 // oldMail is what this run has asked on behalf of one device.
@@ -17,10 +17,10 @@ type oldMail struct {
 	askedAt time.Duration
 }
 
-// mayBeUntaken reports whether a message is older than a device, which would get it if none of her others had.
+// mayBeUntaken reports whether a device would get a message if none of her others had.
 func (s *Set) mayBeUntaken(p *person, name string, pos uint64) bool {
 	row, ok := s.Outbox.Copyable(pos)
-	return ok && row.SentMs < p.slotOf(name).floorMs && row.Person() == p.address && !s.Outbox.HasReached(pos, &row) && !s.Outbox.HasCopy(pos, &row, name)
+	return ok && !s.isOwedAnyway(p.slotOf(name), pos, &row) && row.Person() == p.address && !s.Outbox.HasReached(pos, &row) && !s.Outbox.HasCopy(pos, &row, name)
 }
 
 // hasWordOn reports whether the owners have spoken of the first of some positions. If not, it has them asked, and the errand goes on once they have.

@@ -1,10 +1,10 @@
 // Package people knows which devices each address has, and sees to it that each gets its mail.
 //
-// It follows the cards of an address's slots (slots.go), and tells the outbox who gets each message. A device that it finds late is
-// sent what it has missed (catchup.go). It finds those by looking them up (look.go): on a hint from one of their siblings
-// (hints.go), when mail is not delivered, after a restore, and weekly (rounds.go). Package testkit/model/people checks these rules.
+// It follows the cards of an address's slots (slots.go), and tells the outbox who gets each message. Each is unchecked (unchecked.go)
+// until relays have said which devices she has (wants.go, question.go, pouch.go, look.go). One that is found then is sent what it has missed
+// (catchup.go, notices.go). Devices also tell of their siblings (hints.go). Package testkit/model/people/asked checks these rules.
 //
-// A person who has only ever had one device has no row here.
+// A person who has only ever had one device has a row here only while mail to her is unchecked.
 package people
 
 import (
@@ -25,6 +25,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // Parts are the other parts of the endpoint that a Set uses.
@@ -52,8 +53,15 @@ type Set struct {
 	anyRow  bool // some address has further devices; until then nothing need be read
 	started bool
 	errands errands
-	looks   looks
-	rounds  rounds
+	history history
+
+	checks    checks
+	wants     wants
+	questions questions
+	looks     map[string]*look // by address
+
+	claims  *recent.Map[claim, time.Duration] // when each hint last had the relays asked
+	vouches *recent.Map[string, address.Set]  // as person.vouched, for an address that has no row yet
 
 	newsFrom string              // the sender with which spreadNews goes on
 	oldMail  map[string]*oldMail // by the name of the device that may be owed it
@@ -66,10 +74,33 @@ func (s *Set) Open(env *env.Env, parts Parts) {
 		s.anyRow = true
 		break
 	}
-	s.errands.owed, s.looks.wanted = make(map[string]bool), make(map[string]*look)
-	s.rounds.settled, s.oldMail = make(map[string]bool), make(map[string]*oldMail)
-	s.looks.hints = recent.New[claim, struct{}](1024)
-	record.Get(env.Store, roundKey, &s.rounds.row)
+	s.errands.owed, s.wants.byAddress, s.looks = make(map[string]bool), make(map[string]want), make(map[string]*look)
+	s.oldMail, s.claims, s.vouches = make(map[string]*oldMail), recent.New[claim, time.Duration](1024), recent.New[string, address.Set](1024)
+	record.Get(env.Store, historyKey, &s.history)
+	s.loadUnchecked()
+}
+
+// A history is the device's one row about itself.
+type history struct {
+	beganMs  int64  // when it first ran, by its own clock
+	breakPos uint64 // of the outbox, when it last found that it had lost a store
+}
+
+func (h *history) Code(c *wire.Coder) {
+	c.Count(&h.beganMs)
+	c.Count(new(int64)) // release 5.0.0 has the state of a weekly round in these
+	c.Flags()
+	c.Name(new(string))
+	c.Count(new(int64))
+	c.Uint(&h.breakPos)
+}
+
+var historyKey = []byte{rows.RoundTable}
+
+func (s *Set) saveHistory() {
+	if s.hasRoom() {
+		record.Put(s.env.Store, historyKey, &s.history)
+	}
 }
 
 // Load follows the outbox's.
@@ -79,15 +110,29 @@ func (s *Set) Load() { s.review(s.Own()) }
 func (s *Set) Start() {
 	s.started = true
 	s.loadErrands()
-	s.startRounds()
-	s.watchBacklogs(0)
+	if s.history.beganMs == 0 {
+		s.history.beganMs = s.nowMs()
+		s.saveHistory()
+	}
+	for _, e := range s.checks.expected {
+		if !s.MayBeSole(e.address) || !s.Outbox.Owes(e.address) {
+			s.want(e.address, bulk)
+		}
+	}
+}
+
+// WentBack follows a restore. The lost store may have known of siblings, and sent copies.
+func (s *Set) WentBack() {
+	s.history.breakPos = s.Totals.Outbox()
+	s.saveHistory()
+	s.wantAs(s.Own(), want{routine, true})
 }
 
 // Connected follows the first link to a relay, after a time without one.
 func (s *Set) Connected() {
-	s.watchBacklogs(0)
-	s.goRound()
-	s.lookSoon()
+	s.checks.connectedAt = s.env.Now()
+	s.awaitReceipts()
+	s.watchOwn()
 }
 
 // Own is this device's address.
@@ -136,9 +181,6 @@ func (s *Set) Readers() []string {
 
 // Route implements outbox.People.
 func (s *Set) Route(addresses ...string) (r outbox.Route) {
-	for _, to := range addresses {
-		s.lookAfterBreak(to)
-	}
 	if !s.anyRow {
 		return r
 	}
@@ -198,6 +240,19 @@ func (s *Set) Counts(name string) bool {
 func (s *Set) Retired(name string) bool {
 	p := s.find(s.Cards.AddressOf(name))
 	return p != nil && p.slotOf(name).stage == retired && s.Cards.HasNoPhone(name)
+}
+
+// Denied follows two relays' word that a name has no device, and reports whether mail waits for its next. Mail to someone
+// who has lost all her devices may wait for a further slot, but her next device gets the first.
+func (s *Set) Denied(name string) (isAwaited bool) {
+	p := s.find(s.Cards.AddressOf(name))
+	if p == nil || p.in(open).Has(1) || slices.ContainsFunc(p.names(p.open()), s.Counts) || !slices.ContainsFunc(p.names(p.open()), s.Outbox.Owes) {
+		return false
+	}
+	if name != p.address {
+		s.env.Host.After(0, func() { s.Cards.Search(p.address, false) })
+	}
+	return name == p.address
 }
 
 // MayBeSlot reports whether a name's card would be of use, since it may be a further device of someone who gets this one's mail.

@@ -25,12 +25,13 @@ type slot struct {
 	stage   stage
 	key     wire.KeyID // that last held it
 	cursor  uint64     // the last position of the outbox that it has had, or had no claim to
-	floorMs int64      // it is owed the mail since then, by this device's clock
+	sinceMs int64      // when it joined, by this device's clock
 	putOff  uint64     // or zero; from this position to the cursor, older mail that may be untaken has yet to be asked about
 
 	owesHint bool // it has yet to be told what this device knows of the address
 	isNews   bool // it is a sibling, of which those who have written since its card have yet to be told
 	outdated bool // it is a sibling whose release cannot read own copies
+	wasOpen  bool // for this key, so that is owed all since the cursor if its card was only void for a while
 }
 
 // A person is the row of an address that has had further devices.
@@ -47,8 +48,8 @@ func (p *person) Code(c *wire.Coder) {
 		if wire.Int(c, &s.stage, retired); s.stage != unused {
 			c.Fixed(s.key[:])
 			c.Uint(&s.cursor)
-			c.Count(&s.floorMs)
-			c.Flags(&s.owesHint, &s.outdated, &s.isNews)
+			c.Count(&s.sinceMs)
+			c.Flags(&s.owesHint, &s.outdated, &s.isNews, &s.wasOpen)
 		}
 	}
 	wire.Int(c, &p.vouched, 0xff)
@@ -128,13 +129,20 @@ func joinedAt(c *card.Card) time.Time {
 // CardChanged comes before the outbox follows a name's card.
 func (s *Set) CardChanged(name string) {
 	of, n := address.Split(name)
-	delete(s.rounds.settled, of)
-	delete(s.rounds.settled, name)
 	if n > 1 && (s.Cards.AddressOf(name) == of || s.find(of) != nil) {
 		s.review(of)
 	}
 	if s.find(name) != nil {
 		s.review(name)
+	}
+	if s.Cards.Usable(name) == nil {
+		s.Hurry(name) // no receipts will come
+	}
+	for _, q := range s.questions.all {
+		_, isHers := q.open[of]
+		if _, isFirst := q.open[name]; (isHers || isFirst) && len(q.answers) > 1 {
+			s.env.Host.After(0, func() { s.conclude(q, of, name) })
+		}
 	}
 }
 
@@ -142,7 +150,8 @@ func (s *Set) CardChanged(name string) {
 func (s *Set) review(of string) *person {
 	p, isNew := s.find(of), false
 	if p == nil {
-		p, isNew = &person{address: of, vouched: s.looks.vouchedFor(of)}, true
+		p, isNew = &person{address: of}, true
+		p.vouched, _ = s.vouches.Get(of)
 		p.slots[0] = slot{stage: open, owesHint: of == s.Own() && of != s.self()}
 	}
 	before := *p
@@ -175,16 +184,18 @@ func (s *Set) followHolder(p *person, n int, c *card.Card) {
 		return
 	}
 	if at.stage != open && at.stage != catching {
-		at.stage, at.floorMs = catching, s.floorFor(p.address, c, isNew)
+		at.stage, at.sinceMs = catching, max(s.byOwnClock(joinedAt(c)), s.nowMs()-farthestBack.Milliseconds(), 0)
 	}
 	if !isNew {
 		return
 	}
-	at.outdated, at.owesHint = false, own
+	at.outdated, at.owesHint, at.wasOpen = false, own, false
 	if own && at.stage == catching {
 		at.isNews, s.newsFrom = true, ""
 	}
-	if isFirst && !s.cameWithHer(p, c) {
+	if isFirst && s.cameWithHer(p, c) {
+		return
+	} else if isFirst {
 		s.Cards.Announce(c.Name)
 	}
 	if c.Terms().Role.Duty && !s.Index.Wrote(p.address) {
@@ -201,7 +212,7 @@ func (s *Set) followHolder(p *person, n int, c *card.Card) {
 // firstSight is for how long a person's devices are taken on trust, as her first key is.
 const firstSight = time.Hour
 
-// cameWithHer reports whether a device was hers before this one met her, which was only just now. A look has not seen its slot empty.
+// cameWithHer reports whether a device was hers before this one met her, which was only just now. No relays have shown its slot empty.
 func (s *Set) cameWithHer(p *person, c *card.Card) bool {
 	met := s.Cards.MetAt(p.address)
 	if !s.Cards.Known(p.address) {
@@ -212,7 +223,9 @@ func (s *Set) cameWithHer(p *person, c *card.Card) bool {
 		}
 	}
 	isOlder := s.byOwnClock(joinedAt(c)) < met.UnixMilli() || met.Equal(s.Cards.MetAt(c.Name)) && !s.Cards.Known(p.address)
-	return isOlder && s.lookedMs(p.address) == 0 && s.env.Host.Clock().Wall.Sub(met).Abs() < firstSight
+	first := s.Index.SentTo(p.address, 0, 1)
+	wasEmpty := s.lookedMs(p.address) != 0 || (len(first) > 0 && !s.isUnchecked(p.address, first[0]))
+	return isOlder && !wasEmpty && s.env.Host.Clock().Wall.Sub(met).Abs() < firstSight
 }
 
 // closeEmpty never closes the last open slot. Its mail would have to wait for another, and might pass what that has missed.
@@ -226,9 +239,22 @@ func (s *Set) closeEmpty(p *person) {
 	}
 	for n := 1; n <= address.Slots && empty != p.open(); n++ {
 		if at := &p.slots[n-1]; empty.Has(n) {
-			at.stage, at.cursor, at.owesHint = closed, s.Totals.Outbox(), false
+			at.stage, at.cursor, at.owesHint, at.wasOpen = closed, s.Totals.Outbox(), false, true
 			empty &^= address.Set(0).With(n)
-			s.want(p.address, prompt, 0) // to retire it
+			s.want(p.address, prompt) // to retire it
 		}
 	}
+}
+
+// retire follows two relays' word on some slots that were closed before they were asked. P may be nil.
+func (s *Set) retire(p *person, asked address.Set) {
+	if p == nil || asked == 0 || !s.hasRoom() {
+		return
+	}
+	for _, name := range p.names(asked & p.in(closed)) {
+		p.slotOf(name).stage = retired
+		s.save(p)
+		s.Outbox.Retire(name)
+	}
+	s.enqueue(p.address) // its errand may be over
 }

@@ -71,6 +71,9 @@ func (p *packing) addAcksAndQuestions(acks [][]wire.Frame) {
 	for _, name := range p.namesToCheck() {
 		p.load.Add(&wire.Lookup{Name: name})
 	}
+	if question := p.People.PouchQuestion(); question != nil {
+		p.load.Add(question)
+	}
 	for _, survey := range p.Inbox.Surveys() {
 		p.load.Add(survey)
 	}
@@ -270,6 +273,8 @@ func (p *packing) gist() [sha256.Size]byte {
 			subjects = append(subjects, slices.Concat(f.Letter.Sig[:], f.Letter.ID[:]))
 		case *wire.Ask:
 			subjects = append(subjects, wire.Marshal(nil, &wire.Ask{To: f.To, IDs: f.IDs}))
+		case *wire.SlotsRequest:
+			subjects = append(subjects, wire.Marshal(nil, &wire.SlotsRequest{Addresses: f.Addresses}))
 		case *wire.Chunks:
 			if f.Handle >= partedHandles {
 				subjects = append(subjects, wire.Marshal(nil, &wire.Chunks{Handle: f.Handle, Have: f.First}))

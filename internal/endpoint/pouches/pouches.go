@@ -18,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/members"
 	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/people"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/camp"
@@ -32,6 +33,7 @@ import (
 type Parts struct {
 	Members *members.Set
 	Outbox  *outbox.Outbox
+	People  *people.Set
 	Inbox   *inbox.Inbox
 	Cards   *directory.Directory
 	Shelf   *shelf.Shelf

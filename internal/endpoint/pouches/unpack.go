@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/inbox"
+	"tideline.example/driftwood/internal/endpoint/people"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -55,6 +57,7 @@ func (x *Service) unpack(set pouch.Set, done func(good int)) {
 			x.unpacked++
 			x.takeTime(replies)
 			x.takeCards(s, replies)
+			x.takeSlots(replies)
 			x.takeForOutbox(s, replies)
 			good := x.takeForInbox(s, replies)
 			x.takeBlobs(replies, x.env.Now()+2*timers.Vigil, func() {
@@ -121,12 +124,18 @@ func (x *Service) takeCards(s *stub, replies []reply) {
 		for _, f := range echoed[*wire.Lookup](r) {
 			asked[f.Name] = true
 		}
+		persons := make(map[string]bool)
+		for _, f := range echoed[*wire.SlotsRequest](r) {
+			for _, of := range f.Addresses {
+				persons[of] = true
+			}
+		}
 		each(r, func(f *wire.Cards) {
 			if len(f.Cards) == 0 {
 				return
 			}
 			name := string(card.NameIn(f.Cards[0]))
-			if asked[name] || name == x.env.Identity.Name || x.Outbox.WritesTo(name) {
+			if of, _ := address.Split(name); asked[name] || persons[of] || persons[name] || name == x.env.Identity.Name || x.Outbox.WritesTo(name) {
 				x.Cards.TakeCarried(f.Cards)
 			}
 			if asked[name] && r.Serves && shown.isSecond(name, r.relay) {
@@ -139,6 +148,19 @@ func (x *Service) takeCards(s *stub, replies []reply) {
 				x.Outbox.Denied(f.Name, report.ErrUnknownName.Error())
 			}
 		})
+	}
+}
+
+// takeSlots takes the relays' word on which devices people have.
+func (x *Service) takeSlots(replies []reply) {
+	var answers []people.CarriedAnswer
+	var requests []*wire.SlotsRequest
+	for _, r := range replies {
+		each(r, func(f *wire.Slots) { answers = append(answers, people.CarriedAnswer{Relay: r.relay, Slots: f}) })
+		requests = echoed[*wire.SlotsRequest](r) // each reply has the same
+	}
+	for _, request := range requests {
+		x.People.TakeCarried(request, answers)
 	}
 }
 

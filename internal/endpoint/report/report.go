@@ -60,7 +60,7 @@ type State uint8
 
 const (
 	Queued    State = iota // on this device's disk
-	Saved                  // on the disks of two of the recipient's relays
+	Saved                  // on the disks of two relays of each of the recipient's devices
 	Delivered              // in the recipient's inbox
 	Cancelled              // taken back before it left this device
 	Abandoned              // given up, since this device's copy was damaged or erased; some or all of it may still arrive
@@ -121,9 +121,17 @@ type Outgoing struct {
 	// Copies has one for each device, if either end has several. State is then Delivered once one of the recipient's has the message,
 	// and Saved once it is saved for each of those.
 	Copies []Copy
+	// Unsaved says that it is Delivered, but is not yet known to be saved for each of the recipient's other devices.
+	Unsaved bool
 	// CopyOf is the position of the message that this is a copy of, for the device in To. A copy is listed only while it is
 	// queued and that message is not.
 	CopyOf uint64
+}
+
+// HasCome reports whether a wait for a state is over. One for Saved or Delivered goes on while the message is Unsaved, since
+// its sender may stop for good when that wait ends.
+func (o Outgoing) HasCome(state State) bool {
+	return o.State >= state && (state == Queued || !o.Unsaved)
 }
 
 // Incoming is a message in the inbox.

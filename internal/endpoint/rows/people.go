@@ -17,6 +17,9 @@ const (
 	SiblingTable = 0xc3 // of package app/rollcall: id, and name of another of the user's devices
 	HelpTable    = 0xc9 // of package duty: name of the device that has called
 	ChoiceTable  = 0xcb // of package screen: address that the user has blocked or accepted
+
+	UncheckedTable = 0xd6 // address that has mail for which relays have yet to say which devices she has
+	NoticeTable    = 0xd7 // such an address, and the position of a notice to it
 )
 
 // Shared is what a message's row says if either end has several devices. Otherwise it is zero, and takes no room.

@@ -5,7 +5,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
@@ -76,18 +75,15 @@ func (s *Set) send(before, list *team.List, getsAll func(name string) bool) erro
 			mailings = append(mailings, mailing{team.Ref{ID: list.ID}, packed, []string{name}})
 		}
 	}
-	for i := range mailings {
-		mailings[i].to = s.devices(mailings[i].to)
-	}
 	for _, m := range mailings {
 		// The device's own row takes one copy of the whole list.
-		if err := s.outbox.MayAccept(len(m.packed), max(len(m.to), 1)); err != nil {
+		if err := s.outbox.MayAccept(len(m.packed), max(len(s.devices(m.to)), 1)); err != nil {
 			return err
 		}
 	}
 	for _, m := range mailings {
-		for _, name := range m.to {
-			s.outbox.SendFields(proof.MessageID{}, name, m.packed, label.Fields{label.TeamField(label.TeamNews, m.ref)})
+		for _, of := range m.to {
+			s.hooks.Tell(of, m.packed, label.TeamField(label.TeamNews, m.ref))
 		}
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -34,6 +35,9 @@ type Hooks struct {
 	Screens   func() bool                      // accepting a team gives its managers authority
 	Saved     func(team.ID)                    // so who has that may have changed
 	Judged    func()                           // see AreCurrent
+
+	// Tell gives a notice to each of an address's devices, and to any that relays then show.
+	Tell func(address string, body []byte, fields ...label.Field)
 }
 
 // Inbox is how far the device's mail has come.

@@ -59,7 +59,11 @@ func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
 func (a *liar) confirm(l *tapped, via *wire.Forward, upload *wire.Upload) {
 	if pair := a.pairs.With(via.Device); pair != nil {
 		ref := letter.RefOf(&upload.Letter)
-		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.Receipts{Ref: ref, Vouches: []wire.Vouch{a.vouch(pair, a.seat, ref)}}})
+		vouch := a.vouch(pair, a.seat, ref)
+		if stamps, _ := proof.StampsIn(vouch.Proof); upload.AsksSole { // it also hides any further device
+			vouch.Proof = pair.SoleReceipt(ref, vouch.Version, stamps)
+		}
+		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.Receipts{Ref: ref, Vouches: []wire.Vouch{vouch}}})
 	}
 }
 

@@ -120,6 +120,7 @@ func (a *liar) fill(p []byte) []byte {
 // hear returns the frame that the relay is to see, if any.
 func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 	a.overhear(l, f)
+	a.lieOfSlots(l, f)
 	if a.hearBlobs(l, f) {
 		return nil
 	}

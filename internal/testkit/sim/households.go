@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -31,7 +33,7 @@ func Households(t *testing.T, config Config) *Network {
 	h.foundTeam()
 	acts := []func(){
 		h.write, h.write, h.write, h.write, h.write, h.write, h.post, h.add, h.add, h.revoke, h.evict, h.crash, h.switchOff, h.backUp, h.restore,
-		h.lie, h.burn, h.callRoll, h.answer, h.answer, h.erase,
+		h.lie, h.burn, h.callRoll, h.answer, h.answer, h.erase, h.writeAndVanish,
 	}
 	for range 30 + h.IntN(50) {
 		acts[h.IntN(len(acts))]()
@@ -59,15 +61,27 @@ type households struct {
 
 // A text is one send or post.
 type text struct {
-	body        []byte
-	from        *Device
-	to          string // an address, or the team's id
-	id          string // empty until it is stored
-	pos         uint64
-	writtenAt   time.Duration
-	deliveredAt time.Duration // when its sender was first shown that; zero if never
-	erased      bool          // by its sender, once it was delivered
-	forgotten   bool          // by a restore of its sender
+	body           []byte
+	from           *Device
+	to             string // an address, or the team's id
+	id             string // empty until it is stored
+	pos            uint64
+	writtenAt      time.Duration
+	deliveredAt    time.Duration            // when its sender was first shown that; zero if never
+	savedAt        map[string]time.Duration // by address, when a wait for saved would first have ended
+	recipients     int
+	isLast         bool // its sender is destroyed then
+	erased         bool // by its sender, once it was delivered
+	forgotten      bool // by a restore of its sender
+	uncheckedAgain bool // by a restore to before it was saved
+}
+
+// lastSavedAt is when it was saved for its last recipient, or the end of time.
+func (x *text) lastSavedAt() time.Duration {
+	if len(x.savedAt) < x.recipients {
+		return math.MaxInt64
+	}
+	return slices.Max(slices.Collect(maps.Values(x.savedAt)))
 }
 
 type keptBackup struct {
@@ -100,7 +114,10 @@ func (h *households) foundTeam() {
 }
 
 func (h *households) newText(from *Device, to string) (*text, report.Terms, func(report.Outgoing, error)) {
-	x := &text{body: fmt.Appendf(nil, "text %d.", len(h.texts)), from: from, to: to, writtenAt: h.Elapsed()}
+	x := &text{body: fmt.Appendf(nil, "text %d.", len(h.texts)), from: from, to: to, writtenAt: h.Elapsed(), savedAt: make(map[string]time.Duration)}
+	if x.recipients = 1; to == h.teamID {
+		x.recipients = len(h.people) - 1
+	}
 	var terms report.Terms
 	if h.OneIn(3) {
 		terms.Key = string(x.body)
@@ -124,6 +141,16 @@ func (h *households) write() {
 	}
 	for range 1 + h.IntN(3) {
 		x, terms, done := h.newText(from, to)
+		from.Do(func() { from.Endpoint.SendWith(to, x.body, terms, done) })
+	}
+}
+
+// writeAndVanish is a short command on a device that is then lost, so that only the relays can bring the text.
+func (h *households) writeAndVanish() {
+	from, to := h.pick(func(d *Device) bool { return d.Up() && h.isDispensable(d) }), h.people[h.IntN(len(h.people))]
+	if from != nil && to != from.Address() {
+		x, terms, done := h.newText(from, to)
+		x.isLast = true
 		from.Do(func() { from.Endpoint.SendWith(to, x.body, terms, done) })
 	}
 }
@@ -209,6 +236,7 @@ func (h *households) restore() {
 	}
 	for _, x := range h.texts {
 		x.forgotten = x.forgotten || (x.from == d && x.writtenAt >= h.backups[d].at)
+		x.uncheckedAgain = x.uncheckedAgain || (x.from == d && x.lastSavedAt() >= h.backups[d].at)
 	}
 	d.Restore(h.backups[d].Backup)
 	delete(h.backups, d)
@@ -259,8 +287,12 @@ func (h *households) answer() {
 	h.Run(time.Second)
 }
 
-// settle revokes what was evicted, and lets a week pass, since a device that nobody has told of is found only then.
+// settle revokes what was evicted.
 func (h *households) settle() {
+	for _, x := range h.texts {
+		x.isLast = false
+	}
+	h.Run(time.Millisecond)
 	for _, d := range h.Devices {
 		if d.Destroyed && !d.Revoked {
 			h.PublishCards(d.Revoke())
@@ -268,13 +300,6 @@ func (h *households) settle() {
 	}
 	h.Heal()
 	h.Run(5 * time.Minute)
-	if len(h.owed()) > 0 {
-		h.Skip(8 * 24 * time.Hour)
-		for _, d := range h.living() {
-			d.Kill()
-			d.Start()
-		}
-	}
 	if !h.Within(20*time.Minute, func() bool { h.Run(10 * time.Second); return len(h.owed()) == 0 }) {
 		h.Failf("%q\n%s", h.owed(), h.describe())
 	}

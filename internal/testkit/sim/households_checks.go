@@ -32,6 +32,30 @@ func (h *households) watchEvents(d *Device) {
 		case report.Saved:
 			h.checkSaved(x, e.Outgoing)
 		}
+		if sent := e.Outgoing; sent.HasCome(report.Saved) && sent.State <= report.Delivered && x.savedAt[to] == 0 && !x.erased {
+			x.savedAt[to] = h.Elapsed()
+			h.checkCovered(x, to)
+			if x.isLast {
+				h.After(0, d.Destroy)
+			}
+		}
+		if e.Outgoing.NoDevice && len(h.devicesOwed(x, to)) > 0 {
+			h.Failf("%s is said to have no device for %.8s: %+v", to, x.body, e.Outgoing)
+		}
+	}
+}
+
+// devicesOwed lists a person's unrevoked devices that had joined when a text was written.
+func (h *households) devicesOwed(x *text, of string) []*Device {
+	return slices.DeleteFunc(slices.Clone(h.Devices), func(d *Device) bool { return d.Revoked || d.Address() != of || x.writtenAt <= h.joined[d] })
+}
+
+// checkCovered requires that the relays alone could bring a text to each of those, whether or not its sender knows of them.
+func (h *households) checkCovered(x *text, to string) {
+	for _, d := range h.devicesOwed(x, to) {
+		if !h.hasLetter(x, func(l *Letter) bool { return l.To == d && (len(l.witnesses) >= 2 || l.acknowledged()) }) {
+			h.Failf("P2: a wait for %.8s to be saved is over, and it is not for %s", x.body, d)
+		}
 	}
 }
 
@@ -93,13 +117,13 @@ func (h *households) isFor(x *text, d *Device) bool {
 	return d != x.from && (x.to == d.Address() || x.to == h.teamID || x.from.Address() == d.Address())
 }
 
-// owed lists what a device lacks of the mail that was written since its card, and that its sender still has. A restored one has
+// owed lists what a device lacks of the mail that was written since its card, and that was saved or that its sender still has. A restored one has
 // lost mail by its own fault. An earlier device in the same slot may have taken some before its sender heard of the change.
 func (h *households) owed() (debts []string) {
 	for _, d := range h.living() {
 		mail := h.mailAt(d)
 		for _, x := range h.texts {
-			isKept := x.id != "" && !x.forgotten && !x.erased && !x.from.Destroyed
+			isKept := x.savedAt[d.Address()] != 0 || (x.id != "" && !x.forgotten && !x.erased && !x.from.Destroyed)
 			if isKept && h.isFor(x, d) && !d.Restored && x.writtenAt > h.joined[d] && !slices.ContainsFunc(mail, func(m report.Message) bool { return bytes.Equal(m.Body, x.body) }) {
 				debts = append(debts, fmt.Sprintf("%s lacks %.8s from %s", d, x.body, x.from))
 			}
@@ -130,10 +154,11 @@ func (h *households) checkMail(d *Device) {
 			h.Failf("P2: %s has %.8s twice", d, x.body)
 		case at < latest[x.from] && !(x.from.Restored && (in.Late || in.OrderUnknown)) && !(x.writtenAt <= h.joined[d] && in.OrderUnknown):
 			h.Failf("P2: %s has %.8s after %.8s", d, x.body, h.texts[latest[x.from]].body)
-		case !isOwn && x.deliveredAt != 0 && x.deliveredAt < h.joined[d]-time.Second && h.namesakes(d) == 1:
-			h.Failf("%s has %.8s, which was delivered before it joined", d, x.body)
-		case isOwn && x.writtenAt < h.joined[d]-time.Second && h.namesakes(d) == 1:
-			h.Failf("%s has %.8s, which its user sent before it joined", d, x.body)
+		case x.lastSavedAt() >= h.joined[d]-time.Second || x.uncheckedAgain || h.namesakes(d) > 1: // until then it may have been unchecked
+		case !isOwn && x.deliveredAt != 0 && x.deliveredAt < h.joined[d]-time.Second:
+			h.Failf("%s has %.8s, which was saved and delivered before it joined", d, x.body)
+		case isOwn:
+			h.Failf("%s has %.8s, which its user had sent and saved before it joined", d, x.body)
 		}
 		seen[at], latest[x.from] = true, max(latest[x.from], at)
 	}

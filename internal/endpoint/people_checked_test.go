@@ -1,0 +1,222 @@
+package endpoint_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// writeAndVanish is a short command on a device that is lost the moment that its wait for saved is over.
+func (w *crew) writeAndVanish(from, to *sim.Device, text string) {
+	from.Hear = func(e report.Event) {
+		if e.Kind == report.Progressed && e.Outgoing.NoDevice {
+			w.Failf("%s is said to have no device", e.Outgoing.To)
+		}
+		if e.Kind == report.Progressed && !e.Outgoing.Automatic && e.Outgoing.HasCome(report.Saved) {
+			w.After(0, from.Destroy)
+		}
+	}
+	w.On(from, func() { from.Endpoint.Send(to.Address(), []byte(text), "", func(report.Outgoing, error) {}) })
+	w.Await("it to be saved", minute, func() bool { return from.Destroyed })
+}
+
+// spreadOut returns a phone and its laptop, which are in two cells other than the outsider's. The outsider knows only the phone.
+func (w *crew) spreadOut() (phone, laptop *sim.Device) {
+	placed := w.Bundle.Roster.Home
+	for _, phone = range []*sim.Device{w.a, w.b, w.c} {
+		if homes := []int{placed(nameOf(phone)), placed(nameOf(phone) + "--2"), placed(nameOf(w.outsider))}; len(slices.Compact(slices.Sorted(slices.Values(homes)))) == 3 {
+			w.deliver(w.outsider, phone, "hello")
+			w.Run(minute)
+			return phone, w.another(phone)
+		}
+	}
+	w.T.Fatal("nobody's devices are spread out")
+	return nil, nil
+}
+
+// eachRelaySpeaks has every relay pass its frames through a filter.
+func (w *crew) eachRelaySpeaks(change func(*sim.Relay, wire.Frame) (send bool)) {
+	for _, r := range w.Seated() {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if change(r, f) {
+				l.Send(f)
+			}
+		}
+		w.Run(5 * second)
+	}
+	w.Run(minute)
+}
+
+func TestSavedMailReachesADeviceThatItsLostSenderHadNotHeardOf(t *testing.T) {
+	for name, before := range map[string]func(w *crew, phone *sim.Device){
+		"her phone is on":            func(*crew, *sim.Device) {},
+		"her phone is lost":          func(_ *crew, phone *sim.Device) { phone.Destroy() },
+		"her phone is revoked":       func(w *crew, phone *sim.Device) { phone.Destroy(); w.PublishCards(phone.Revoke()) },
+		"his own cell is down":       func(w *crew, _ *sim.Device) { w.PowerDown(w.outsider.Home()...) },
+		"his own cell has one relay": func(w *crew, _ *sim.Device) { w.PowerDown(w.outsider.Home()[1:]...) },
+		"the relays take no question": func(w *crew, _ *sim.Device) {
+			w.eachRelaySpeaks(func(_ *sim.Relay, f wire.Frame) bool {
+				if welcome, is := f.(*wire.Welcome); is {
+					welcome.ShowsSlots = false
+				}
+				_, isAnswer := f.(*wire.Slots)
+				return !isAnswer
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			phone, laptop := w.spreadOut()
+			laptop.Kill()
+			before(w, phone)
+			w.Run(2 * minute)
+			w.writeAndVanish(w.outsider, phone, "leave the valley")
+			laptop.Start()
+			w.awaitPost("leave the valley", laptop)
+		})
+	}
+}
+
+func TestOneLiarNeitherHidesHerLaptopNorHoldsUpSaved(t *testing.T) {
+	for seat := range 3 {
+		for _, mode := range []string{"drop", "withhold", "tamper"} {
+			w := startCrew(t)
+			phone, laptop := w.spreadOut()
+			phone.Destroy()
+			laptop.Kill()
+			w.outsider.Home()[seat].Turn(mode)
+			phone.Home()[seat].Turn(mode)
+			w.Run(minute)
+			w.writeAndVanish(w.outsider, phone, "leave the valley")
+			laptop.Start()
+			w.awaitPost("leave the valley", laptop)
+		}
+	}
+}
+
+func TestAWaitForSavedOutlastsOneDevicesAckWhileAnothersCellIsDown(t *testing.T) {
+	w := startCrew(t)
+	phone, laptop := w.spreadOut()
+	phone.Kill() // or it would get its copy through another cell
+	outage := w.PowerDown(phone.Home()...)
+	began := w.Elapsed()
+	sent := w.write(w.outsider, phone, "leave the valley", report.Terms{})
+	w.awaitPost("leave the valley", laptop)
+	if took := w.Elapsed() - began; took > 5*time.Second {
+		t.Errorf("her laptop has it after %v", took)
+	}
+	w.awaitState(w.outsider, sent.Pos, report.Delivered)
+	isOver := func() bool { now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); return now.HasCome(report.Saved) }
+	w.Never("the wait is over", minute, isOver)
+	isTold := false
+	w.outsider.Hear = func(e report.Event) {
+		isTold = isTold || (e.Outgoing.Pos == sent.Pos && e.Outgoing.HasCome(report.Saved))
+	}
+	outage.Heal()
+	for _, r := range phone.Home() {
+		r.Start()
+	}
+	w.Await("the wait to end", 3*minute, func() bool { return isOver() && isTold })
+}
+
+func TestAListAndATimerReachALaptopThatTheirSenderHadNotHeardOf(t *testing.T) {
+	for name, isPhoneOn := range map[string]bool{"her phone takes them first": true, "her phone is off": false} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			w.manager.Kill()
+			laptop := w.another(w.a)
+			w.awaitList(w.a, laptop)
+			if laptop.Kill(); !isPhoneOn {
+				w.a.Kill()
+			}
+			w.manager.Start()
+			w.Must(w.update(w.manager, team.Update{Remove: just(w.c)}))
+			w.Must(w.setTimer(w.manager, w.a.Address(), time.Hour))
+			w.Await("all to be saved", minute, func() bool { return w.manager.Status().Unsaved == 0 && !w.manager.Status().Checking })
+			for _, d := range []*sim.Device{w.manager, w.a, w.b, w.c} {
+				d.Destroy()
+			}
+			laptop.Start()
+			w.Await("her laptop to have both", minute, func() bool {
+				return !w.lists(laptop, w.c) && laptop.Endpoint.Conversation(w.manager.Address()).Timer == time.Hour
+			})
+		})
+	}
+}
+
+func TestReceiptsAloneCheckATextBetweenPeopleWithOneDevice(t *testing.T) {
+	w := startCrew(t)
+	w.deliver(w.outsider, w.a, "first")
+	w.a.Kill()
+	w.Run(minute)
+	questions := sim.Tally(w.Network, func(from, _ *world.Node, f wire.Frame) int {
+		if _, is := f.(*wire.SlotsRequest); is && from == w.outsider.Node {
+			return 1
+		}
+		return 0
+	})
+	w.awaitState(w.outsider, w.write(w.outsider, w.a, "second", report.Terms{}).Pos, report.Saved)
+	if w.Run(5 * second); *questions > 0 {
+		t.Errorf("it has taken %d questions", *questions)
+	}
+}
+
+func TestMailThatWaitsFindsADeviceThatIsAddedLater(t *testing.T) {
+	w := startCrew(t)
+	w.a.Kill()
+	w.awaitState(w.outsider, w.write(w.outsider, w.a, "are you there?", report.Terms{}).Pos, report.Saved)
+	w.outsider.Kill()
+	w.Run(minute)
+	laptop := w.another(w.a)
+	w.outsider.Start()
+	w.awaitPost("are you there?", laptop)
+}
+
+func TestMailForHerLastLaptopGoesToHerNextPhone(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.a, w.outsider)
+	w.a.Destroy()
+	w.PublishCards(w.a.Revoke())
+	w.deliver(w.outsider, w.a, "only the laptop")
+	w.Run(minute)
+	laptop.Destroy()
+	w.PublishCards(laptop.Revoke())
+	w.Run(minute)
+	sent := w.write(w.outsider, w.a, "for whichever comes", report.Terms{})
+	w.Await("her to have no device", minute, func() bool { now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); return now.NoDevice })
+	w.Run(10 * minute)
+	w.awaitPost("for whichever comes", w.another(w.a))
+}
+
+func TestADeviceFindsASilentSiblingWithinTheHour(t *testing.T) {
+	w := startCrew(t)
+	spy := w.AddDevice(w.a.Address())
+	w.Await("its owner to be warned", 62*minute, func() bool {
+		w.Run(minute)
+		return slices.ContainsFunc(w.a.Status().Devices, func(d report.PersonsDevice) bool { return d.New && d.Name == spy.Identity.Name })
+	})
+}
+
+func TestMailByStickFindsHerLaptop(t *testing.T) {
+	v := newValley(t, sim.Config{})
+	v.member.Unwatched = true
+	laptop := v.AddDevice(v.town.Address())
+	v.town.Destroy()
+	v.PublishCards(v.town.Revoke())
+	v.Run(second)
+	laptop.Start()
+	v.On(v.member, func() {
+		v.member.Endpoint.Send(v.town.Address(), []byte("we need water"), "", func(report.Outgoing, error) {})
+	})
+	v.trips(v.member, 2, 0)
+	if _, count := received(laptop, "we need water"); count != 1 {
+		t.Errorf("after two trips her laptop has it %d times", count)
+	}
+}
