@@ -48,8 +48,8 @@ func TestATextDoesNotWaitForAPostToMany(t *testing.T) {
 	n.Await("the post to be entered", minute, func() bool { return from.Status().Undelivered >= len(post) })
 	n.Run(second)
 	n.AwaitSaved(3*second, from.Send(to[0], 100), from.Send(to[len(to)-1], 100))
-	if post[len(post)-2].Saved {
-		t.Error("the post was through already")
+	if unsaved := slices.DeleteFunc(slices.Clone(post), func(m *sim.Message) bool { return m.Saved }); len(unsaved) < len(post)/2 {
+		t.Error("most of the post was through already")
 	}
 	n.AwaitSaved(3*minute, post...)
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/budget"
@@ -39,6 +40,7 @@ type request struct {
 
 	answers [3]*wire.Readers // by seat
 	tries   int
+	tried   []*links.Path
 	sentAt  time.Duration
 	late    host.Alarm
 }
@@ -142,7 +144,7 @@ func (c *canvass) try(r *request) {
 		return
 	case r.tries == 0 || set.MayRepeat(r.sentAt, r.size, nil):
 		ways[r.tries].Send(r.frame)
-		r.tries, r.sentAt = r.tries+1, o.env.Now()
+		r.tried, r.tries, r.sentAt = append(r.tried, ways[r.tries]), r.tries+1, o.env.Now()
 	default:
 		set.Probe(ways[r.tries-1])
 	}
@@ -196,6 +198,10 @@ func (c *canvass) take(p *links.Path, f *wire.Readers) {
 	p.Earned()
 	if r.answers[f.Vouch.Seat] = f; r.heard() == 1 && r.tries == 1 {
 		o.parts.Links.MailCleared(r.sentAt, r.size)
+	} else if r.heard() == 1 {
+		for _, late := range r.tried[:max(slices.Index(r.tried, p), 0)] {
+			o.parts.Links.Missed(late) // the letters that follow should not wait for the same relays again
+		}
 	}
 	split := false
 	for place := range r.keys {

@@ -68,6 +68,8 @@ const (
 	cardsPatience = 30 * time.Second
 	// mostLate bounds the questions that are kept in case their answers still come.
 	mostLate = 8
+	// mostCopied is the most addresses in a question that also takes a second way.
+	mostCopied = 4
 )
 
 func (s *Set) flying(h haste) (count int) {
@@ -125,7 +127,7 @@ func (s *Set) ask(q *question, ways []*links.Path, mustLook bool) {
 	s.env.Host.Random(q.frame.Nonce[:])
 	q.via.Send(new(q.frame))
 	all.all = append(all.all, q)
-	if q.haste == prompt && all.failures == 0 && len(ways) > 1 && link.TwoWays() {
+	if q.haste == prompt && len(q.open) <= mostCopied && all.failures == 0 && len(ways) > 1 && link.TwoWays() {
 		s.env.After(&q.alarm, link.CopyDelay(), func() { s.sendCopy(q, ways[1]) })
 	} else {
 		s.awaitAnswers(q)
