@@ -65,6 +65,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [invitations](invitations.md): An invitation holds a secret that the enroller redeems through any relay.
 - [cards-at-scale](cards-at-scale.md): Three cells keep a first card, and every relay keeps every revocation.
 - [display-names](display-names.md): The desk seals a display name to its own phone, which passes it on in mail.
+- [which-devices](which-devices.md): Relays prove which devices a person has, in the receipts or in one question, before mail is called saved.
 - [people](people.md): Each of a person's devices is a name of its own, and senders that find one late catch it up.
 - [losses-that-no-fix-can-end](losses-that-no-fix-can-end.md): What is left of lost, late and cancelled mail, why, and who is told.
 - [a-missing-key-leaves-the-claim-open](a-missing-key-leaves-the-claim-open.md): A restored phone refuses a file's letter that it cannot open, and its sender seals another.

@@ -28,13 +28,11 @@ class Staff(Brief):
 
     def every_device(self):
         """Each device gets what was written after it joined, or names a gap if a restore lost that."""
-        knew = defaultdict(set)  # the devices that a sender had listed by the time it said `saved`
-        for key, _, _, row in self.views:
-            knew[key] |= {c["device"] for c in row.get("copies") or [] if row["state"] == "saved" or c["state"] in ("saved", "delivered")}
+        covered = {key for key, _, _, row in self.views if row["state"] in ("saved", "delivered") and not row.get("unsaved")}  # a wait for `saved` was over
         for key in self.stored:
             q, said = self.requests[key[0]], self.said[key]
             gone, sender = self.ended[q["life"]] < NEVER, self.name(q["life"])
-            if "cancelled" in said or gone and not {"saved", "delivered"} & set(said):
+            if "cancelled" in said or gone and key not in covered:
                 continue
             for life in [life for life in self.folders(key[1]) if life in self.final and self.lives[self.line(life)[-1]]["t"] < self.began[key[0]]]:
                 if self.name(life) == sender and len(self.folders(key[1])) > 1 or self.lives[q["life"]].get("old") and self.name(life) != key[1]:
@@ -48,11 +46,8 @@ class Staff(Brief):
                     if not any(g["from"] in (sender, person(sender)) for g in self.final[life]["gaps"]):
                         self.judge(None, "a restored device lacks mail, and names no gap", case)
                 elif key in self.got or not {"saved", "delivered"} & set(said):
-                    unknown = gone and self.name(life) not in knew[key] and self.lives[self.line(life)[-1]]["kind"] != "first"
-                    unsaved = gone and "saved" not in said and self.name(life) not in knew[key]
-                    unknown, unsaved = (cause and not self.ran_calmly(q["life"], said.get("delivered", NEVER), 20) for cause in (unknown, unsaved))
                     lost = gone and self.lost_a_cell([life], self.began[key[0]])
-                    limit = "its sender ended before it knew that device, or had saved its copy" if unknown or unsaved else "a whole cell was lost, and its sender is gone" if lost else None
+                    limit = "a whole cell was lost, and its sender is gone" if lost else None
                     self.judge(limit, "one of her devices never got it", case)
 
     def states(self):
