@@ -250,7 +250,7 @@ func (s *Set) Denied(name string) (isAwaited bool) {
 		return false
 	}
 	if name != p.address {
-		s.env.Host.After(0, func() { s.Cards.Search(p.address, false) })
+		s.env.Host.After(0, func() { s.Cards.Search(p.address, directory.ForMany) })
 	}
 	return name == p.address
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/address"
@@ -252,15 +253,17 @@ func (s *Set) knows(of string, k wire.SlotKey) bool {
 func (s *Set) fetchCards(q *question, keys []wire.SlotKey) {
 	for _, k := range keys {
 		of := q.frame.Addresses[k.Place]
-		switch _, isOpen := q.open[of]; {
+		name := address.Name(of, k.Slot)
+		switch subject, isOpen := q.open[of]; {
 		case !isOpen || s.knows(of, k):
-		case s.Cards.Exists(address.Name(of, k.Slot)):
-			s.Cards.Refresh(address.Name(of, k.Slot), func(bool) {})
-		case q.haste == prompt:
-			s.Cards.Search(address.Name(of, k.Slot), true)
-			fallthrough
+		case s.Cards.Exists(name):
+			s.Cards.Refresh(name, func(bool) {})
+		case q.haste != prompt:
+			s.Cards.Search(name, directory.ForMany)
+		case subject.asked.isNoted:
+			s.Cards.Search(name, directory.ForHelp)
 		default:
-			s.Cards.Lookup(address.Name(of, k.Slot), func(error) {})
+			s.Cards.Search(name, directory.ForOne)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (s *Set) want(of string, h haste) { s.wantAs(of, want{haste: h}) }
 
 func (s *Set) wantAs(of string, w want) {
 	all := &s.wants
-	if w.haste == prompt && len(all.lines[prompt]) >= mostPrompt {
+	if w.haste == prompt && !w.isNoted && len(all.lines[prompt]) >= mostPrompt {
 		w.haste = bulk
 	}
 	old, wasWanted := all.byAddress[of]
