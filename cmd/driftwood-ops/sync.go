@@ -113,7 +113,7 @@ func (c *syncCommand) Run(ctx context.Context) error {
 	}
 	err = c.revoke(ctx, e, plan)
 	if doubts == nil {
-		err = errors.Join(err, c.welcome(ctx, e, export, plan), e.writeDirectory(c.Out, register))
+		err = errors.Join(err, c.welcome(ctx, e, export, plan), c.writeLists(e, register, plan))
 	}
 	if err := errors.Join(err, left, unconfirmed(register)); err != nil {
 		return fmt.Errorf("%w\nThe sync is NOT complete. A new preview shows what is left", err)
@@ -264,7 +264,7 @@ func (c *syncCommand) welcome(ctx context.Context, e *enroller, export *staff.Ex
 		outcomes, err := e.SetDisplayNames(ctx, e.bundle, plan.DisplayNames)
 		failures = append(failures, err, desk.Failures(outcomes))
 	}
-	return errors.Join(append(failures, c.invite(ctx, e, export, plan), c.writePeople(plan))...)
+	return errors.Join(append(failures, c.invite(ctx, e, export, plan))...)
 }
 
 func (c *syncCommand) invite(ctx context.Context, e *enroller, export *staff.Export, plan *hrsync.Plan) error {
@@ -291,6 +291,14 @@ func (c *syncCommand) invite(ctx context.Context, e *enroller, export *staff.Exp
 		told[i].Told = true
 	}
 	return e.NoteEmployees(e.bundle, told)
+}
+
+// writeLists writes none that lacks some of the staff, since teams and the directory would drop them.
+func (c *syncCommand) writeLists(e *enroller, register *desk.Register, plan *hrsync.Plan) error {
+	if plan.LacksStaff {
+		return fmt.Errorf("%s is NOT brought up to date, since it would lack some of those who wait", c.peoplePath())
+	}
+	return errors.Join(c.writePeople(plan), e.writeDirectory(c.Out, register))
 }
 
 // writePeople lists those whom the export lacks too, or one that was cut short would empty the teams.

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -117,8 +118,9 @@ func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (
 			if n.Holder != nil {
 				register.Joined[name] = time.UnixMilli(int64(n.Holder.Terms().Role.JoinedMs))
 			}
-		} else if n.Role().Duty {
-			register.Duty = append(register.Duty, name)
+		}
+		if of := cmp.Or(register.Further[name], name); n.Role().Duty && !slices.Contains(register.Duty, of) {
+			register.Duty = append(register.Duty, of) // any of its devices shows that, since the first one's cell may be silent
 		}
 		if marked := tenuresIn(n.Records()); marked != nil {
 			tenures[name] = marked

@@ -215,3 +215,19 @@ func TestADutyDeviceThatNoBackupHasStaysItsDispatchersAfterADisowning(t *testing
 		t.Errorf("after %+v, the seats are %q", outcomes, seats)
 	}
 }
+
+func TestADutyAddressIsKnownByAnyOfItsDevices(t *testing.T) {
+	s := newScene(t, 2)
+	r, of := s.Bundle.Roster, "security"
+	for r.Home(of) == r.Home(of+"--2") {
+		of += "x"
+	}
+	s.addDevice(s.here, of, s.name)
+	s.addDevice(s.here, of, s.name)
+	s.there.Do(func(j *sim.Job) {
+		j.Reaches = func(relay *sim.Relay) bool { return relay.Cell != r.Cells[r.Home(of)].Name }
+		if register, err := j.Desk.PartialRegister(t.Context(), s.Bundle); err != nil || !slices.Equal(register.Duty, []string{of}) {
+			t.Errorf("the duty addresses are %q: %v", register.Duty, err)
+		}
+	})
+}

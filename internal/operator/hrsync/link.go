@@ -75,6 +75,7 @@ func (p *planner) passOverSilent() {
 			p.listed[e.Name] = true
 		}
 		p.listed[row.Name] = true
+		p.LacksStaff = p.LacksStaff || !row.Left && !slices.ContainsFunc(known, func(e *desk.Employee) bool { return e.Synced && !e.Left })
 		p.Waiting++
 		return true
 	})

@@ -80,6 +80,8 @@ type Plan struct {
 
 	Invited []staff.Person `json:"-"`
 	Waiting int            `json:"-"` // the rows that are left alone, since their names' cells do not answer
+	// LacksStaff says that one of those rows is of present staff whom Employees does not list.
+	LacksStaff bool `json:"-"`
 }
 
 // Hash names a plan, together with any terms on which it is carried out. Mere remarks are left out, since those change with time.
@@ -107,6 +109,7 @@ type planner struct {
 	Plan
 	export     *staff.Export
 	rows       []staff.Employee // those that need not wait
+	whole      *planner         // if some do wait, what all the rows together come to
 	doubted    map[int]bool     // by line
 	byName     map[string]*desk.Employee
 	byID       map[string][]*desk.Employee
@@ -123,6 +126,21 @@ const mostProblems = 1000
 // New makes the plan, or names the rows whose meaning is in doubt. With that error comes a plan that only revokes those who plainly have left.
 func New(export *staff.Export, network Network, choices Choices) (*Plan, error) {
 	p := newPlanner(export, network, choices)
+	if p.Waiting > 0 {
+		// A row that waits may be all that shows that someone stays, so the guards first go through every row.
+		p.whole = newPlanner(export, network, choices)
+		p.whole.rows = export.Employees
+		if err := p.whole.decide(); err != nil {
+			return p.whole.plainLeavers(), err
+		}
+	}
+	if err := p.decide(); err != nil {
+		return p.plainLeavers(), err
+	}
+	return p.plan(), nil
+}
+
+func (p *planner) decide() error {
 	p.linkAll()
 	for _, row := range p.rows {
 		if row.Left {
@@ -131,13 +149,10 @@ func New(export *staff.Export, network Network, choices Choices) (*Plan, error) 
 			p.stay(row)
 		}
 	}
-	if p.problems == nil && export.Doubts == nil {
+	if p.problems == nil && p.export.Doubts == nil {
 		p.account()
 	}
-	if err := errors.Join(export.Doubts, errors.Join(p.problems...)); err != nil {
-		return p.plainLeavers(), err
-	}
-	return p.plan(), nil
+	return errors.Join(p.export.Doubts, errors.Join(p.problems...))
 }
 
 // plainLeavers starts again, and goes only by the rows that mark as a leaver someone whom the desk knows under that id and that name.
@@ -253,6 +268,9 @@ func (p *planner) leave(row staff.Employee) {
 
 // retire takes a person's devices and her seats.
 func (p *planner) retire(e *desk.Employee, why string) {
+	if p.whole != nil && (p.whole.byName[e.Name] == nil || !p.whole.byName[e.Name].Left) {
+		return
+	}
 	if e.Synced, e.Left = true, true; p.holdings(e) == nil || p.retired[e.Name] {
 		return
 	}

@@ -161,3 +161,33 @@ func TestTheHashCoversWhatIsDoneAndNoRemark(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentCellRevokesNobodyWhomTheWholeExportKeeps(t *testing.T) {
+	for _, c := range []struct {
+		rows, silent string
+		choices      Choices
+		want         []string
+	}{
+		{"1,Amina Yusuf,terminated\n77,Amina Yusuf,active,amina", "amina", Choices{Renumbered: true}, nil},
+		{"1,Amina Yusuf,terminated\n77,Amina Yusuf,active,amina", "amina", Choices{}, nil},
+		{"77,Amina Yusuf,active", "b0077-000000", Choices{RevokeMissing: true}, nil},
+		{"77,Chen Wei,active", "b0077-000000", Choices{RevokeMissing: true}, []string{"amina"}},
+		{"1,Amina Yusuf,terminated\n77,Amina Yusuf,active", "b0077-000000", Choices{}, []string{"amina"}},
+	} {
+		n := office()
+		n.IsSilent = func(name string) bool { return name == c.silent }
+		if p, said := plan(t, n, c.choices, c.rows); !slices.Equal(p.People, c.want) || p.Employees[0].Left != (c.want != nil) {
+			t.Errorf("%q with %+v revokes %q: %s", c.rows, c.choices, p.People, said)
+		}
+	}
+}
+
+func TestAPlanSaysThatItLacksSomeoneWhoWaits(t *testing.T) {
+	n := office()
+	n.IsSilent = func(name string) bool { return name == "amina" || name == "chen" }
+	for rows, want := range map[string]bool{"1,Amina Yusuf,active": false, "2,Chen,active,chen": true, "2,Chen,terminated,chen": false} {
+		if p, _ := plan(t, n, Choices{}, rows); p.LacksStaff != want {
+			t.Errorf("%q lacks staff: %v", rows, p.LacksStaff)
+		}
+	}
+}
