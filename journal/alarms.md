@@ -17,6 +17,9 @@ or a relay could deliver it as a letter that names no other, ahead of her earlie
 An owner first lets her next 8 KiB go ahead of other senders' mail. That mostly brings the call itself, also to a desk of 5.0.0. It pushes the alarm only if no ack comes
 within a timeout, so a calm desk's link carries nothing more. A desk of 5.0.0 is never sent one, since it would count a thief's against the relay.
 
+**Older texts.** A seat marks a message `before_call` if it knows of a later call by that person. The first design kept a row for each alarm whose text had yet to come.
+That missed a call which rang by a hidden repeat or by another seat's word, and at a new duty address it went by the time of sending, not of the call.
+
 **The ration.** One end must be a duty address. A pair has eight at once, and then three a minute. A stolen phone thus puts about 1 kB a second ahead of other mail at each seat.
 Owners check a tag first, and count no replay, so an entry relay can use up neither her ration nor their time.
 

@@ -178,3 +178,26 @@ func TestACallRingsAheadOfHerReportThroughAStandIn(t *testing.T) {
 	want := []string{"report*", "HELP: armed men"}
 	w.Await("her texts", 10*minute, func() bool { return slices.Equal(marksAt(desk, 2), want) })
 }
+
+// That address is sent the call later than she made it.
+func TestHerEarlierTextIsMarkedAtAnAddressThatSheIsGivenDuringTheCall(t *testing.T) {
+	w := startWatch(t)
+	north := w.AddDuty("north", 1)[0]
+	w.write(w.a, "north", []byte("Good morning"))
+	w.Run(minute)
+	sim.Radio(w.a, 30, 300*time.Millisecond)
+	noise := make([]byte, 400_000)
+	w.Read(noise)
+	w.write(w.a, "north", noise)
+	w.write(w.a, "north", []byte("All is well"))
+	w.Run(5 * second)
+	w.press(w.a, "armed men")
+	w.Run(5 * second)
+	w.write(w.a, "north", []byte("They have left"))
+	w.GiveDuty(w.a, "north")
+	w.Await("the new address to ring", minute, ring(north))
+	want := []string{"report*", "All is well*", "They have left", "HELP"}
+	if !w.Within(5*minute, func() bool { return slices.Equal(marksAt(north, 4), want) }) {
+		t.Errorf("it has %q", marksAt(north, 4))
+	}
+}

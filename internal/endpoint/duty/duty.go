@@ -210,6 +210,7 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		if h, found := handoverOf(m.Fields); found {
 			s.takeHandover(m, h, by)
 		}
+		m.BeforeCall = s.isOlder(m)
 	case n.isWord && !s.IsSeat() && m.Person() == s.persons.Own():
 		s.takeFromSibling(m.Peer, n, by)
 	case n.isWord:

@@ -225,7 +225,6 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 
 func (in *Inbox) markInTurn(h *held, from *correspondent) {
 	in.mark(h, from)
-	in.markBeforeCall(h)
 	from.takenAfter = in.history.rollbacks
 	if in.history.Copied() {
 		from.gapAfter = 0 // the copy may take the next one

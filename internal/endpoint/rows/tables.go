@@ -62,7 +62,6 @@ const (
 const (
 	GistTable          = 0x84 // hash of a sender's name and the gist of a message; see Trace
 	StandInTable       = 0x85 // position of a message whose files have been sent again
-	AwaitedCallTable   = 0x8e // address of a person whose call for help has rung ahead of its text
 	KnownTable         = 0x90 // keyed hash of a sender's name and the id of a message that has been taken
 	PassedOverTable    = 0x91 // name of a sender, and id of a message that later mail has ceased to wait for
 	RefusedTable       = 0x92 // name of a sender, and ref of a letter that does not open

@@ -20,8 +20,8 @@ func Watches(t *testing.T, config Config) *Network {
 	w := newWatches(t, config)
 	w.addLaptop()
 	w.AddDuty(spareDesk, 1+w.IntN(2))
-	w.storm(func() {}, w.press, w.press, w.crossTakes, w.crossTakes, w.block, w.restoreCaller, w.loseCaller,
-		w.readdress, w.readdress, w.closeDesk, w.changeEnroller, w.stealRoot, w.succeed)
+	w.storm(w.checkMarks, w.press, w.press, w.crossTakes, w.crossTakes, w.block, w.restoreCaller, w.loseCaller,
+		w.readdress, w.readdress, w.closeDesk, w.changeEnroller, w.stealRoot, w.succeed, w.writeAndPress)
 	return w.Network
 }
 
@@ -81,6 +81,7 @@ type watches struct {
 	orphaned     map[string]bool        // the addresses that have been left with no working device, if only for a while
 	forgetful    map[*Device]bool       // it has been restored
 	theft        *theft
+	overtaken    []overtaken
 }
 
 // A helpText is what the storm knows of one text of a call.
@@ -110,10 +111,13 @@ func (w *watches) addLaptop() {
 
 // press does not wait for a device to have heard of its duty addresses.
 func (w *watches) press() {
-	d, text := w.pick(func(d *Device) bool { return d.Up() && len(w.desksOf[d.Identity.Name]) > 0 }), ""
-	if d == nil {
-		return
+	if d := w.pick(func(d *Device) bool { return d.Up() && len(w.desksOf[d.Identity.Name]) > 0 }); d != nil {
+		w.pressAt(d)
 	}
+}
+
+func (w *watches) pressAt(d *Device) {
+	text := ""
 	if w.OneIn(2) {
 		text = fmt.Sprint("at ", w.Elapsed())
 		w.wrote[text] = &helpText{by: d, at: w.Elapsed()}
