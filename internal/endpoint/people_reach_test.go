@@ -167,7 +167,7 @@ func TestARestoredSenderGivesHerNewDeviceNoTextThatItsLostStoreCancelled(t *test
 	}
 }
 
-func TestATextToNobodyCanBeCancelledAndThenLeavesHerLaptop(t *testing.T) {
+func TestATextToNobodyCanBeCancelledAndIsNeverOnHerLaptop(t *testing.T) {
 	w := startCrew(t)
 	laptop := w.known(w.a, w.outsider)
 	cut := offline(w.Network, w.a)
@@ -180,10 +180,25 @@ func TestATextToNobodyCanBeCancelledAndThenLeavesHerLaptop(t *testing.T) {
 	w.write(w.a, stranger, "second", report.Terms{})
 	cut.Heal()
 	w.expectConversation(laptop, stranger, "first", "second")
+	w.Never("her laptop shows it", minute, func() bool { return holdsText(laptop, "nobody", "typo") })
+	if err := cancelAt(w.Network, w.a, typo.Pos); err != nil || holdsText(laptop, "nobody", "typo") {
+		t.Errorf("cancelling gives %v, and her laptop has %q", err, conversationAt(laptop, "nobody"))
+	}
+}
+
+func TestHerLaptopGetsATextOnceSomebodyHasItsName(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.a, w.outsider)
+	w.On(w.a, func() {
+		w.a.Endpoint.SendWith("newcomer", []byte("welcome"), report.Terms{}, func(report.Outgoing, error) {})
+	})
 	w.Run(minute)
-	w.Must(cancelAt(w.Network, w.a, typo.Pos))
-	w.Await("her laptop to drop it", minute, func() bool { return !holdsText(laptop, "nobody", "typo") })
-	w.expectConversation(laptop, stranger, "first", "second")
+	w.a.Kill()
+	w.a.Start()
+	newcomer := w.NewDevice("newcomer", 1)
+	newcomer.Unwatched = true
+	w.PublishCards(newcomer.Card)
+	w.Await("her laptop to show it", 20*minute, func() bool { return holdsText(laptop, "newcomer", "welcome") })
 }
 
 func TestHerLaptopShowsAPostUnlessAllOfItIsCancelled(t *testing.T) {

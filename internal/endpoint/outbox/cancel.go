@@ -68,7 +68,7 @@ func (o *Outbox) mayHaveLeft(m *message) bool {
 	return m.left || slices.ContainsFunc(m.row.Copies, func(pos uint64) bool {
 		further, waits := o.waiting[pos]
 		row, _ := o.rowAt(pos)
-		return !row.Cancelled && (!waits || further.left) && (!row.IsOwnCopy() || o.ownCopiesBind(m))
+		return !row.Cancelled && (!waits || further.left) && !(row.IsOwnCopy() && o.postGoesOn(&m.row))
 	})
 }
 
@@ -77,9 +77,6 @@ func (o *Outbox) cancelCopies(lead *message) {
 	o.handOnOwnCopies(lead.pos)
 	for _, e := range o.family(lead.pos, &lead.row)[1:] {
 		m := o.waiting[e.pos]
-		if e.IsOwnCopy() && !e.Cancelled && (m == nil || m.left) {
-			o.retractOwnCopy(&lead.row, &e.Message)
-		}
 		if m != nil && m.stream.has(m) && (!m.left || m.mayBeCancelled) && !m.isAtRelays() {
 			o.cancel(m)
 			o.parts.LeaveMark(cancelMark(m.ref.ID))

@@ -18,7 +18,7 @@ func (o *Outbox) earlyMessage(s *stream) *message {
 		return nil
 	}
 	m := s.after(s.saved)
-	if m == nil || m.stage >= vouchedFor || m.inCrowd || len(m.claims) > 0 || m.row.TextSize() > earlyText || s.isHeldBack(m) {
+	if m == nil || m.stage >= vouchedFor || m.inCrowd || len(m.claims) > 0 || m.row.TextSize() > earlyText || o.isHeldBack(m) {
 		return nil
 	}
 	return m

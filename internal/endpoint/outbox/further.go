@@ -27,6 +27,8 @@ type People interface {
 	Counts(name string) bool
 	// Retired reports whether two relays have said, since the last copy for a name, that it has no device.
 	Retired(name string) bool
+	// Readers names the sender's other devices that get her own copies.
+	Readers() []string
 
 	// Written follows a message that all of a person's devices must get. It starts unchecked; see checked.go.
 	Written(address string, pos uint64, inCrowd bool)

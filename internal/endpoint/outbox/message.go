@@ -79,6 +79,7 @@ type waitingRow struct {
 	unspared       bool // its blobs no longer have spares on its account
 	inCrowd        bool // it is one of many with nearly the same label; see crowd.go
 	givenUp        bool // it was erased, and its letter and id are now those of the notice of that; see blank.go
+	owesOwnCopies  bool // nobody has had its name; see owncopies.go
 
 	erasedID wire.ID // that it had before
 
@@ -98,7 +99,7 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed, &m.givenUp, &m.inCrowd)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed, &m.givenUp, &m.inCrowd, &m.owesOwnCopies)
 	m.key.Code(c)
 	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])

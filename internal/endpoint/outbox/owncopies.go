@@ -7,8 +7,9 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 )
 
-// The sender's other devices show what she has sent, as soon as she has. A message that has no device to go to can be cancelled
-// even so, and they are then told to drop it. The own copies of a post belong to its first message that is not cancelled.
+// The sender's other devices show what she has sent, and an own copy that has left cannot be taken back. So that of a message to an
+// unknown name keeps its place until the name has been looked up. If nobody has ever had the name, it makes way for later ones, and is
+// made again if somebody gets it. The own copies of a post belong to its first message that is not cancelled.
 
 // AddOwnCopy is AddCopy for another of the sender's devices, which share an address. That gets one copy of a post, and none of
 // a message to a list that is in no conversation.
@@ -23,18 +24,69 @@ func (o *Outbox) AddOwnCopy(pos uint64, name, address string, unplaced bool) {
 	case !isPost && lead.Post != noPost && !o.parts.Index.Wrote(shared.To):
 		return
 	}
+	m := o.waiting[pos]
+	if o.isForUnknown(m) && m.stream.standing == denied {
+		o.oweOwnCopies(m)
+		return
+	}
 	o.addCopy(pos, &lead, name, shared, unplaced)
 }
 
-// ownCopiesBind reports whether a lead can no longer be cancelled once an own copy has left.
-func (o *Outbox) ownCopiesBind(lead *message) bool {
-	mayGo := func(e entry) bool { return !e.IsOwnCopy() && o.parts.Cards.Usable(e.Peer) != nil }
-	return !o.postGoesOn(&lead.row) && slices.ContainsFunc(o.family(lead.pos, &lead.row), mayGo)
+// isForUnknown reports whether a lead, which may be nil, is to a name of which the device has seen no record.
+func (o *Outbox) isForUnknown(m *message) bool {
+	return m != nil && m.stream.has(m) && !m.row.Fields.Has(label.Post) && !m.row.Fields.Urgent() && !o.parts.Cards.Known(m.row.Peer)
 }
 
-// retractOwnCopy follows the cancelling of a message whose own copy may have left.
-func (o *Outbox) retractOwnCopy(lead, own *rows.Message) {
-	o.report(own.Peer, label.Report{}, label.Field{Kind: label.Retracted, Value: lead.ShownID()}, label.Field{Kind: label.OwnCopy, Value: []byte(lead.Conversation())})
+// awaitsLookUp reports whether a message is an own copy that must not leave yet.
+func (o *Outbox) awaitsLookUp(m *message) bool {
+	return m.row.IsOwnCopy() && !m.left && o.isForUnknown(o.waiting[m.row.Lead])
+}
+
+func (o *Outbox) oweOwnCopies(lead *message) {
+	lead.owesOwnCopies = true
+	lead.save(o.env.Store)
+}
+
+// followLookUp follows a record of a stream's name, or the word that it has none.
+func (o *Outbox) followLookUp(s *stream) {
+	for _, lead := range slices.Clone(s.queue) {
+		if lead.owesOwnCopies && !o.isForUnknown(lead) {
+			o.env.Host.After(0, func() { o.makeOwedCopies(lead) }) // the messages of one send must lie side by side
+		}
+		for _, pos := range slices.Clone(lead.row.Copies) {
+			own := o.waiting[pos]
+			if own == nil || !own.row.IsOwnCopy() || !own.stream.has(own) || own.left {
+				continue
+			}
+			if o.awaitsLookUp(own) && s.standing == denied {
+				o.dropOwnCopy(lead, own)
+			}
+			o.env.Host.After(0, func() { o.transmitter.proceed(own.stream) })
+		}
+	}
+}
+
+func (o *Outbox) dropOwnCopy(lead, own *message) {
+	o.cancel(own)
+	cancelled, _ := o.rowAt(own.pos)
+	o.remove(own.pos, &cancelled)
+	row := lead.row
+	row.Copies = slices.DeleteFunc(slices.Clone(row.Copies), func(pos uint64) bool { return pos == own.pos })
+	o.putRow(lead.pos, &row)
+	o.oweOwnCopies(lead)
+}
+
+func (o *Outbox) makeOwedCopies(lead *message) {
+	siblings := o.parts.People.Readers()
+	if !lead.owesOwnCopies || !lead.stream.has(lead) || o.MayKeep(lead.row.TextSize(), max(len(siblings), 1)) != nil {
+		return
+	}
+	lead.owesOwnCopies = false
+	lead.save(o.env.Store)
+	for _, name := range siblings {
+		o.AddOwnCopy(lead.pos, name, o.parts.Cards.Address(), true)
+	}
+	o.env.Store.Sync(func() {})
 }
 
 // handOnOwnCopies follows the cancelling of one message of a post, whose others still go.

@@ -300,6 +300,7 @@ type loners struct{}
 
 func (loners) Route(...string) Route { return Route{} }
 func (loners) Counts(string) bool    { return true }
+func (loners) Readers() []string     { return nil }
 func (loners) Retired(string) bool   { return false }
 
 func (loners) Written(string, uint64, bool)  {}

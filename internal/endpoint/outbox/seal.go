@@ -27,6 +27,7 @@ func (o *Outbox) FollowCard(name string) {
 	o.recall(s)
 	if !s.empty() {
 		o.address(s)
+		o.followLookUp(s)
 		o.transmitter.proceed(s)
 	}
 }
@@ -50,6 +51,7 @@ func (o *Outbox) Denied(name, reason string) (waiting bool) {
 		}
 	}
 	o.askedAbout(s)
+	o.followLookUp(s)
 	o.blankHidden(s)
 	o.dropPerished(s)
 	return !s.empty()
@@ -154,7 +156,7 @@ func (o *Outbox) sealNext(s *stream) {
 		o.transmitter.halted = true
 		return
 	}
-	o.sealSome(s, sealedAhead-len(s.between(s.sent, s.sealed)), s.isHeldBack, o.sharer.takes, now, guessed)
+	o.sealSome(s, sealedAhead-len(s.between(s.sent, s.sealed)), o.isHeldBack, o.sharer.takes, now, guessed)
 }
 
 // sealSome seals up to so many of the stream's next messages, until one is held back, or taken to be sealed with others.

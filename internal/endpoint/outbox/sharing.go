@@ -204,7 +204,7 @@ func (h *sharer) makeBoxes(b *batch) {
 // isNext reports whether the message is what sealNext would seal now, and to that key.
 func (h *sharer) isNext(m *message, box *letter.Box) bool {
 	s, to := m.stream, h.outbox.parts.Cards.Usable(m.row.Peer)
-	return s.standing == addressed && s.after(s.sealed) == m && !s.isHeldBack(m) && h.mayShare(m) &&
+	return s.standing == addressed && s.after(s.sealed) == m && !h.outbox.isHeldBack(m) && h.mayShare(m) &&
 		to != nil && to.KeyID() == box.Route().ToKey && s.reader == to.KeyID()
 }
 

@@ -157,11 +157,12 @@ func (s *stream) all() []*message {
 
 func byPosition(a, b *message) int { return cmp.Compare(a.pos, b.pos) }
 
-// isHeldBack reports whether a message's letter must wait for word of a cancel, or for the one before: for its body, or for the receipts of its
+// isHeldBack reports whether a message's letter must wait for word of a cancel or of a name, or for the one before: for its body, or for the receipts of its
 // second sealing. Otherwise each refusal in a backlog would send all the rest of it again.
-func (s *stream) isHeldBack(m *message) bool {
+func (o *Outbox) isHeldBack(m *message) bool {
+	s := m.stream
 	before := s.before(m.pos)
-	return m.mayBeCancelled || before != nil && (before.holdsBack() || (before.spoilt && before.pos > s.confirmed))
+	return m.mayBeCancelled || o.awaitsLookUp(m) || before != nil && (before.holdsBack() || (before.spoilt && before.pos > s.confirmed))
 }
 
 // savingLetters reports whether any letter is not yet known to be saved.
