@@ -11,7 +11,7 @@ import (
 	"tideline.example/driftwood/internal/testkit/browsertest"
 )
 
-// Publish waits for the silent relay for as long as the test lasts, so the console must know the roster before that command ends.
+// Publish waits for the silent relay while the console looks, so the console must know the roster before that command ends.
 func TestTheConsoleDoesNotTakeTheOperatorsOwnBurnForATheft(t *testing.T) {
 	t.Parallel()
 	browser := browsertest.Start(t)
@@ -35,7 +35,7 @@ func TestTheConsoleDoesNotTakeTheOperatorsOwnBurnForATheft(t *testing.T) {
 	n.write("next.toml", `mirrors = ["http://`+n.address("mirror")+`/roster"]`+"\n"+n.run("driftwood-root show v2.roster --plan | grep -v ^mirrors"))
 	n.run("driftwood-root sign --dir root --plan next.toml --out v3.roster" + unattended)
 	n.must(n.relays["c01-d"].cmd.Process.Signal(syscall.SIGSTOP))
-	n.start("driftwood-ops publish --dir desk --patience 10m v3.roster")
+	n.start("driftwood-ops publish --dir desk --patience 20s v3.roster")
 	n.eventually("the console has looked at the new roster", func() bool { return strings.Contains(alarms(), "can get no roster from") })
 	if shown := alarms(); strings.Contains(shown, "stolen") {
 		t.Errorf("the console says:\n%s", shown)

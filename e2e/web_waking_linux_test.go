@@ -134,6 +134,15 @@ func TestRelaysWakeAClosedAppThroughAListedPushService(t *testing.T) {
 	phone.Until(isOn+` && subscriptions[3].endpoint !== subscriptions[2].endpoint`, 4)
 	address := webtest.Get[string](phone, `subscriptions[3].endpoint`)
 
+	// Behind the padlock the app answers its mail, so it must give the alert itself.
+	const alerts = `(await (await navigator.serviceWorker.ready).getNotifications({tag: "waking"}))`
+	phone.Run(`document.querySelectorAll("dialog").forEach((each) => each.close())`)
+	phone.Tap("nav header button", "Lock")
+	phone.Shows("#locked", "")
+	r.on("bilal", "driftwood send dalia --wait delivered Rain")
+	phone.Until(alerts + `.length === 1`)
+	phone.Until(alerts + `.filter((each) => !each.close()).length === 0`)
+
 	phone.Go(site + "/icon.svg")
 	phone.Until(`location.pathname === "/icon.svg"`)
 	r.on("bilal", "driftwood send dalia --wait saved Flood")

@@ -11,4 +11,6 @@ behind it. It does so only once: with turns that go on, or double, a link that n
 
 **Cost.** Where a relay has two ports on one host and connecting takes over 3 s, a first connection can take 3 s longer, or 6 s in Firefox.
 
+**A recovery address that no browser can read** now gets the warning that mirrors get. `TestARecoveryAddressThatNoBrowserCanReadIsNamed`.
+
 **A slip in `site --number`** could use up a root's releases. A number may now leap by 100,000 at most. `TestAReleasesNumberIsNeverSignedTwice`.

@@ -12,6 +12,7 @@ import { confirmSheet, toast } from "./sheet.js";
 /** The key changes with a burn, and until the next look the relays that stay can still wake the app. */
 const lookMs = 30_000;
 const lookAtSettingsMs = 500;
+const lookWhileLockedMs = 10_000;
 /** The relays soon say whether a subscription has ended, and the app may be open only briefly. */
 const firstLooksMs = [2000, 5000, 12_000];
 /** One relay's word starts a renewal, and it may be lying. */
@@ -80,11 +81,27 @@ async function turnOn() {
 
 const turnOff = () => navigator.locks.request(wakingKey, () => Promise.all([unsubscribe(), tellDevice()]));
 
+/** Behind the padlock the app answers its mail, so no relay posts, and the page sees none of it. The app then gives the alert itself. */
+function alertWhileLocked() {
+  let known = Infinity;
+  const look = async () => {
+    const [before, [now]] = [known, await call("life/waking").catch(() => [{ inbox_pos: known }])];
+    known = now.inbox_pos;
+    if (known > before && isChosen() && document.getElementById("locked")) {
+      const options = { body: phrases.mailMayWait, tag: "waking", icon: "icon-192.png", renotify: true, data: Date.now() };
+      await (await navigator.serviceWorker.ready).showNotification("Driftwood", options);
+    }
+  };
+  look();
+  setInterval(look, lookWhileLockedMs);
+}
+
 export function watchWaking() {
   if (!("PushManager" in window)) return;
   keepUp();
   for (const ms of firstLooksMs) setTimeout(keepUp, ms);
   setInterval(keepUp, lookMs);
+  alertWhileLocked();
   navigator.serviceWorker.ready.then((worker) => worker.getNotifications({ tag: "waking" })).then((shown) => shown.forEach((each) => each.close()));
 }
 

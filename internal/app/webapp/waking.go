@@ -26,6 +26,10 @@ func (a *app) waking(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
+	status, err := d.Status()
+	if err != nil {
+		return nil, err
+	}
 	w, err := d.Waking()
-	return map[string]any{"offered": w.Offered, "key": w.Key, "relays": w.Relays, "rejected": w.Rejected}, err
+	return map[string]any{"offered": w.Offered, "key": w.Key, "relays": w.Relays, "rejected": w.Rejected, "inbox_pos": status.InboxPos}, err
 }

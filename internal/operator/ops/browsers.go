@@ -176,16 +176,16 @@ func (c Client) web() *http.Client {
 	}
 }
 
-// mirrorsForBrowsers warns if the web app can read none of the mirrors. One is enough, and the others may be for other devices.
-func (c Client) mirrorsForBrowsers(ctx context.Context, r *roster.Roster) []string {
-	if !strings.HasPrefix(r.Web.Site, "https:") || len(r.Mirrors) == 0 {
+// unreadByBrowsers warns if the web app can read none of some servers of the roster. One is enough, and the others may be for other devices.
+func (c Client) unreadByBrowsers(ctx context.Context, r *roster.Roster, kind string, urls []string) []string {
+	if !strings.HasPrefix(r.Web.Site, "https:") || len(urls) == 0 {
 		return nil
 	}
 	ctx, cancel := c.withPatience(ctx)
 	defer cancel()
-	web, mayServe := c.web(), make(chan bool, len(r.Mirrors))
+	web, mayServe := c.web(), make(chan bool, len(urls))
 	defer web.CloseIdleConnections()
-	for _, url := range r.Mirrors {
+	for _, url := range urls {
 		go func() {
 			request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
 			if err != nil || request.URL.Scheme != "https" || roster.BrowsersRefuse(url) {
@@ -201,10 +201,10 @@ func (c Client) mirrorsForBrowsers(ctx context.Context, r *roster.Roster) []stri
 			mayServe <- err != nil || slices.Contains([]string{"*", r.Web.Site}, response.Header.Get("Access-Control-Allow-Origin"))
 		}()
 	}
-	for range r.Mirrors {
+	for range urls {
 		if <-mayServe {
 			return nil
 		}
 	}
-	return []string{"web devices can read no mirror: one must be on HTTPS, and send the header Access-Control-Allow-Origin: *, as driftwood-ops mirror --cert does"}
+	return []string{"web devices can read no " + kind + ": one must be on HTTPS, and send the header Access-Control-Allow-Origin: *, as driftwood-ops mirror --cert does"}
 }

@@ -21,16 +21,19 @@ type Outlook struct {
 // LookOut tries the mirrors, the site and each of the relays' addresses, and asks what is left to adopt.
 func (c Client) LookOut(ctx context.Context, s *Survey) Outlook {
 	var o Outlook
-	var mute, unread []string
+	var mute, unread, unrecovered []string
 	var asking sync.WaitGroup
 	asking.Go(func() { o.Mirrors = c.Mirrors(ctx, s.Bundle) })
 	asking.Go(func() { o.Shut = c.ShutAddresses(ctx, s) })
 	asking.Go(func() { mute = c.unadopted(ctx, s) })
 	asking.Go(func() { o.Certificates = c.WithoutDown(s).Certificates(ctx, s.Bundle.Roster) })
 	asking.Go(func() { o.Site = c.Site(ctx, s.Bundle) })
-	asking.Go(func() { unread = c.mirrorsForBrowsers(ctx, s.Bundle.Roster) })
+	asking.Go(func() { unread = c.unreadByBrowsers(ctx, s.Bundle.Roster, "mirror", s.Bundle.Roster.Mirrors) })
+	asking.Go(func() {
+		unrecovered = c.unreadByBrowsers(ctx, s.Bundle.Roster, "recovery address", s.Bundle.Head().Recovery)
+	})
 	asking.Wait()
-	o.Warnings = slices.Concat(o.Site.Alarms, mute, o.Shut.Warnings(s.Bundle.Roster), o.Certificates.Warnings(s.Bundle.Roster), o.Site.Warnings, unread)
+	o.Warnings = slices.Concat(o.Site.Alarms, mute, o.Shut.Warnings(s.Bundle.Roster), o.Certificates.Warnings(s.Bundle.Roster), o.Site.Warnings, unread, unrecovered)
 	for _, mirror := range o.Mirrors {
 		if fault := mirror.Fault(s.Bundle); fault != "" {
 			o.Warnings = append(o.Warnings, fault)

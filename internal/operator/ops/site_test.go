@@ -2,10 +2,12 @@ package ops_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/x509"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -242,4 +244,21 @@ func TestTheAppsFilesAreCheckedAsABrowserGetsThem(t *testing.T) {
 	w.must(os.Remove(programs[0] + site.Packed))
 	w.breaks = "/files/" + filepath.Base(programs[0])
 	w.says("", "breaks off")
+}
+
+func TestARecoveryAddressThatNoBrowserCanReadIsNamed(t *testing.T) {
+	w := newWatchedSite(t)
+	next := w.bundle.Roster.Clone()
+	next.Version = roster.Window + 1
+	w.authority.SucceedAt(w.server.URL + "/roster") // which sends no header for other sites' pages
+	w.client.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != w.server.Listener.Addr().String() {
+			return nil, net.ErrClosed // the relays are made up
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	warnings := w.client.LookOut(t.Context(), ops.Unasked(w.authority.Sign(next))).Warnings
+	if !strings.Contains(strings.Join(warnings, "\n"), "web devices can read no recovery address") {
+		t.Errorf("the warnings are %q", warnings)
+	}
 }
