@@ -12,10 +12,12 @@ import (
 )
 
 // Musters is the storm of Watches, with a roll call that the seats of one desk share. The starting seat is switched off and
-// restored too, and may close the roll call. Phones are restored and lost, and delete it. The checks are in musters_checks.go.
+// restored too, and may close the roll call. Phones are restored and lost, and delete it. The checks are in musters_checks.go,
+// and those of who gets her words in musters_words.go.
 func Musters(t *testing.T, config Config) *Network {
 	config.RollCalls = true
 	m := &musters{watches: newWatches(t, config), reported: make(map[string]bool), showedHelp: make(map[seatsRow]int), runs: make(map[*Device]run)}
+	m.mayReadUpTo = make(map[reading]time.Duration)
 	m.ByCommand, m.caller = m.OneIn(2), m.Bearers[m.desks[0]]
 	for _, d := range m.callers {
 		m.people = append(m.people, d.Address())
@@ -23,10 +25,12 @@ func Musters(t *testing.T, config Config) *Network {
 			m.giveDesks(d, desks)
 		}
 	}
+	m.foundTeam()
 	m.Run(time.Minute)
-	m.storm(m.checkTables, m.callRoll, m.callRoll, m.callRoll, m.callRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll,
+	m.storm(func() { m.checkTables(); m.checkReaders() }, m.callRoll, m.callRoll, m.callRoll, m.callRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll,
 		m.reportSafe, m.reportSafe, m.restoreCaller, m.backUpStarter, m.backUpStarter, m.restoreStarter, m.restoreStarter, m.switchStarterOff, m.closeRoll,
-		m.losePhone, m.deleteRoll, m.wait, m.wait)
+		m.losePhone, m.deleteRoll, m.wait, m.wait, m.crossTakes, m.press, m.press, m.press,
+		m.callManagersRoll, m.callManagersRoll, m.callManagersRoll, m.blockOrAccept, m.blockOrAccept, m.blockOrAccept, m.leaveTeam)
 	if !m.Within(10*time.Minute, func() bool { m.Run(10 * time.Second); m.checkTables(); return m.unshared() == nil }) {
 		m.Failf("%v\n%s", m.unshared(), m.describe())
 	}
@@ -39,6 +43,8 @@ type musters struct {
 	startedAt, closedAt time.Duration // the latter is zero until it is first closed
 	showedHelp          map[seatsRow]int
 	runs                map[*Device]run
+	managersCall        string
+	mayReadUpTo         map[reading]time.Duration
 }
 
 func (m *musters) callRoll() {
@@ -61,9 +67,11 @@ func (m *musters) answerRoll() {
 		}
 		err := d.RollCalls.Answer(m.call, help, "", place)
 		m.Logf("%s answers help=%v, as word %d: %v", d, help, len(m.said), err)
-		if !errors.Is(err, rollcall.ErrNotFound) && !errors.Is(err, rollcall.ErrCallOpen) {
+		if !errors.Is(err, rollcall.ErrNotFound) && !errors.Is(err, rollcall.ErrCallOpen) && !errors.Is(err, rollcall.ErrBlocked) {
 			m.Must(err)
 			m.noteSaid(d, help, false)
+			own, _ := d.RollCalls.Find(m.call)
+			m.said[len(m.said)-1].dated = own.Answers[len(own.Answers)-1].Time
 		}
 	})
 }

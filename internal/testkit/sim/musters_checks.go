@@ -17,6 +17,7 @@ type utterance struct {
 	by          *Device
 	help, press bool
 	at          time.Duration
+	dated       time.Time // an answer, by her phone
 	stored      bool
 	forgotten   bool          // her phone has been restored from before it
 	outAt       time.Duration // since when the starting seat's relays have had to have it; zero until then
@@ -26,6 +27,9 @@ func (w *watches) noteSaid(d *Device, help, press bool) {
 	u := &utterance{by: d, help: help, press: press, at: w.Elapsed()}
 	if w.said = append(w.said, u); help {
 		w.noteTouch(d)
+		if w.touched != nil {
+			w.touched(d)
+		}
 	}
 	d.Endpoint.Sync(func() { u.stored = true })
 }
@@ -48,8 +52,11 @@ func isRemembered(u *utterance) bool { return u.stored && !u.forgotten }
 
 // safeOf returns the number of the "safe" that a row rests on, or -1.
 func (m *musters) safeOf(row rollcall.Person) int {
-	if row.Answer == nil || row.Answer.State != rollcall.Safe || row.Answer.Location == nil {
+	if row.Answer == nil || row.Answer.State != rollcall.Safe {
 		return -1
+	}
+	if row.Answer.Location == nil { // a phone confirms it without its place once she has deleted the roll call, or blocked its caller
+		return m.lastSaid(row.Name, func(u *utterance) bool { return !u.help && u.dated.Equal(row.Answer.Time) })
 	}
 	number := int(row.Answer.Location.Longitude + 0.5)
 	if u := m.said[number]; u.help || u.by.Address() != row.Name {

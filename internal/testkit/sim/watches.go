@@ -75,6 +75,7 @@ type watches struct {
 	touches []touch
 	wrote   map[string]*helpText
 	said    []*utterance
+	touched func(*Device) // if set, it follows each press and each answer "help"
 
 	touchedUnder map[*Device][][]string // the addresses that each caller had at each of her touches
 	firstDesks   map[*Device][]string   // those of her open call, when the storm first saw it
