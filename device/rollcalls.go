@@ -33,7 +33,7 @@ type (
 	// perhaps with its TextCut, or Unconfirmed because none of them has its caller's signature. It says if LateHelp was asked
 	// for after its close, and if it is Uncounted: a lost store may have asked more people. Members who have joined
 	// its Team since are NotAsked, until a reminder.
-	// It has NoAlarm if some phones may keep it from their users, since this device lacks authority.
+	// While it has a Backlog, answers are waiting at the relays, and any row may be out of date. It has NoAlarm if some phones may keep it from their users, since this device lacks authority.
 	//
 	// One that is SharedBy another device of this one's duty address has a table too. That is a copy AsOf some time, and may be Stale.
 	//
@@ -121,7 +121,7 @@ type RollCalls struct{ d *Device }
 func (d *Device) RollCalls() RollCalls { return RollCalls{d} }
 
 // Start asks a question. A team's list must be one that could be posted to. If NotSafeIn names a copy, it first waits a few seconds
-// for word from the device that has the table. Without that it asks everyone.
+// for word from the device that has the table. Without that it asks everyone. It waits as long for a Backlog, which the earlier call then still shows.
 func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
 	if q.NotSafeIn != "" {
 		if q.Team != "" || len(q.To) > 0 {

@@ -32,6 +32,7 @@ type RollCall struct {
 	// If it is Mine or shared, how many people are in each state, and how many have no row.
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
 	ReportedSafe                                            int64
+	Backlog                                                 bool   // answers are waiting at the relays, so any row may be out of date
 	NoAlarm                                                 bool   // some phones may keep it from their users, since this device lacks authority
 	LateHelp                                                bool   // someone has called for help since it was closed
 	TextCut                                                 bool   // Text is only the start of the question
@@ -69,7 +70,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked, Quiet: r.Quiet, Blocked: r.Blocked, HearsHelp: r.HearsHelp,
 		Owed: r.Owed, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Answers: answerList(r.Answers...), Delivery: delivery,
 		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut, Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted,
-		SharedBy: r.SharedBy, AsOf: millis(r.AsOf), Stale: r.Stale, ReportedSafe: in(device.ReportedSafe), NoAlarm: r.NoAlarm,
+		SharedBy: r.SharedBy, AsOf: millis(r.AsOf), Stale: r.Stale, ReportedSafe: in(device.ReportedSafe), NoAlarm: r.NoAlarm, Backlog: r.Backlog,
 		PutAway: r.PutAway, Alerts: int64(r.Alerts), NotAsked: strings.Join(r.NotAsked, " "),
 	}, nil
 }

@@ -356,6 +356,7 @@ func (c *rollCallClose) confirm(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		status.CatchingUp = false // that is waited for
 		path, behind := c.namedRollCall.path(), whyBehind(status)
 		if behind == "" {
 			path += "?catch_up=true&timeout=10s"

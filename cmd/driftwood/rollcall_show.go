@@ -95,6 +95,9 @@ func shownRollCall(r localapi.RollCall) string {
 			shown += fmt.Sprintf(", %d reported safe", n.ReportedSafe)
 		}
 		shown += shownCopy(r)
+		if r.Backlog {
+			shown += "\n    newer answers may be WAITING at the relays, so someone who is shown as safe may have called for help since"
+		}
 		if r.NoAlarm {
 			shown += "\n    " + noAlarm
 		}
@@ -262,6 +265,8 @@ func whyBehind(status localapi.Status) string {
 		return "a copy of this device takes some of its mail"
 	case len(status.Connected) == 0:
 		return "this device is not connected. 'driftwood run' takes them in"
+	case status.CatchingUp:
+		return "this device is still taking in the mail that waits at its relays"
 	}
 	return ""
 }

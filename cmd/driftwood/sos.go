@@ -189,6 +189,8 @@ func (c *callsList) Run(ctx context.Context) error {
 				s, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
 				if err == nil && len(s.Connected) == 0 {
 					cli.Remarkf("This device is not connected, so there may be news. Give --follow, or keep 'driftwood run' going.")
+				} else if err == nil && whyBehind(s) != "" {
+					cli.Remarkf("There may be newer calls: %s.", whyBehind(s))
 				}
 				return err
 			}

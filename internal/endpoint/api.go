@@ -53,7 +53,7 @@ func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
 
 // WatchTexts is WatchArrivals for short texts alone. It counts those that wait for their turn, and no file.
 func (e *Endpoint) WatchTexts() func() (known, arriving bool) {
-	return e.watchOwners(e.inbox.HoldsNews)
+	return e.watchOwners(func() bool { return e.inbox.HoldsNews() || e.hasBacklog() })
 }
 
 func (e *Endpoint) watchOwners(busy func() bool) func() (known, arriving bool) {

@@ -132,6 +132,7 @@ type Endpoint struct {
 	screen     screen.Screen
 	finder     finder.Set
 	rollCalls  RollCalls
+	service    service
 	bids       bids
 }
 

@@ -45,6 +45,8 @@ type Mail struct {
 	Hindrance       func() Hindrance
 	WatchMail       func() func() (known, arriving bool) // is WatchArrivals for what has yet to reach the inbox
 	WatchWaits      func(func(from string, waits bool))  // tells whether the inbox knows of a name's mail that it has yet to take
+	CatchingUp      func() bool                          // as in Status
+	HasBacklog      func() bool                          // its relays have said so
 	IsBlocked       func(address string) bool
 	MayAlarm        func(caller string) bool
 	HasAuthority    func(name string) bool         // as MayAlarm would judge a device that is not blocked
@@ -65,7 +67,7 @@ func (e *Endpoint) mail() Mail {
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
 		WatchMail: func() func() (bool, bool) { return e.watchOwners(func() bool { return false }) },
 		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages, Unalarmed: e.teams.ReturnAcceptances,
-		IsManager: e.teams.IsManager, ListsAreCurrent: e.teams.AreCurrent,
+		IsManager: e.teams.IsManager, ListsAreCurrent: e.teams.AreCurrent, CatchingUp: e.isCatchingUp, HasBacklog: e.hasBacklog,
 		DisplayName: func(name string) (string, string) {
 			return e.teams.Person(name).DisplayName, e.cards.DeskName(name)
 		},

@@ -24,6 +24,7 @@ type Status struct {
 	ClockWrong bool
 	CutOff     bool // no relays have lately vouched for its roster, so it may be out of date
 	Backlog    bool // its lead relay has said that mail waits in line for it
+	CatchingUp bool // mail may be waiting at its relays, by their word or since it has only just reached them
 	Revoked    bool
 	Wiped      bool // an enroller has told it to erase itself
 	Alarm      bool // it has seen two rosters under one version
@@ -91,6 +92,7 @@ func (e *Endpoint) Status() Status {
 		ClockWrong:       gate.ClockWrong,
 		CutOff:           !e.offline && e.fresh.CutOff(),
 		Backlog:          e.links.Backlog(),
+		CatchingUp:       e.isCatchingUp(),
 		Revoked:          e.cards.Revoked(),
 		Wiped:            e.cards.Wiped(),
 		Alarm:            e.env.Keeper.Alarm() != nil,
@@ -151,12 +153,13 @@ func (e *Endpoint) Status() Status {
 }
 
 func (e *Endpoint) reportStatus() {
+	e.followService()
 	e.rollCalls.Review()
 	now, was := e.Status(), e.shown
 	flags := func(s Status) [14]bool {
 		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching, s.TellingCancels, s.HomeDown, s.Backlog}
 	}
-	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || now.Pouches != was.Pouches || !slices.Equal(now.Connected, was.Connected) ||
+	if flags(now) != flags(was) || now.CatchingUp != was.CatchingUp || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || now.Pouches != was.Pouches || !slices.Equal(now.Connected, was.Connected) ||
 		!slices.Equal(now.CellsDown, was.CellsDown) {
 		e.shown = now
 		e.env.Notify(report.Event{Kind: report.StatusChanged})

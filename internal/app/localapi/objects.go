@@ -160,6 +160,7 @@ type Status struct {
 	Expired       bool            `json:"expired"`
 	CutOff        bool            `json:"cut_off"`
 	Checking      bool            `json:"checking,omitempty"` // which devices some recipient has
+	CatchingUp    bool            `json:"catching_up,omitempty"`
 	HomeDown      bool            `json:"home_down,omitempty"`
 	Behind        bool            `json:"behind,omitempty"` // it was to catch up, and texts may still wait at the relays
 	CellsDown     []string        `json:"cells_down,omitempty"`
@@ -216,7 +217,7 @@ func StatusOf(s device.Status) Status {
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp), Pouches: Pouches(s.Pouches),
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
-		Checking: s.Checking, HomeDown: s.HomeDown, CellsDown: s.CellsDown,
+		Checking: s.Checking, CatchingUp: s.CatchingUp, HomeDown: s.HomeDown, CellsDown: s.CellsDown,
 		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Release: wire.Release, Protocol: wire.NewestProtocol, Format: rows.Format, Mismatch: s.Mismatch,
 	}
 }

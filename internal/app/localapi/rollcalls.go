@@ -38,6 +38,7 @@ type RollCall struct {
 	AsOf     time.Time `json:"as_of,omitzero"`
 	Stale    bool      `json:"stale,omitempty"`
 
+	Backlog     bool     `json:"backlog,omitempty"`  // answers are waiting at the relays, so any row may be out of date
 	NoAlarm     bool     `json:"no_alarm,omitempty"` // some phones may keep it from their users
 	Counts      *Counts  `json:"counts,omitempty"`
 	Recovered   bool     `json:"recovered,omitempty"`
@@ -151,7 +152,7 @@ func rollCallOf(r device.RollCall) RollCall {
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
 		Unconfirmed: r.Unconfirmed, Uncounted: r.Uncounted, PutAway: r.PutAway, Alerts: r.Alerts, NotAsked: r.NotAsked,
-		SharedBy: r.SharedBy, AsOf: r.AsOf.UTC(), Stale: r.Stale, NoAlarm: r.NoAlarm, Blocked: r.Blocked, HearsHelp: r.HearsHelp, HelpDue: r.HelpDue,
+		SharedBy: r.SharedBy, AsOf: r.AsOf.UTC(), Stale: r.Stale, NoAlarm: r.NoAlarm, Backlog: r.Backlog, Blocked: r.Blocked, HearsHelp: r.HearsHelp, HelpDue: r.HelpDue,
 		Owed: r.Owed, Quiet: r.Quiet, AnsweredOn: r.AnsweredOn, HelpElsewhere: r.HelpElsewhere, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine || r.SharedBy != "" {

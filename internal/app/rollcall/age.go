@@ -78,7 +78,7 @@ func (s *Set) isListening() bool {
 	if !s.hearing.caughtUp && s.hearing.watch == nil {
 		s.listen()
 	}
-	return s.hearing.caughtUp
+	return s.hearing.caughtUp && !s.HasBacklog()
 }
 
 func (s *Set) listen() {
@@ -103,19 +103,23 @@ func (s *Set) listen() {
 // isFeeding reports whether a batch may be about to enter the outbox.
 func (s *Set) isFeeding() bool { return s.feeding.IsSet() || s.hearing.watch != nil }
 
-// Refresh asks the seat that has a table to confirm this device's copy. The result says whether the wait is over, and how it has ended.
+// Refresh asks the seat that has a table to confirm this device's copy, and waits for any backlog. The result says whether the wait
+// is over, and whether a copy has been confirmed.
 func (s *Set) Refresh(typed string) func() (isOver, isFresh bool) {
 	const patience = 5 * time.Second
 	_, m, _ := s.findAny(typed)
-	if m == nil || s.Offline || !s.Cards.IsSeat(m.caller) || s.Outbox.MayKeep(0, 1) != nil {
-		return func() (bool, bool) { return true, m == nil }
+	began := s.Env.Now()
+	isLate := func() bool { return s.Env.Now()-began > patience+8*s.Links.Budget().RoundTrip() }
+	if m == nil {
+		return func() (bool, bool) { return !s.CatchingUp() || isLate(), true }
 	}
-	w, began := &want{call: m.id, echo: uint64(s.newEra()) + 1}, s.Env.Now()
+	if s.Offline || !s.Cards.IsSeat(m.caller) || s.Outbox.MayKeep(0, 1) != nil {
+		return func() (bool, bool) { return true, false }
+	}
+	w := &want{call: m.id, echo: uint64(s.newEra()) + 1}
 	s.tellSeat(m.caller, w)
 	s.Env.Store.Sync(func() {})
-	return func() (bool, bool) {
-		return m.echo == w.echo || s.Env.Now()-began > patience+8*s.Links.Budget().RoundTrip(), m.echo == w.echo
-	}
+	return func() (bool, bool) { return m.echo == w.echo || isLate(), m.echo == w.echo }
 }
 
 // echo follows a want that is only for a sign of life.

@@ -61,6 +61,7 @@ type batch struct {
 	text                  string
 	isQuestion, isClosing bool
 	rows                  []sharedRow
+	backlog               bool   // answers are waiting at its sender's relays
 	echo                  uint64 // of a want; the series has told of every call for help that had come before that
 }
 
@@ -76,6 +77,9 @@ func (b *batch) Code(c *wire.Coder) {
 	c.Require(utf8.ValidString(b.text))
 	if c.More() {
 		c.Uint(&b.echo)
+	}
+	if c.More() {
+		c.Flags(&b.backlog)
 	}
 }
 

@@ -24,6 +24,7 @@ type feed struct {
 	from              uint64 // every change with a lower number has been sent
 	asOfMs            int64
 	told              summary
+	toldBacklog       bool
 	question, closing [16]byte // sums of the texts that were sent
 
 	// These are not stored.
@@ -45,6 +46,9 @@ func (f *feed) Code(c *wire.Coder) {
 	f.told.Code(c)
 	c.Fixed(f.question[:])
 	c.Fixed(f.closing[:])
+	if c.More() {
+		c.Flags(&f.toldBacklog)
+	}
 }
 
 func feedKey(i id, seat string) []byte { return append(record.Key(rows.FeedTable, i[:]), seat...) }
@@ -188,13 +192,13 @@ func (s *Set) summarize(c *call) summary {
 
 // sendBatch sends one if there is anything to say.
 func (s *Set) sendBatch(c *call, f *feed) {
-	b := batch{summary: s.summarize(c), number: f.next}
+	b := batch{summary: s.summarize(c), number: f.next, backlog: s.HasBacklog()}
 	question, closing := keySum(c.question), keySum(c.closingText)
 	nowMs, _ := s.nowMs()
 	endMs := s.endMs(c)
 	isDue := f.echo != 0 || (f.asOfMs < lastKeptMs(endMs) && max(nowMs-f.asOfMs, f.asOfMs-nowMs) >= heartbeatAt(f.asOfMs, endMs).Milliseconds())
 	isDue = isDue && s.isListening()
-	hasNews := b.summary != f.told || f.question != question || (c.closedMs != 0 && f.closing != closing)
+	hasNews := b.summary != f.told || b.backlog != f.toldBacklog || f.question != question || (c.closedMs != 0 && f.closing != closing)
 	if (!isDue && !hasNews && f.from > c.changes) || s.Outbox.MayKeep(noteRoom, 1) != nil {
 		return
 	}
@@ -223,7 +227,7 @@ func (s *Set) sendBatch(c *call, f *feed) {
 	if !isDue && !hasNews && len(b.rows) == 0 && (f.asOfMs != 0 || asOfMs == 0) {
 		return
 	}
-	b.epoch, b.asOfMs = f.epoch, asOfMs
+	b.epoch, b.asOfMs, f.toldBacklog = f.epoch, asOfMs, b.backlog
 	f.pos, f.next, f.told, f.asOfMs = s.tellSeat(f.seat, &b), f.next+1, b.summary, asOfMs
 	record.Put(s.Env.Store, feedKey(c.id, f.seat), f)
 }

@@ -26,6 +26,7 @@ type mirror struct {
 	asOfMs      int64
 	heardMs     int64 // when the last batch came
 	doubted     bool  // a batch may have been missed
+	backlog     bool  // at that seat, by its last batch
 	putAway     bool
 	deleted     bool // only a trace is kept
 
@@ -46,7 +47,7 @@ func (m *mirror) Code(c *wire.Coder) {
 	m.epoch.Code(c)
 	c.Uint(&m.next)
 	c.Count(&m.asOfMs)
-	c.Flags(&m.doubted, &m.putAway, &m.deleted)
+	c.Flags(&m.doubted, &m.putAway, &m.deleted, &m.backlog)
 	if c.More() {
 		c.Count(&m.heardMs)
 	}
@@ -141,7 +142,7 @@ func (s *Set) takeBatch(from string, by wire.KeyID, b *batch, mayBeLate bool) {
 	}
 	now, _ := s.nowMs()
 	m.next, m.asOfMs = m.next+1, cmp.Or(min(b.asOfMs, now), m.asOfMs)
-	m.echo = cmp.Or(b.echo, m.echo)
+	m.echo, m.backlog = cmp.Or(b.echo, m.echo), b.backlog
 	s.saveMirror(m)
 }
 
@@ -158,6 +159,7 @@ func (s *Set) mirrorFor(caller string, salt [16]byte) *mirror {
 		s.mirrors = slices.DeleteFunc(s.mirrors, func(m *mirror) bool { return m == oldest })
 	}
 	s.mirrors = append(s.mirrors, &mirror{id: i, caller: caller})
+	s.Review()
 	return s.mirrors[len(s.mirrors)-1]
 }
 
@@ -252,7 +254,7 @@ func (s *Set) describeMirror(m *mirror) Call {
 		ID: m.id.String(), Caller: s.Persons.Own(), SharedBy: m.caller, Text: m.question, Team: m.team, Started: time.UnixMilli(m.startMs),
 		Phase: s.phaseOf(m), ClosingText: m.closingText, Asked: m.asked, Hindrance: s.mirrorHindrance(m), PutAway: m.putAway, Alerts: m.alerts,
 		Recovered: m.recovered, TextCut: m.cut, Uncounted: m.uncounted, Unconfirmed: m.unconfirmed, Revoked: s.isDisowned(m),
-		Unknown: max(m.people+m.unknown-t.rows.size(), 0), Stale: s.isStale(m),
+		Unknown: max(m.people+m.unknown-t.rows.size(), 0), Stale: s.isStale(m), Backlog: s.isRecent(m) && (m.backlog || s.CatchingUp()),
 	}
 	if m.untilMs != 0 {
 		d.ValidUntil = time.UnixMilli(m.untilMs)

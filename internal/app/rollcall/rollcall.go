@@ -185,6 +185,7 @@ type outlook struct {
 	hindrance     endpoint.Hindrance
 	linked        bool // to two relays, as a look-up needs
 	homeDown      bool
+	catchingUp    bool
 	served        bool   // by two owners
 	version       uint64 // of the roster
 	timed, inCamp bool   // it has the relays' time, or a member's
@@ -192,7 +193,7 @@ type outlook struct {
 
 // Review implements endpoint.RollCalls.
 func (s *Set) Review() {
-	if len(s.calls) == 0 {
+	if len(s.calls) == 0 && len(s.mirrors) == 0 {
 		return
 	}
 	ready, owners := 0, 0
@@ -205,7 +206,7 @@ func (s *Set) Review() {
 		}
 	}
 	s.hadHome = s.hadHome || owners >= 2
-	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2, served: owners >= 2, version: s.Env.Roster().Version}
+	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2, served: owners >= 2, catchingUp: s.CatchingUp(), version: s.Env.Roster().Version}
 	_, now.timed = s.nowMs()
 	_, now.inCamp = s.MembersClock()
 	_, _, now.homeDown = s.HomeDown()
@@ -220,6 +221,9 @@ func (s *Set) Review() {
 	}
 	if now.served != s.outlook.served {
 		s.hearAnew()
+	}
+	if now.catchingUp != s.outlook.catchingUp {
+		s.announceTables()
 	}
 	if now != s.outlook {
 		s.outlook = now
@@ -242,6 +246,20 @@ func (s *Set) followOutlook() {
 		}
 	}
 	s.hadHome = s.hadHome && !s.outlook.homeDown
+}
+
+// announceTables follows a change to all those that are still kept current.
+func (s *Set) announceTables() {
+	for _, c := range s.calls {
+		if c.mine && s.mends(c) {
+			s.touch(c)
+		}
+	}
+	for _, m := range s.mirrors {
+		if s.isRecent(m) {
+			s.announce(m.id)
+		}
+	}
 }
 
 // touch follows any change to how a call is shown.

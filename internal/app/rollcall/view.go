@@ -107,6 +107,7 @@ type Call struct {
 	Stale    bool      // that is too long ago, or the copy is in doubt, so it shows nobody as Safe
 
 	// If it is Mine, or shared:
+	Backlog     bool             // answers are waiting at the relays, of this device or of the one that has the table, so any row may be out of date
 	Counts      [shownStates]int // by State
 	Unknown     int              // people who were asked, and may have no row
 	Uncounted   bool             // a lost store may have asked even more, and no phone that would know has said
@@ -207,7 +208,7 @@ func (s *Set) describe(c *call) Call {
 	}
 	if c.mine {
 		d.Unknown, d.Recovered, d.TextCut, d.Hindrance = c.unknown(), c.recovered, c.isCut(), s.hindranceOf(c)
-		d.Counts = s.countsOf(c)
+		d.Counts, d.Backlog = s.countsOf(c), s.mends(c) && s.CatchingUp()
 		d.LateHelp, d.Unconfirmed, d.Uncounted = c.lateHelp && c.counts[Help] > 0, c.unconfirmed, s.isUncounted(c)
 		d.NoAlarm = c.unalarming || (len(s.Duty.Addresses()) > 0 && !s.Manages(c.team))
 		return d

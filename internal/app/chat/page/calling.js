@@ -68,7 +68,8 @@ export function askTheRest(roll) {
   const asked = element("textarea", { id: "roll-text", rows: 3, dir: "auto", required: true, value: roll.text_cut || roll.unconfirmed ? "" : roll.text });
   let key = crypto.randomUUID();
   const start = () => post(address("v1/rollcalls", { id: key }), JSON.stringify({ text: asked.value, not_safe_in: roll.id }));
-  callerForm({ title: words.newRollCall, label: words.askTheRest }, start, heading(roll), field(words.question, asked)).oninput = () => (key = crypto.randomUUID());
+  callerForm({ title: words.newRollCall, label: words.askTheRest }, start, heading(roll), !!roll.backlog && box("reason", words.tableBacklog),
+    field(words.question, asked)).oninput = () => (key = crypto.randomUUID());
 }
 
 /**
@@ -132,7 +133,7 @@ function atStake(roll) {
   const line = (/** @type {string} */ sentence, /** @type {number} */ n) => n > 0 && box("reason", fill(sentence, { n }));
   return box("", heading(roll), line(words.stillNeedHelp, help), line(words.stillNotReached, not_reached + revoked),
     line(words.stillSilent, reached + seen), line(words.unknownUntold, unknown), notAsked(roll),
-    !!roll.hindrance && box("reason", words.tableHindered), !status.connected.length && box("reason", words.tableOffline));
+    !!roll.backlog && box("reason", words.tableBacklog), !!roll.hindrance && box("reason", words.tableHindered), !status.connected.length && box("reason", words.tableOffline));
 }
 
 /**

@@ -27,11 +27,11 @@ const rowsAtOnce = 50;
  * @param {RollCall} roll
  */
 export function summary(roll) {
-  const { counts, asked, not_asked, shared_by, stale, no_alarm } = roll;
+  const { counts, asked, not_asked, shared_by, stale, backlog, no_alarm } = roll;
   const { help = 0, safe = 0, reported_safe = 0 } = counts ?? {};
   return [help > 0 && text("state help", fill(words.needHelp, { n: help })), text("last", fill(words.safeOf, { n: safe, all: asked })),
     reported_safe > 0 && text("last", fill(words.reportedCount, { n: reported_safe })), !!shared_by && text("last", age(roll)),
-    stale && text("reason", words.copyStale), no_alarm && text("reason", words.noAlarm),
+    backlog && text("reason", words.tableBacklog), stale && text("reason", words.copyStale), no_alarm && text("reason", words.noAlarm),
     not_asked && text("reason", fill(words.notAskedCount, { n: not_asked.length }))];
 }
 
@@ -63,6 +63,7 @@ export function openTable(id, done) {
     arrange(top, [
       { key: [roll.state, roll.text, roll.started, roll.time_by], make: () => box("", origin(roll), textBody(roll.text), ending(roll)) },
       !!roll.shared_by && { key: [age(roll)], make: () => box("hint", age(roll)) },
+      !!roll.backlog && { key: ["backlog"], make: () => box("reason", words.tableBacklog) },
       !!roll.stale && { key: ["stale"], make: () => box("reason", words.copyStale) },
       !!roll.shared_by && !!roll.revoked && { key: ["revoked"], make: () => box("reason", words.phoneRevoked) },
       !!roll.no_alarm && { key: ["no alarm"], make: () => box("reason", words.noAlarm) },

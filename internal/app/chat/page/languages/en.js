@@ -118,6 +118,7 @@ export default {
   tableUnconfirmed: "Only other phones say that you asked this. If you did not, close it and remind nobody.",
   confirmQuestion: "Send this only if it is your own question, and all of it",
   tableRecovered: "This table is being rebuilt from colleagues' phones, so it may lack people.",
+  tableBacklog: "Answers are still coming in. Someone who is shown as safe may have called for help since.",
   tableOffline: "This device is not connected, so newer answers may be missing.",
   tableHindered: "Newer answers cannot reach this device, so nobody counts as safe.",
   reportedCount: "Reported safe: {n}",

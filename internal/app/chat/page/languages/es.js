@@ -129,6 +129,7 @@ export default {
   tableUnconfirmed: "Solo otros teléfonos dicen que usted preguntó esto. Si no fue así, ciérrelo y no envíe recordatorios.",
   confirmQuestion: "Envíe esto solo si es su propia pregunta, y está completa",
   tableRecovered: "Esta tabla se está reconstruyendo con los teléfonos de sus colegas, así que pueden faltar personas.",
+  tableBacklog: "Aún están llegando respuestas. Alguien que figura a salvo puede haber pedido ayuda después.",
   tableOffline: "Este dispositivo no está conectado, así que pueden faltar respuestas recientes.",
   tableHindered: "Las respuestas nuevas no pueden llegar a este dispositivo, así que nadie cuenta como a salvo.",
   reportedCount: "A salvo según otros: {n}",

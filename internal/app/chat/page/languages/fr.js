@@ -125,6 +125,7 @@ export default {
   tableUnconfirmed: "Seuls d'autres téléphones disent que vous avez posé cette question. Si ce n'est pas le cas, fermez-la et ne relancez personne.",
   confirmQuestion: "N'envoyez ceci que si c'est bien votre question, en entier",
   tableRecovered: "Ce tableau est reconstitué à partir des téléphones des collègues : il peut y manquer des personnes.",
+  tableBacklog: "Des réponses arrivent encore. Une personne indiquée en sécurité a pu appeler à l'aide depuis.",
   tableOffline: "Cet appareil n'est pas connecté : des réponses récentes peuvent manquer.",
   tableHindered: "Les nouvelles réponses ne peuvent pas atteindre cet appareil : personne n'est donc compté en sécurité.",
   reportedCount: "En sécurité selon un tiers : {n}",
