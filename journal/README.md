@@ -123,6 +123,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [team-evidence](team-evidence.md): A mailbox that is read to its end tells a saved removal from a backdated one.
 - [shared-roll-calls](shared-roll-calls.md): The seat that starts a roll call sends the others its rows as it shows them, and reports lie beside the table.
 - [who-is-safe](who-is-safe.md): A roll call's table has rows of its own, written in the transactions that take its messages.
+- [who-gets-her-words](who-gets-her-words.md): A roll call gets her words only if the form has named its caller, and her devices share blocks.
 
 ## The chat page and the web app
 

@@ -10,7 +10,6 @@
 [The independent check](independent-check-5.0.0.md#findings) has the first three, and [the storms](storms-5.0.0.md#traced-and-left-as-they-are) the last. None lost mail.
 
 - After a disowning, a desk listed a call for help under her laptop's name, and not her own.
-- A row stays in doubt for good if she has deleted the roll call.
 - After three faults in one cell, mail that its sender still had did not move for two minutes (`Harsh` 43100134).
 
 ## Leads that nobody has followed

@@ -21,3 +21,13 @@ The simulation's names have three letters. With twelve, a batch covers about 30 
 | A list of all ends since some time | Relays learn ends in different orders, and keep no such time. A network of 40,000 has many that concern no caller. |
 
 **Test.** `TestOnAThinLinkARevokedPhoneIsNotSafeForAWholeRound`.
+
+## A large table still took an hour (K21)
+
+The screening went through all who are safe, so its time grew with the table. A relay now answers it with the first four bytes of each key of which it has lately learned an end, and the caller asks about those first. The bytes name nobody to a device that does not know the key.
+They are only a hint: a liar can waste the places in a screening, and the caller's share of its link stays the same.
+
+With 500 people at 2 kbit/s, five revocations were found after 4 to 243 s. Before, the first took 402 s, and the second had not been found after 420 s.
+A relay keeps these ends in memory, and tells a new link of only the last 32. The rounds remain for all others.
+
+**Test.** `TestOnAThinLinkARevocationIsFoundAsSoonInALargeTable`.
