@@ -6,33 +6,49 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
-// What a device shows is behind while its relays hold mail for it. They say so of a long line. A short one comes within moments of a new link.
+// What a device shows is behind while its relays hold mail for it. They say so of a long line, and a short one comes within moments
+// of a new link. But their word may itself wait behind letters, as when the lead changes. So a device is behind until those pause.
 
-// service is whether a home relay serves the device, and has only just begun to.
-type service struct {
-	isOn    bool
-	settles host.Alarm
+// An intake is how far the device is with the mail at its relays.
+type intake struct {
+	isServed   bool // by a home relay
+	hasBacklog bool // by its lead's last word
+	hadBacklog bool // and its letters have not paused since
+	settling   host.Alarm
 }
 
-// followService follows any change to the links.
-func (e *Endpoint) followService() {
-	isOn := false
+// followIntake follows any change to the links.
+func (e *Endpoint) followIntake() {
+	const longestSettling = 30 * time.Second // a busy device's mail never pauses
+	in, isServed := &e.intake, false
 	for _, p := range e.links.Ranked() {
-		isOn = isOn || (p.AtHome() && p.Ready())
+		isServed = isServed || (p.AtHome() && p.Ready())
 	}
-	if isOn && !e.service.isOn {
-		const toBegin = time.Second
-		e.env.After(&e.service.settles, toBegin+e.links.Budget().RetryTimeout(), e.reportStatus)
+	if (isServed && !in.isServed) || (in.hasBacklog && !e.links.Backlog()) {
+		e.awaitPause(e.env.Now() + longestSettling)
 	}
-	e.service.isOn = isOn
+	in.isServed, in.hasBacklog = isServed, e.links.Backlog()
+	in.hadBacklog = in.hasBacklog || (in.hadBacklog && in.settling.IsSet())
+}
+
+func (e *Endpoint) awaitPause(latest time.Duration) {
+	const toBegin = time.Second
+	pushed := e.inbox.Pushed()
+	e.env.After(&e.intake.settling, toBegin+e.links.Budget().RetryTimeout(), func() {
+		if e.inbox.Pushed() != pushed && e.env.Now() < latest {
+			e.awaitPause(latest)
+		} else {
+			e.reportStatus()
+		}
+	})
 }
 
 // isCatchingUp reports whether mail may be waiting at relays that the device can reach.
 func (e *Endpoint) isCatchingUp() bool {
-	if e.service.isOn {
-		return e.service.settles.IsSet() || e.hasBacklog()
+	if e.intake.isServed {
+		return e.intake.hadBacklog || e.intake.settling.IsSet()
 	}
-	return e.hasBacklog() || (e.links.Connected() && !e.standIn.Homeless())
+	return e.intake.hadBacklog || (e.links.Connected() && !e.standIn.Homeless())
 }
 
-func (e *Endpoint) hasBacklog() bool { return false }
+func (e *Endpoint) hasBacklog() bool { return e.intake.hadBacklog }

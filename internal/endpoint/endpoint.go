@@ -132,7 +132,7 @@ type Endpoint struct {
 	screen     screen.Screen
 	finder     finder.Set
 	rollCalls  RollCalls
-	service    service
+	intake     intake
 	bids       bids
 }
 

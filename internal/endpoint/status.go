@@ -153,7 +153,7 @@ func (e *Endpoint) Status() Status {
 }
 
 func (e *Endpoint) reportStatus() {
-	e.followService()
+	e.followIntake()
 	e.rollCalls.Review()
 	now, was := e.Status(), e.shown
 	flags := func(s Status) [14]bool {

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/app/rollcall"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
 )
 
 // Musters is the storm of Watches, with a roll call that the seats of one desk share. The starting seat is switched off and
@@ -30,7 +31,7 @@ func Musters(t *testing.T, config Config) *Network {
 	m.storm(func() { m.checkTables(); m.checkReaders() }, m.callRoll, m.callRoll, m.callRoll, m.callRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll,
 		m.reportSafe, m.reportSafe, m.restoreCaller, m.backUpStarter, m.backUpStarter, m.restoreStarter, m.restoreStarter, m.switchStarterOff, m.closeRoll,
 		m.losePhone, m.deleteRoll, m.wait, m.wait, m.crossTakes, m.press, m.press, m.press,
-		m.callManagersRoll, m.callManagersRoll, m.callManagersRoll, m.blockOrAccept, m.blockOrAccept, m.blockOrAccept, m.leaveTeam)
+		m.callManagersRoll, m.callManagersRoll, m.callManagersRoll, m.blockOrAccept, m.blockOrAccept, m.blockOrAccept, m.leaveTeam, m.flood)
 	if !m.Within(10*time.Minute, func() bool { m.Run(10 * time.Second); m.checkTables(); return m.unshared() == nil }) {
 		m.Failf("%v\n%s", m.unshared(), m.describe())
 	}
@@ -137,6 +138,47 @@ func (m *musters) deleteRoll() {
 			d.Endpoint.Sync(func() {})
 		})
 	}
+}
+
+// flood has mail pile up for a seat behind a thin link, while people answer and call. Its table must say so until little is left.
+func (m *musters) flood() {
+	const letters, few = 200, 60
+	seat, from := m.pick(func(d *Device) bool { return d.Up() && m.tableAt(d) != nil }), m.pickMember()
+	if seat == nil || from == nil || (m.liar != nil && slices.Contains(seat.Home(), m.liar)) { // only an honest lead reports a backlog
+		return
+	}
+	m.Logf("%s floods %s", from, seat)
+	seat.Kill()
+	var sent []uint64
+	m.On(from, func() {
+		for range letters {
+			sent = append(sent, from.RollCalls.Outbox.SendFields(proof.MessageID{}, seat.Identity.Name, make([]byte, 1000), nil))
+		}
+		from.Endpoint.Sync(func() {})
+	})
+	m.Run(10 * time.Second)
+	waiting := func() (count int) {
+		for _, pos := range sent {
+			if out, _ := from.Endpoint.Outgoing(pos); out.State == report.Saved {
+				count++
+			}
+		}
+		return count
+	}
+	delay := seat.Delay
+	Radio(seat, 64, 200*time.Millisecond)
+	seat.Start()
+	for range 15 {
+		[]func(){m.press, m.answerRoll, func() {}}[m.IntN(3)]()
+		before := seat.Status().InboxPos
+		m.Run(time.Second)
+		call, _ := seat.RollCalls.Find(m.call)
+		if isTaking := seat.Status().InboxPos > before; isTaking && waiting() > few && !call.Backlog {
+			m.Failf("%d letters wait for %s, which shows %+v", waiting(), seat, call)
+		}
+		m.checkTables()
+	}
+	seat.Delay, seat.Radio = delay, nil
 }
 
 // wait is long enough for a copy to go stale.
