@@ -378,6 +378,9 @@ func (s *Set) tell(c *call, p *peer, n *note, body string, v voice) {
 		body = "" // nobody reads it
 	}
 	p.pos, p.delivered, p.cancelled = s.send(p.name, n, body, v), false, false
+	if c.mine && n.fromCaller() {
+		s.Persons.Written(p.person(), p.pos, false)
+	}
 }
 
 func (s *Set) send(to string, n *note, body string, v voice) (pos uint64) {

@@ -361,6 +361,8 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 	for _, p := range some {
 		sent := s.progress(p)
 		switch {
+		case state > report.Queued && s.Persons.IsChecking(p.person(), p.pos):
+			return p.name, true, nil
 		case sent.State == report.Saved && !s.owes(duty{c.id, p.name}) && s.hasReachedSibling(c, p):
 		case c.unconfirmed && !p.reached && !p.revoked:
 			return "", false, fmt.Errorf("%s has not been told: %w", p.name, errUnconfirmed)
