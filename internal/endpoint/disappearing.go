@@ -62,7 +62,42 @@ func (e *Endpoint) setOwnTimer(conversation string, timer index.Timer, life time
 	}
 	timer.Own = life
 	e.index.SetTimer(conversation, timer)
+	for _, sibling := range e.people.Readers() {
+		e.restateTimer(sibling, conversation, timer)
+	}
 	return nil
+}
+
+// restateTimers follows a device that gets an address's mail from now on. The user's own is told of all her timers.
+func (e *Endpoint) restateTimers(address, name string) {
+	if address != e.people.Own() {
+		return
+	}
+	for conversation, timer := range e.index.Timers() {
+		if timer.ForSending() != 0 {
+			e.restateTimer(name, conversation, timer)
+		}
+	}
+}
+
+// restateTimer tells a sibling how a conversation's timer stands here. A notice about a team is marked as the user's own by her address.
+func (e *Endpoint) restateTimer(sibling, conversation string, timer index.Timer) {
+	note, to := label.TimerNote{Setting: timer.Setting, Asked: timer.Own}, conversation
+	if _, isTeam := team.ParseID(conversation); isTeam {
+		note.Team, to = conversation, e.people.Own()
+	}
+	if e.outbox.MayKeep(0, 1) == nil {
+		e.outbox.TellTimer(sibling, note, label.Field{Kind: label.OwnCopy, Value: []byte(to)})
+	}
+}
+
+// takeSiblingsTimer takes such a notice about a team. It is no manager's word, so it replaces no setting, and covers only the user's posts.
+func (e *Endpoint) takeSiblingsTimer(conversation string, note label.TimerNote) {
+	timer := e.index.Timer(conversation)
+	timer.Own = note.Asked
+	if e.index.SetTimer(conversation, timer); timer.Version == 0 && e.isInReach(note.Setting) {
+		e.adoptTimer(conversation, note.Setting, e.people.Own())
+	}
 }
 
 func (e *Endpoint) timerTime() time.Time {
@@ -80,6 +115,8 @@ func (e *Endpoint) heedTimer(m *rows.Message) {
 		id, inTeam = ref.ID, true
 	}
 	switch conversation := cmp.Or(m.To, m.Person()); {
+	case inTeam && m.Fields.Automatic() && m.IsOwnCopy():
+		e.takeSiblingsTimer(e.teams.Spelled(id).String(), note)
 	case inTeam:
 		e.heedTeamsTimer(m, e.teams.Spelled(id))
 	case told && e.isInReach(note.Setting) && note.Replaces(e.index.Timer(conversation).Setting):

@@ -21,6 +21,7 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 			e.teams.NewDevice(address, name)
 			e.duty.Restate(name)
 			e.screen.Restate(name)
+			e.restateTimers(address, name)
 			e.rollCalls.Joined(address, name)
 		},
 		Changed: func(address string) {

@@ -239,6 +239,8 @@ class Findings:
                         broken["MSG-1 the id differs at the two ends"].append((key, m["id"], sorted(self.ids[key])))
                     if self.came_for_files(life, m):
                         self.counts["came again for its files"] += 1
+                    elif m.get("late") and self.follows_her_other_device(box, pos):
+                        self.counts["came after a later text from her other device"] += 1
                     elif m.get("late"):
                         why = "it was cancelled, and sent by a restored folder" if "cancelled" in shown[key] else "its sender ran twice" if self.changed(m["from"], "copy") else "its sender was restored or replaced"
                         self.judge(self.changed(m["from"], "restored", "replacement") or self.damaged(m["from"]), f"mail came late: {why}",
@@ -266,6 +268,12 @@ class Findings:
                            "MAIL-9 a cancelled message arrived", (key, shown[key], [a[:3] for a in arrivals]))
             if key in self.refused and key not in self.stored_by and self.tries[key[0]] == 1:
                 broken["MAIL-10/API-6 a refused message arrived"].append((key, self.refused[key]))
+
+    def follows_her_other_device(self, box, pos):
+        """Whether a text that she wrote no earlier, on another device, is ahead of this one. Their clocks may be a second apart."""
+        m, person = box[pos][1], lambda name: name.split("--")[0]
+        return any(p < pos and o["from"] != m["from"] and person(o["from"]) == person(m["from"]) and o["tag"] in self.requests
+                   and self.requests[o["tag"]]["t"] > self.requests[m["tag"]]["t"] - 1 for p, (_, o) in box.items())
 
     def came_for_files(self, life, m):
         """A folder that went back shows a message that a lost store had taken, out of its gap and with both marks. The sender had not been told of all its files by then."""

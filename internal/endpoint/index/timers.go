@@ -1,6 +1,7 @@
 package index
 
 import (
+	"iter"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -36,6 +37,21 @@ func timerKey(id string) []byte { return record.Key(rows.TimerTable, id) }
 func (x *Index) Timer(id string) (t Timer) {
 	record.Get(x.store, timerKey(id), &t)
 	return t
+}
+
+// Timers yields each conversation that has one, in order. The store may be changed meanwhile.
+func (x *Index) Timers() iter.Seq2[string, Timer] {
+	return func(yield func(string, Timer) bool) {
+		var ids []string
+		for key := range record.Rows(x.store, []byte{rows.TimerTable}, nil) {
+			ids = append(ids, string(key[1:]))
+		}
+		for _, id := range ids {
+			if !yield(id, x.Timer(id)) {
+				return
+			}
+		}
+	}
 }
 
 // shareOldTimers has a timer that an earlier release kept for a person cover her messages too, from now on. It yields to any other.

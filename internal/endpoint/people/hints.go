@@ -21,6 +21,8 @@ type correspondent struct {
 	told      address.Set
 	toldMs    int64
 	protected bool // so was each copy of its last message, by its word
+
+	written wire.Date // the latest of its texts that has been shown; see order.go
 }
 
 func (v *correspondent) Code(c *wire.Coder) {
@@ -28,6 +30,9 @@ func (v *correspondent) Code(c *wire.Coder) {
 	wire.Int(c, &v.told, 0xff)
 	c.Count(&v.toldMs)
 	c.Flags(&v.protected)
+	if c.More() {
+		v.written.Code(c)
+	}
 }
 
 func (s *Set) correspondent(name string) (v correspondent) {
@@ -44,6 +49,9 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID, onlyForThis bool) {
 	from := m.Person()
 	if m.Address != "" && s.find(from) == nil {
 		s.review(from) // an earlier release may have learnt its card
+	}
+	if m.Address != "" || hint.Own != 0 || s.find(from) != nil {
+		s.markOrder(m)
 	}
 	if hinted {
 		s.heed(from, hint.Own)

@@ -151,7 +151,7 @@ type Incoming struct {
 
 	Unreadable Unreadable
 	// Late marks a message that was sent before one that is ahead of it in the inbox. Its sender was
-	// restored or replaced in between, and the later message could not wait any longer.
+	// restored or replaced in between, and the later message could not wait any longer. Or she wrote the two on two devices.
 	Late bool
 	// OrderUnknown marks a message whose place among its sender's could not be proved. Its sender was restored or replaced,
 	// and mail that was sent before it may be missing, or may yet come.
