@@ -90,7 +90,11 @@ func (c *bridgesShowCommand) Run(ctx context.Context) error {
 		out.row(line, h.Host, line.ID, line.Gate, h.Use, h.Verdict, h.Figure(h.Links), h.Figure(h.Usual), line.Dealt, line.Delivered, line.Ended)
 	}
 	err = out.flush()
-	if warning, _ := d.ledger.Quiet(found); warning != "" {
+	connected := func() map[string]bool {
+		census, _ := d.client.Devices(ctx, d.bundle) // whoever it lacks counts as away
+		return census.Connected()
+	}
+	if warning, _ := d.ledger.Quiet(found, connected); warning != "" {
 		cli.Remarkf("Warning: %s.", warning)
 	}
 	remarkHealth(bridges.Warnings(found))

@@ -51,7 +51,7 @@ func (e *enroller) browserAddresses(ctx context.Context, notes ops.SiteNotes, na
 	}
 	client := e.client
 	client.SiteNotes = notes
-	if err := client.Site(ctx, e.bundle).Fault(); err != nil {
+	if err := client.SiteInFull(ctx, e.bundle).Fault(); err != nil {
 		return nil, err
 	}
 	return client.Certificates(ctx, e.bundle.Roster).Usable, nil

@@ -279,8 +279,9 @@ func Total(found []Health) (all Count) {
 }
 
 // Quiet warns if bridges have lost their links and too few are left in use to compare them with. None then stands
-// out as blocked, though all may be. It is an alarm if some people have no other way.
-func (l *Ledger) Quiet(found []Health) (warning string, isAlarm bool) {
+// out as blocked, though all may be. It is an alarm if some people have no other way. Connected, which is called only if
+// it is needed, returns the names of the devices that the relays have links to.
+func (l *Ledger) Quiet(found []Health, connected func() map[string]bool) (warning string, isAlarm bool) {
 	all := Total(found)
 	unexplained := func(h Health) bool { return h.Use != Retired && h.Verdict != Down && h.fallen() && !h.Collapsed }
 	if !all.fallen() && !slices.ContainsFunc(found, unexplained) {
@@ -294,10 +295,31 @@ func (l *Ledger) Quiet(found []Health) (warning string, isAlarm bool) {
 			bound++
 		}
 	}
-	if bound == 0 || !all.fallen() {
-		return warning, false
+	switch {
+	case !all.fallen():
+	case bound > 0:
+		return fmt.Sprintf("%s. People who may use only bridges, and so may be cut off: %d", warning, bound), true
+	case l.peopleAreThrough(found, connected()):
+		return "", false
 	}
-	return fmt.Sprintf("%s. People who may use only bridges, and so may be cut off: %d", warning, bound), true
+	return warning, false
+}
+
+// linksADevice is about how many links a device has through its bridges.
+const linksADevice = 5
+
+// peopleAreThrough reports whether the bridges' people reach the relays without them, as after a block has been lifted.
+// Devices move from bridge to bridge, and each one's peak may be of the same few. So those that are away are held against
+// the busiest bridge alone.
+func (l *Ledger) peopleAreThrough(found []Health, connected map[string]bool) bool {
+	people, busiest := l.Names(func(last *Dealt) bool { return len(last.Hosts) > 0 }), 0
+	for _, h := range found {
+		if h.Use != Retired {
+			busiest = max(busiest, h.Usual)
+		}
+	}
+	away := len(slices.DeleteFunc(slices.Clone(people), func(name string) bool { return connected[name] }))
+	return 2*away < len(people) && 2*away*linksADevice < busiest
 }
 
 // Warnings says which bridges and gates need an operator, each thing once.

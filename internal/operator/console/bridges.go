@@ -11,8 +11,7 @@ import (
 
 type bridgeFindings struct {
 	health []bridges.Health
-	quiet  string // the warning that they have fallen quiet together, if they have
-	cutOff bool   // that is an alarm
+	ledger *bridges.Ledger // nil if it cannot be read
 	asked  time.Time
 	err    error
 }
@@ -23,7 +22,7 @@ func (c *Console) checkBridges(ctx context.Context, known findings) {
 	if err == nil {
 		pool := ledger.Pool(bridges.New, bridges.Reserve, bridges.Team, bridges.Personal, bridges.Retired)
 		found.health = slices.DeleteFunc(c.Prober(known.survey.Bundle).Check(ctx, pool, c.CallsBridges), carriesNobody)
-		found.quiet, found.cutOff = ledger.Quiet(found.health)
+		found.ledger = ledger
 		c.outages.Explain(found.health)
 	}
 	c.update(func(f *findings) { f.bridges = found })
@@ -40,10 +39,12 @@ func (v *view) addBridges(known findings) {
 		return cmp.Compare(slices.Index(worstFirst, a.Verdict), slices.Index(worstFirst, b.Verdict))
 	})
 	v.GatesAsked = known.bridges.asked
-	if quiet := known.bridges.quiet; known.bridges.cutOff {
-		v.Alarms = append(v.Alarms, quiet)
-	} else if quiet != "" {
-		v.Warnings = append(v.Warnings, quiet)
+	if ledger := known.bridges.ledger; ledger != nil {
+		if quiet, isAlarm := ledger.Quiet(v.Bridges, known.census.Connected); isAlarm {
+			v.Alarms = append(v.Alarms, quiet)
+		} else if quiet != "" {
+			v.Warnings = append(v.Warnings, quiet)
+		}
 	}
 	v.Warnings = append(v.Warnings, bridges.Warnings(v.Bridges)...)
 	if err := known.bridges.err; err != nil {

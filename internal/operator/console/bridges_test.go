@@ -118,6 +118,29 @@ func TestBridgesThatAllFallQuietAreWarnedOfAndNotCalled(t *testing.T) {
 	}
 }
 
+func TestQuietBridgesRaiseNoAlarmWhileTheirPeopleAreConnected(t *testing.T) {
+	r := newRoom(t)
+	for _, c := range r.dealBridges(0) {
+		c.links.Store(0)
+	}
+	r.open(r.Bundle)
+	r.shows("#adoption", "roster 1 2 2")
+	r.shows("#bridges", `(unknown \S+ 0 24 .*){3}`)
+	r.lacks("#alarms", "bridge")
+}
+
+// Five devices have made each bridge's peak in turn.
+func TestAFewDevicesThatEachBridgeHasLostAreWarnedOf(t *testing.T) {
+	r := newRoom(t)
+	for _, c := range r.dealBridges(5) {
+		c.links.Store(0)
+	}
+	r.open(r.Bundle)
+	r.shows("#adopted", "2 of 7")
+	r.shows("#bridges", `(unknown \S+ 0 24 .*){3}`)
+	r.shows("#alarms", "the bridges together have 0 of their usual 72 links")
+}
+
 // The same devices have made each bridge's peak, and the relays still count them as connected.
 func TestTheLastBlockedBridgeRaisesTheLoudestWarning(t *testing.T) {
 	r := newRoom(t)

@@ -298,6 +298,18 @@ func (c *Census) FillFrom(earlier *Census) {
 	}
 }
 
+// Connected has the names of the listed devices that are. The census may be nil.
+func (c *Census) Connected() map[string]bool {
+	if c == nil {
+		return nil
+	}
+	names := make(map[string]bool)
+	for _, d := range c.Devices {
+		names[d.Name] = d.Connected
+	}
+	return names
+}
+
 // Knows reports whether two relays of a cell have answered.
 func (c *Census) Knows(cell string) bool { return !slices.Contains(c.Unknown, cell) }
 

@@ -25,6 +25,8 @@ const AlarmPrefix = "ALARM: "
 // themselves, so a desk on a slow link need not finish.
 const appFilesTime = 20 * time.Second
 
+var errNoTime = errors.New("this link is too slow for the app's files")
+
 const seizedSite = `If you did not do that, follow "Seized site" in web-site.md`
 
 // A SiteState is what the web app's site serves to the desk. Whoever holds the site can serve others something else.
@@ -44,20 +46,29 @@ func (s SiteState) Fault() error {
 // A siteCheck is one look at a site.
 type siteCheck struct {
 	Client
-	address string
-	web     *http.Client
-	notes   siteNotes
+	address    string
+	web        *http.Client
+	notes      siteNotes
+	inFull     bool
+	progressed func() // is told of each part of an answer
 
 	mu sync.Mutex
 	SiteState
 }
 
 // Site compares the roster's site with what the root has signed, and with what this folder has seen there before.
-func (c Client) Site(ctx context.Context, b *roster.Bundle) SiteState {
+func (c Client) Site(ctx context.Context, b *roster.Bundle) SiteState { return c.site(ctx, b, false) }
+
+// SiteInFull is Site with as much time for the app's files as they take.
+func (c Client) SiteInFull(ctx context.Context, b *roster.Bundle) SiteState {
+	return c.site(ctx, b, true)
+}
+
+func (c Client) site(ctx context.Context, b *roster.Bundle, inFull bool) SiteState {
 	if b.Roster.Web.Site == "" {
 		return SiteState{}
 	}
-	s := &siteCheck{Client: c, address: b.Roster.Web.Site, web: c.web(), notes: c.SiteNotes.of(b)}
+	s := &siteCheck{Client: c, address: b.Roster.Web.Site, web: c.web(), notes: c.SiteNotes.of(b), inFull: inFull, progressed: func() {}}
 	defer s.web.CloseIdleConnections()
 	list, front := s.fetchOwnFiles(ctx)
 	release, others := s.release(list, b)
@@ -180,10 +191,24 @@ func (s *siteCheck) keepAlarm(what string, body []byte) {
 	}
 }
 
+// unfinished starts the key of a file's version that a look had no time for. Only a look in full fetches that again.
+const unfinished = "unfinished "
+
 // checkFiles fetches only those of the app's files that the server says have changed since they were found right.
 func (s *siteCheck) checkFiles(ctx context.Context, release *site.Release) {
-	ctx, cancel := context.WithTimeout(ctx, appFilesTime)
-	defer cancel()
+	if !s.inFull {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, appFilesTime, errNoTime)
+		defer cancel()
+	}
+	// A slow link brings something now and then, and a site that stalls does not.
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	silence := 2 * s.patience()
+	watchdog := time.AfterFunc(silence, func() { giveUp(fmt.Errorf("nothing came for %v", silence)) })
+	defer watchdog.Stop()
+	s.progressed = func() { watchdog.Reset(silence) }
+
 	before, now := s.notes.versions(), make(map[string]http.Header)
 	var changed, lacking []string
 	var broken error
@@ -191,18 +216,23 @@ func (s *siteCheck) checkFiles(ctx context.Context, release *site.Release) {
 	fetches.SetLimit(6)
 	for _, file := range release.Files {
 		fetches.Go(func() error {
-			path := file.Path()
-			answer := s.get(ctx, path, file.Size, before[path])
+			path, key := file.Path(), file.Path()
+			if before[key] == nil && !s.inFull {
+				key = unfinished + path
+			}
+			answer := s.get(ctx, path, file.Size, before[key])
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			switch {
-			case answer.err != nil && ctx.Err() == nil:
-				broken, now[path] = answer.err, before[path]
+			case answer.err != nil && context.Cause(ctx) != errNoTime:
+				broken, now[key] = answer.err, before[key]
 			case answer.Response == nil || answer.StatusCode == http.StatusNotModified:
-				now[path] = before[path]
+				now[key] = before[key]
 			case answer.StatusCode != http.StatusOK:
 				lacking = append(lacking, file.Name)
-			case answer.err == nil && !file.Is(answer.body):
+			case answer.err != nil:
+				now[unfinished+path] = unlessChanged(answer.Header)
+			case !file.Is(answer.body):
 				changed = append(changed, file.Name)
 			default:
 				now[path] = unlessChanged(answer.Header)
@@ -218,7 +248,7 @@ func (s *siteCheck) checkFiles(ctx context.Context, release *site.Release) {
 		s.warn("lacks files of release %d, so nobody can install it: %s", release.Number, someOf(lacking))
 	}
 	if broken != nil {
-		s.warn("breaks off files of release %d, so nobody may be able to install it: %v", release.Number, broken)
+		s.warn("breaks off or stalls files of release %d, so nobody may be able to install it: %v", release.Number, broken)
 	}
 	if !maps.EqualFunc(before, now, func(a, b http.Header) bool { return maps.EqualFunc(a, b, slices.Equal) }) {
 		s.note(s.notes.keepVersions(now))

@@ -38,6 +38,7 @@ type watchedSite struct {
 	erases    atomic.Bool
 	breaks    string // the path whose connection is dropped
 	redirects bool
+	stalls    bool         // the app's files
 	sent      atomic.Int64 // of the app's files
 }
 
@@ -53,6 +54,11 @@ func newWatchedSite(t *testing.T) *watchedSite {
 		if packed, err := os.ReadFile(filepath.Join(w.dir, r.URL.Path+site.Packed)); err == nil && strings.Contains(r.Header.Get("Accept-Encoding"), "br") {
 			out.Header().Set("Content-Encoding", "br")
 			out.Write(packed)
+			return
+		}
+		if strings.HasPrefix(r.URL.Path, "/files/") && w.stalls {
+			out.(http.Flusher).Flush()
+			<-r.Context().Done()
 			return
 		}
 		if r.URL.Path == w.breaks {
@@ -260,5 +266,16 @@ func TestARecoveryAddressThatNoBrowserCanReadIsNamed(t *testing.T) {
 	warnings := w.client.LookOut(t.Context(), ops.Unasked(w.authority.Sign(next))).Warnings
 	if !strings.Contains(strings.Join(warnings, "\n"), "web devices can read no recovery address") {
 		t.Errorf("the warnings are %q", warnings)
+	}
+}
+
+func TestASiteThatStallsTheAppsFilesIsNotFoundRight(t *testing.T) {
+	t.Parallel()
+	w := newWatchedSite(t)
+	w.publish(1, "one")
+	w.stalls, w.client.Patience = true, ops.DefaultPatience
+	w.says("", "stalls files")
+	if w.client.SiteInFull(t.Context(), w.bundle).Fault() == nil {
+		t.Error("people would be invited to it")
 	}
 }

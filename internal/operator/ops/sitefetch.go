@@ -38,12 +38,23 @@ func (s *siteCheck) get(ctx context.Context, path string, most int, header http.
 		return served{err: err}
 	}
 	defer response.Body.Close()
+	s.progressed()
 	const packingRoom = 1024 // a packed copy can be a little larger than its file
-	body, err := io.ReadAll(io.LimitReader(response.Body, 2*int64(most)+packingRoom))
+	body, err := io.ReadAll(io.LimitReader(watchedBody{response.Body, s.progressed}, 2*int64(most)+packingRoom))
 	if plain, err := unpack(body, response.Header.Get("Content-Encoding"), most+1); err == nil {
 		body = plain
 	}
 	return served{response, body, err}
+}
+
+type watchedBody struct {
+	io.Reader
+	progressed func()
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	defer b.progressed()
+	return b.Reader.Read(p)
 }
 
 // unpack returns the first bytes of what a body holds.
