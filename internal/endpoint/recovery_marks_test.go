@@ -75,3 +75,28 @@ func TestARecoveredRepeatOfAStandbyIsMarked(t *testing.T) {
 		t.Error("the repeat is not marked")
 	}
 }
+
+func TestARecoveredTextWhoseAckDiedWithTheLostPhoneIsMarked(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup := sim.BackUpAndRestart(to)
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if ack, is := f.(*wire.Acknowledge); is && ack.Answer.ToKey == to.Card.KeyID() { // as if it had never left the phone
+			ack.Answer.To = "nobody"
+		}
+		return 0
+	})
+	n.AwaitReceived(minute, from.Send(to, 100))
+	n.Run(second)
+	from.Destroy()
+	to.Destroy()
+	next := to.Replace()
+	next.Unwatched = true
+	n.PublishCards(next.Card)
+	n.Run(2 * minute)
+	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	if !next.Endpoint.Inbox(0, 1)[0].MayRepeat {
+		t.Error("the message is not marked as a possible repeat")
+	}
+}

@@ -27,3 +27,5 @@ But it stayed for good. It is now taken back when a second owner shows, in the s
 **Tests.** `TestATextWhoseAckWasLostWithItsStoreComesAgainMarked`, `TestOnAThinLinkOnlyMailThatBeatsTheSecondOwnerIsMarked`, `TestAFolderThatWasPutBackKeepsTheMarksOfMailThatBeatTheSecondOwner`
 and `TestARepeatIsMarkedIfTheStoreHasReportedItsGistLost`. Every simulation now fails an unmarked repeat, whatever became of its ack.
 Two tests had required old mail to come unmarked, and now ask that of mail which is written afterwards.
+
+`recover` had the same fault: it marked a text only if an owner had the lost phone's ack (`Random` 93003292). It now marks all that it brings. `TestARecoveredTextWhoseAckDiedWithTheLostPhoneIsMarked` holds that.

@@ -26,15 +26,6 @@ func (in *Inbox) attribute(m *rows.Message, address string) {
 	}
 }
 
-// dropRetracted erases an own copy whose sender has cancelled its message.
-func (in *Inbox) dropRetracted(notice *rows.Message) {
-	id, _ := notice.Fields.Get(label.Retracted)
-	var m rows.Message
-	if pos := in.index.ReceivedAs(notice.To, id); notice.IsOwnCopy() && in.find(pos, &m) && m.IsOwnCopy() && m.Peer == notice.Peer {
-		in.erase(pos, &m)
-	}
-}
-
 // Senders yields those who have written, from a name on, with the date of the last letter. That is zero if none was for the user.
 func (in *Inbox) Senders(from string) iter.Seq2[string, time.Time] {
 	return func(yield func(string, time.Time) bool) {

@@ -48,7 +48,7 @@ func (in *Inbox) OpenLeftover(way Way, f *wire.Deliver, keys *grants.FormerKeys)
 	h := &held{letter: l, ref: letter.RefOf(l), from: from, message: in.messageOf(l, salt, text), ways: []carrier{{Way: way}}, since: in.env.Now()}
 	h.message.Peer, h.formerAcked = l.From, f.Acked
 	h.readKeyMark()
-	h.message.MayRepeat = f.Acked || h.keyMark.resent // a recovery does not ask for the former phone's key marks
+	h.message.MayRepeat = true // the former phone may have shown it, and been lost before its ack had left
 	in.readNotice(h)
 	return &Leftover{in, h, f.GivenUp}
 }

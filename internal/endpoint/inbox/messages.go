@@ -49,8 +49,6 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	case !readable(m):
 		in.addUnreadable(m)
 	case isReport && (m.Fields.Has(label.Timer) || m.Fields.Has(label.Devices) || m.Fields.Has(label.Duty) || m.Fields.Has(label.Finder) || m.Fields.Has(label.Choices)):
-	case isReport && m.Fields.Has(label.Retracted):
-		in.dropRetracted(m)
 	case isReport:
 		var r label.Report
 		record.Read(value, &r)

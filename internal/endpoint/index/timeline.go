@@ -131,14 +131,6 @@ func (x *Index) Shows(conversation string, id []byte) bool {
 	return order != 0
 }
 
-// ReceivedAs is the position in the inbox of a conversation's recent message with an id, or zero.
-func (x *Index) ReceivedAs(conversation string, id []byte) uint64 {
-	if _, at := x.lookBack(conversation, 0, id); at.table == rows.InboxTable {
-		return at.pos
-	}
-	return 0
-}
-
 // quote is looked up at each reading, so that nothing of a deleted message stays in its replies.
 func (x *Index) quote(reply *report.Message) (q report.Quote) {
 	id, err := rows.ParseShownID(reply.Incoming.ReplyTo + reply.Outgoing.ReplyTo)

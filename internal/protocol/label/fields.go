@@ -64,13 +64,11 @@ const (
 	Finder Kind = 44
 	// Acceptance holds a member's word that she has accepted a team; see package endpoint/teams. An empty Unread stands beside it.
 	Acceptance Kind = 46
-	// Retracted holds the id of a cancelled message, for its sender's other devices. An empty Unread and an OwnCopy stand beside it.
-	Retracted Kind = 56
 	// Choices holds whom a person has blocked or accepted, for her other devices; see package endpoint/screen. An empty Unread stands beside it.
 	Choices Kind = 62
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices, Duty, Finder, Acceptance, Retracted, Choices}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Once, Forgetful, Deal, GivenUp, Erased, Question, Timer, Copy, OwnCopy, Devices, Duty, Finder, Acceptance, Choices}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

@@ -22,7 +22,6 @@ var hiddenKinds = []Hidden{
 	{Kind: Devices, Perishes: true},
 	{Kind: Duty, Perishes: true},
 	{Kind: Finder, Perishes: true},
-	{Kind: Retracted, Perishes: true},
 	{Kind: Choices, Perishes: true},
 	{Kind: Acceptance},
 	{Kind: GivenUp, Listed: true},
