@@ -53,6 +53,21 @@ The preview exits with 0 if there is such a plan, so that a script which stops a
 
 The new doubts stop only `sync` and `leavers`. A roll call must not refuse its list over a blank status.
 
+## What status can know
+
+`status` runs from a timer, with no key, and relays list a name's records only for an enroller. So it can only show records that it has.
+With the flag `OnDuty`, owners hold back a duty card that has lost its name. They say nothing of other cards, since a seized phone has its colleagues'.
+A device that another desk added stays unknown, so the warning sends the operator to `duty`, which has the key and reads them all.
+
+A desk also has to tell whether another has told a device of new settings, and cannot open the nameplate.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the plate's date with the setting's | A desk whose clock is ahead would give a false all-clear. |
+| Each enroller marks that it has told all its own | Copies of one desk cannot be told apart. |
+| The plate's record has the settings' serial | Two desks can sign different values under one serial, and serials start again after a disowning. |
+| **It has a digest of their values** | Chosen. It takes five bytes, and relays have those values anyway. It says nothing of her own addresses. |
+
 ## What cannot be known
 
 An id that goes to a newcomer with the very same name gives an export that is equal to the last, field for field. No reader of it can tell the two apart.

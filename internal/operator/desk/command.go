@@ -22,6 +22,7 @@ type command struct {
 	names    []string            // those whose owners have answered
 	entries  map[string]*entry   // as of the last transaction
 	edition  uint64              // likewise: the highest serial of the settings
+	digest   uint64              // likewise: of their values, or zero if there are none
 	joiners  map[string]joiner   // the devices that it enrols
 	unshared []setting           // likewise: those that only the ledger has, which another desk may have changed unseen
 	results  map[string]*Outcome // of every name that was asked about

@@ -49,7 +49,7 @@ func (d *Desk) SetDirectory(ctx context.Context, b *roster.Bundle, of string, r 
 		return nil, err
 	}
 	return d.tellEveryone(ctx, b, directorySetting, []byte(cmp.Or(of, noDirectory)), func(r *Register) ([]Outcome, error) {
-		return d.signNameplates(ctx, b, r.Holders, keepWhatIsUnknown)
+		return d.signNameplates(ctx, b, r.Holders, unlessTold(keepWhatIsUnknown))
 	})
 }
 

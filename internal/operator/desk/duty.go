@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +30,9 @@ func (r *dutyRow) Code(c *wire.Coder) {
 		c.Time(&r.setAt)
 	}
 }
+
+// isUndated is true of a row that release 5.0.0 wrote, until some desk marks it.
+func (r *dutyRow) isUndated() bool { return r.setAt.Unix() <= 0 }
 
 // An ownDuty is a mark on a person's devices that says when she was given duty addresses of her own. It leaves
 // those out, since they may tell a relay where she works. So another desk learns only that it is behind.
@@ -81,16 +83,39 @@ func (c *command) ownDutyOf(l *ledger, e *entry, of string) (row dutyRow, found,
 	row, found = l.dutyRow(of)
 	marked, isMarked := newestOwnDuty(records)
 	isBehind = isMarked && (!found || marked.After(row.setAt))
+	if found && row.isUndated() { // any newer nameplate may have had other addresses
+		isBehind = isBehind || e.wasRenamedElsewhere(c.roster) || of != e.name && l.entry(of).wasRenamedElsewhere(c.roster)
+	}
 	return row, found && !isBehind, isBehind
 }
 
 // markOwnDuty drafts the mark that a name lacks, if any.
 func (c *command) markOwnDuty(l *ledger, e *entry, of string) []*card.Card {
 	row, found, _ := c.ownDutyOf(l, e, of)
+	if found && row.isUndated() {
+		row.setAt = time.Unix(c.Now().Unix(), 0)
+		l.set(dutyPrefix+of, wire.Marshal(nil, &row))
+	}
 	if marked, isMarked := newestOwnDuty(c.believed(e, c.roster)); !found || isMarked && !row.setAt.After(marked) {
 		return nil
 	}
 	return []*card.Card{draftMark(e.name, ownDutyKind, &ownDuty{row.setAt})}
+}
+
+// shareOwnDuty marks the people whose own duty addresses only the ledger knows of.
+func (d *Desk) shareOwnDuty(ctx context.Context, b *roster.Bundle) error {
+	var people []string
+	err := inspect(d.folder, b, func(l *ledger) error {
+		people = slices.DeleteFunc(l.names(dutyPrefix), func(of string) bool {
+			row, _ := l.dutyRow(of)
+			return of == Everyone || !row.isUndated()
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return d.signFor(ctx, b, people, func(c *command, l *ledger, e *entry) []*card.Card { return c.markOwnDuty(l, e, e.name) })
 }
 
 // profileOf has none for a seat, which calls nobody.
@@ -139,7 +164,7 @@ func (d *Desk) SetDuty(ctx context.Context, b *roster.Bundle, duty, people []str
 	}
 	if slices.Contains(people, Everyone) {
 		return d.tellEveryone(ctx, b, dutySetting, wire.Marshal(nil, &nameplate.Profile{Duty: duty}), func(r *Register) ([]Outcome, error) {
-			return d.signNameplates(ctx, b, devices(r, func(string) bool { return true }), leaveOwnDuty)
+			return d.signNameplates(ctx, b, devices(r, func(string) bool { return true }), unlessTold(leaveOwnDuty))
 		})
 	}
 	if err := d.noteUntold(b, people, true); err != nil {
@@ -169,7 +194,7 @@ func (d *Desk) noteOwnDuty(ctx context.Context, b *roster.Bundle, duty, people, 
 			}
 		}
 		for _, of := range people {
-			if row, found := l.dutyRow(of); !found || !slices.Equal(row.Duty, duty) || marked[of] > row.setAt.Unix() {
+			if row, found := l.dutyRow(of); !found || row.isUndated() || !slices.Equal(row.Duty, duty) || marked[of] > row.setAt.Unix() {
 				at := time.Unix(max(c.Now().Unix(), marked[of]+1), 0)
 				l.set(dutyPrefix+of, wire.Marshal(nil, &dutyRow{nameplate.Profile{Duty: duty}, at}))
 			}
@@ -180,65 +205,6 @@ func (d *Desk) noteOwnDuty(ctx context.Context, b *roster.Bundle, duty, people, 
 
 func (r *Register) isWorking(of string) bool {
 	return slices.ContainsFunc(r.Holders, func(name string) bool { return name == of || r.Further[name] == of })
-}
-
-// dutyInUse lists, in order, the addresses that somebody's calls for help go to.
-func (l *ledger) dutyInUse() []string {
-	var all []string
-	for p := range maps.Values(l.profiles()) {
-		all = append(all, p.Duty...)
-	}
-	return slices.Compact(slices.Sorted(slices.Values(all)))
-}
-
-// isUnstaffed reports whether the ledger knows an address, and no device of it that works.
-func (l *ledger) isUnstaffed(of string) bool {
-	for slot := 1; slot <= address.Slots; slot++ {
-		name := address.Name(of, slot)
-		if n := l.entry(name).read(l.roster); n.Holder != nil && addressOf(name, n) == of {
-			return false
-		}
-	}
-	return len(l.entry(of).records) > 0
-}
-
-// unstaffed has a warning for each address that devices are told to call, and that has none itself.
-func (l *ledger) unstaffed() (warnings []string) {
-	for _, of := range slices.DeleteFunc(l.dutyInUse(), func(of string) bool { return !l.isUnstaffed(of) }) {
-		warnings = append(warnings, fmt.Sprintf("calls for help go to %s, which has NO working device: give it one with driftwood-ops add-device --duty, or name other addresses with driftwood-ops duty", of))
-	}
-	if of, _ := l.directory(); of != "" && l.isUnstaffed(of) {
-		warnings = append(warnings, fmt.Sprintf("the directory, %s, has no working device: invite it again, or run driftwood-ops directory --none", of))
-	}
-	return warnings
-}
-
-// Unstaffed asks the relays about the duty addresses that are in use and the directory, and has a warning for each that has no working device.
-// Given the names that a command has ended, it does nothing unless one of those was such a device.
-func (d *Desk) Unstaffed(ctx context.Context, b *roster.Bundle, ended ...string) (warnings []string, err error) {
-	var addresses []string
-	err = inspect(d.folder, b, func(l *ledger) error {
-		addresses = l.dutyInUse()
-		if of, _ := l.directory(); of != "" {
-			addresses = append(addresses, of)
-		}
-		return nil
-	})
-	isInUse := func(name string) bool {
-		of, _ := address.Split(name)
-		return slices.Contains(addresses, of)
-	}
-	if err != nil || ended != nil && !slices.ContainsFunc(ended, isInUse) {
-		return nil, err
-	}
-	if _, err := d.People(ctx, b, addresses); err != nil {
-		return nil, err
-	}
-	err = inspect(d.folder, b, func(l *ledger) error {
-		warnings = l.unstaffed()
-		return nil
-	})
-	return warnings, err
 }
 
 // DutyVacancy is Vacancy for a duty address, which may be a new one.

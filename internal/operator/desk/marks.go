@@ -24,7 +24,7 @@ func readMark(record *card.Card, kind wire.KeyID, mark wire.Layout) bool {
 }
 
 // signFor reads some names, signs what draft returns for each, and has their owners store that.
-func (d *Desk) signFor(ctx context.Context, b *roster.Bundle, names []string, draft func(*command, *entry) []*card.Card) error {
+func (d *Desk) signFor(ctx context.Context, b *roster.Bundle, names []string, draft func(*command, *ledger, *entry) []*card.Card) error {
 	if len(names) == 0 {
 		return nil
 	}
@@ -32,10 +32,10 @@ func (d *Desk) signFor(ctx context.Context, b *roster.Bundle, names []string, dr
 	if err != nil {
 		return err
 	}
-	err = c.transact(func(*ledger) error {
+	err = c.transact(func(l *ledger) error {
 		var drafts []*card.Card
 		for _, name := range c.names {
-			drafts = append(drafts, draft(c, c.entries[name])...)
+			drafts = append(drafts, draft(c, l, c.entries[name])...)
 		}
 		c.signAll(drafts)
 		return nil

@@ -149,6 +149,21 @@ func leaveOwnDuty(c *command, l *ledger, e *entry) error {
 	return keepWhatIsUnknown(c, l, e)
 }
 
+// unlessTold is for a change of the settings. It overlooks the refusal of a device that another desk has told of them.
+func unlessTold(prepare func(*command, *ledger, *entry) error) func(*command, *ledger, *entry) error {
+	return func(c *command, l *ledger, e *entry) error {
+		err := prepare(c, l, e)
+		n := e.read(c.roster)
+		if err == nil || n.Holder == nil || e.lacksProfile(c.roster) || l.get(untoldPrefix+address.Of(n.Holder)) != nil {
+			return err
+		}
+		if held := n.Nameplate(n.Holder.KeyID()); held != nil && held.Terms().Settings == c.digest {
+			return errLeftAlone
+		}
+		return err
+	}
+}
+
 // signNameplates brings some devices' nameplates up to date, but for those whose entries cannot be prepared.
 func (d *Desk) signNameplates(ctx context.Context, b *roster.Bundle, names []string, prepare func(*command, *ledger, *entry) error) ([]Outcome, error) {
 	c, err := d.read(ctx, b, names)
@@ -270,13 +285,20 @@ func (c *command) sealNameplate(l *ledger, e *entry, device *card.Card, at time.
 	contents.Plate = nameplate.Sign(c.roster.Network, c.key, e.name, text, at)
 	contents.Profile, contents.HasProfile = c.profileOf(l, e, device)
 	contents.Directory, contents.HasDirectory = l.directory()
-	return contents.Record(device, c.derive("driftwood nameplate seal 1", append(to[:], contents.Bytes()...)))
+	draft, err := contents.Record(device, c.derive("driftwood nameplate seal 1", append(to[:], contents.Bytes()...)))
+	if err == nil {
+		terms := draft.Terms()
+		terms.Settings = c.digest
+		draft.SetTerms(terms)
+	}
+	return draft, err
 }
 
 // isUpToDate reports whether a device's newest nameplate is known to say what the desk would.
 func (c *command) isUpToDate(l *ledger, e *entry, device *card.Card) bool {
 	newest := e.read(c.roster).Nameplate(device.KeyID())
-	if newest == nil {
+	// Another enroller has only the digest to go by.
+	if newest == nil || len(c.roster.Enrollers) > 1 && newest.Terms().Settings != c.digest {
 		return false
 	}
 	same, err := c.sealNameplate(l, e, device, newest.Terms().Signed)

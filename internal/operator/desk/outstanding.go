@@ -22,11 +22,12 @@ const AdviceOnProfiles = "run driftwood-ops adopt --from that enroller's folder 
 func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Relays) (warnings []string, err error) {
 	var noted, unwiped, unpublished, ordered, lapsed []string
 	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
+	var staffed map[string][]*card.Card
 	noteEnds := make(map[string][]*card.Card) // of the notes that leave no known device
 	err = inspect(folder, b, func(l *ledger) error {
 		ordered = slices.DeleteFunc(l.names(orderPrefix), func(name string) bool { return l.entry(name).note != nil })
 		lapsed = slices.DeleteFunc(l.names(lapsedPrefix), func(name string) bool { return !l.entry(name).lacksProfile(b.Roster) })
-		if warnings = l.unstaffed(); len(l.names(untoldPrefix)) > 0 {
+		if warnings, staffed = l.unstaffed(); len(l.names(untoldPrefix)) > 0 {
 			warnings = append(warnings, "some devices have NOT been told of their duty addresses or the directory: run driftwood-ops duty or directory again")
 		}
 		for _, name := range l.openOrEnded() {
@@ -51,6 +52,7 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	if err != nil {
 		return nil, err
 	}
+	warnings = append(warnings, unstaffedElsewhere(ctx, b, relays, staffed)...)
 	warn := func(names []string, format string) {
 		if len(names) > 0 {
 			warnings = append(warnings, fmt.Sprintf(format, Some(slices.Compact(slices.Sorted(slices.Values(names))))))
@@ -64,10 +66,10 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	warn(lapsed, "the help button or the directory of %s rests on an enroller that is retired or gone: "+AdviceOnProfiles)
 	warn(unwiped, "an order to wipe has NOT reached every device of %s: run driftwood-ops republish, which names the keys")
 	warn(unpublished, "the revocation or new card of %s is NOT published: run driftwood-ops republish")
-	lost, _ := probe(ctx, b, relays, done, false)
+	lost, _ := probe(ctx, b, relays, done, atOwners)
 	missing := make(map[string][]string)
 	for range 2 {
-		lacking, unknown := probe(ctx, b, relays, owed, true)
+		lacking, unknown := probe(ctx, b, relays, owed, endsEverywhere)
 		for _, byRelay := range []map[string][]string{lacking, unknown} {
 			for relay, names := range byRelay {
 				missing[relay] = append(missing[relay], names...)
@@ -105,7 +107,7 @@ func shownByTwoOwners(ctx context.Context, b *roster.Bundle, relays Relays, reco
 	if len(records) == 0 {
 		return nil
 	}
-	lacking, unknown := probe(ctx, b, relays, records, false)
+	lacking, unknown := probe(ctx, b, relays, records, atOwners)
 	for name := range records {
 		owners := 0
 		for _, relay := range b.Roster.Cells[b.Roster.Home(name)].Relays {
@@ -133,9 +135,17 @@ func Some(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// probe returns, for each relay, the names whose records it lacks, and those that it could not answer for. An owner
-// must show all of a name's records. With everywhere, any other relay must show those that end a key.
-func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string][]*card.Card, everywhere bool) (lacking, unknown map[string][]string) {
+// A demand is what a probe wants of the relays.
+type demand int
+
+const (
+	atOwners       demand = iota // an owner must show all of a name's records
+	endsEverywhere               // and any other relay must show those that end a key
+	onDuty                       // an owner must show a duty device's card, which must still hold its name
+)
+
+// probe returns, for each relay, the names whose records it lacks, and those that it could not answer for.
+func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string][]*card.Card, wanted demand) (lacking, unknown map[string][]string) {
 	var owners []roster.Relay
 	var asked [][]*card.Card
 	byCell := make([][]*card.Card, len(b.Roster.Cells))
@@ -144,7 +154,7 @@ func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string
 		for cell := range byCell {
 			if cell == home {
 				byCell[cell] = append(byCell[cell], records...)
-			} else if everywhere {
+			} else if wanted == endsEverywhere {
 				byCell[cell] = append(byCell[cell], ends...)
 			}
 		}
@@ -161,7 +171,7 @@ func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string
 	errs := relays.Visit(ctx, b, owners, func(i int, ask Ask) error {
 		shown[i] = make(map[string]bool)
 		for batch := range slices.Chunk(asked[i], wire.MaxProbe) {
-			request := new(wire.RecordsRequest)
+			request := &wire.RecordsRequest{OnDuty: wanted == onDuty}
 			for _, record := range batch {
 				request.Probe = append(request.Probe, record.Bytes())
 			}

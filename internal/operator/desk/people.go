@@ -77,7 +77,7 @@ func (d *Desk) People(ctx context.Context, b *roster.Bundle, names []string) ([]
 	for name, first := range firsts {
 		more = append(more, slotsBeside(first)...)
 		tenures[name] = append(tenures[name], tenuresIn(first.view.Records())...)
-		for _, t := range tenures[name] {
+		for _, t := range slices.Concat(tenures[name], tenuresIn(first.view.Void.Records())) {
 			more = append(more, t.seat)
 		}
 	}
@@ -116,6 +116,11 @@ func gather(first Device, others map[string]Device, tenures []tenure) Person {
 			p.Err = slot.silence
 		}
 		pastUnused = pastUnused || slot.silence == nil && !slot.used
+	}
+	for _, t := range tenuresIn(first.view.Void.Records()) {
+		if tied, awaits := t.awaitsAdoption(others[t.seat].view); awaits {
+			tenures = append(tenures, tied)
+		}
 	}
 	for _, t := range tenures {
 		seat := others[t.seat]

@@ -21,6 +21,7 @@ func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) 
 	outcomes, err := d.republish(ctx, b, keep)
 	if err == nil {
 		_ = d.ShareSeats(ctx, b) // a name whose owners do not answer has failed already
+		_ = d.shareOwnDuty(ctx, b)
 	}
 	for round := 1; err == nil; round++ {
 		open, noted, err := d.followOrders(ctx, b, keep)

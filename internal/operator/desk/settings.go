@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -78,6 +80,17 @@ func (c *command) followSettings(l *ledger) {
 			c.unshared = append(c.unshared, s)
 		}
 	}
+	c.digest = l.settingsDigest()
+}
+
+// settingsDigest stands for values that every relay has anyway, so a nameplate's record may show it. It takes five bytes.
+func (l *ledger) settingsDigest() uint64 {
+	duty, directory := l.get(dutySetting.row), l.get(directorySetting.row)
+	if duty == nil && directory == nil {
+		return 0
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x %x", duty, directory))
+	return uint64(binary.BigEndian.Uint32(sum[:])) + 1
 }
 
 // ReadSettings asks the relays for everyone's duty addresses and the directory's name, which another desk may have changed.

@@ -206,7 +206,7 @@ func (d *Desk) EnrolInto(ctx context.Context, b *roster.Bundle, request *card.Re
 	if err := d.prepare(ctx, b, v); err != nil {
 		return nil, err
 	}
-	err = d.signFor(ctx, b, []string{v.Name}, func(c *command, e *entry) []*card.Card {
+	err = d.signFor(ctx, b, []string{v.Name}, func(c *command, _ *ledger, e *entry) []*card.Card {
 		n := e.read(c.roster)
 		leave.vacantAt = new(n.Moment())
 		if notice := n.NoticeAs(leave.role); notice != nil {

@@ -71,6 +71,13 @@ func (t tenure) isLast(seat *holder.Name) bool {
 	return t.lasts(seat) || found && last >= 0 && records[last].KeyID() == id && !seat.MayBeInvited()
 }
 
+// awaitsAdoption returns a void tenure as it will be if the seat's device is adopted. Once a seat has a device, only a tenure
+// that counts says whose that is.
+func (t tenure) awaitsAdoption(seat *holder.Name) (tied tenure, awaits bool) {
+	id, found := t.device(&seat.Void)
+	return tenure{seat: t.seat, key: id}, found && seat.Holder == nil
+}
+
 // invitedFor is the dispatcher for whom a seat's invitation was made, or "".
 func (l *ledger) invitedFor(record *Invited) string {
 	if person, isLatest := bytes.CutPrefix(l.get(seatPrefix+record.Name), record.salt[:]); isLatest {
@@ -98,7 +105,7 @@ func (l *ledger) unmarkedTenures() map[string][]tenure {
 
 // markTenures leaves those that some people's names lack with their owners.
 func (d *Desk) markTenures(ctx context.Context, b *roster.Bundle, tenures map[string][]tenure) error {
-	return d.signFor(ctx, b, slices.Collect(maps.Keys(tenures)), func(c *command, e *entry) (drafts []*card.Card) {
+	return d.signFor(ctx, b, slices.Collect(maps.Keys(tenures)), func(c *command, _ *ledger, e *entry) (drafts []*card.Card) {
 		marked := tenuresIn(e.read(c.roster).Records())
 		for _, t := range tenures[e.name] {
 			if !slices.Contains(marked, t) {

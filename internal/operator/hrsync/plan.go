@@ -406,6 +406,6 @@ func (p *planner) accountForStrangers() {
 		}
 	}
 	if slices.Sort(drawn); drawn != nil {
-		p.problems = append(p.problems, fmt.Errorf("another desk has synced %s, so this one would miss their leaving, or invite them twice: first run driftwood-ops adopt --from a copy of that desk's folder, or sync its people.csv here, or revoke them", desk.Some(drawn)))
+		p.problems = append(p.problems, fmt.Errorf("another desk has synced %s, so this one would miss their leaving, or invite them twice: first run driftwood-ops adopt --from a copy of that desk's folder, or sync its people.csv here. Otherwise ask each which name her device shows, and write it in her row, in a column headed \"device\". Revoke any that is nobody's", desk.Some(drawn)))
 	}
 }

@@ -182,6 +182,17 @@ func TestASilentCellRevokesNobodyWhomTheWholeExportKeeps(t *testing.T) {
 	}
 }
 
+func TestANameThatALostDeskDrewIsLinkedAsTheRefusalAdvises(t *testing.T) {
+	n := office()
+	n.Present["c1234-567890"], n.Enrolled["c1234-567890"] = true, true
+	if _, refusal := plan(t, n, Choices{}, "2,Lina,active"); !strings.Contains(refusal, `"device"`) {
+		t.Errorf("it says: %s", refusal)
+	}
+	if _, got := plan(t, n, Choices{}, "1,Amina Yusuf,active\n2,Lina,active,c1234-567890"); got != "link c1234-567890, update c1234-567890, no_id bilal" {
+		t.Errorf("it plans: %s", got)
+	}
+}
+
 func TestAPlanSaysThatItLacksSomeoneWhoWaits(t *testing.T) {
 	n := office()
 	n.IsSilent = func(name string) bool { return name == "amina" || name == "chen" }

@@ -24,6 +24,7 @@ type Terms struct {
 	Nameplate  []byte       // a display name that only one device can open; see package nameplate
 	SealedTo   wire.KeyID   // that device
 	Role       Role
+	Settings   uint64 // for other desks, a digest of everyone's duty addresses and the directory when the nameplate was signed, or zero
 }
 
 // A Role is a name's part in an address; see package address. Each record that gives or takes the name repeats it.
@@ -39,8 +40,8 @@ func (r Role) IsSlot() bool { return r.JoinedMs > 0 }
 func (t *Terms) Code(c *wire.Coder) {
 	wire.List(c, &t.Ends, MaxEnds, func(id *wire.KeyID, c *wire.Coder) { c.Fixed(id[:]) })
 	notice, named := t.Invites != 0, t.Nameplate != nil
-	slot := t.Role.IsSlot()
-	c.Flags(&t.Wipe, &notice, &named, &slot, &t.Role.Duty)
+	slot, stamped := t.Role.IsSlot(), t.Settings != 0
+	c.Flags(&t.Wipe, &notice, &named, &slot, &t.Role.Duty, &stamped)
 	c.Uint(&t.Withdrawal)
 	c.Time(&t.Signed)
 	if notice {
@@ -52,6 +53,9 @@ func (t *Terms) Code(c *wire.Coder) {
 	}
 	if slot {
 		wire.Int(c, &t.Role.JoinedMs, 1<<47)
+	}
+	if stamped {
+		c.Uint(&t.Settings)
 	}
 }
 

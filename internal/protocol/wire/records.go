@@ -10,6 +10,7 @@ type RecordsRequest struct {
 	From       Cursor   // where the last answer stopped
 	PastRoster int      // which of the relay's past rosters to show, from 1
 	Probe      [][]byte // records to be shown back, if the relay has them
+	OnDuty     bool     // with Probe: but for a duty device's card that no longer holds its name
 }
 
 // MaxProbe is the most records in one probe.
@@ -17,7 +18,7 @@ const MaxProbe = 128
 
 func (f *RecordsRequest) Code(c *Coder) {
 	List(c, &f.Names, MaxBatch, func(name *string, c *Coder) { c.Name(name) })
-	c.Flags(&f.WholeCell, &f.EndedOnly)
+	c.Flags(&f.WholeCell, &f.EndedOnly, &f.OnDuty)
 	f.From.code(c)
 	Int(c, &f.PastRoster, MaxPastRosters)
 	List(c, &f.Probe, MaxProbe, func(record *[]byte, c *Coder) { c.Bytes(record) })

@@ -30,7 +30,7 @@ func (d *Directory) AnswerRequest(from *mesh.Contact, f *wire.RecordsRequest, re
 		}
 		switch {
 		case len(f.Probe) > 0:
-			answer.Cards = slices.DeleteFunc(f.Probe, func(data []byte) bool { return !d.table.has(data) })
+			answer.Cards = slices.DeleteFunc(f.Probe, func(data []byte) bool { return !d.table.has(data) || f.OnDuty && d.isOffDuty(data) })
 		case from.Role() == mesh.Operator:
 			d.answerDesk(f, answer)
 		default:
@@ -42,6 +42,12 @@ func (d *Directory) AnswerRequest(from *mesh.Contact, f *wire.RecordsRequest, re
 		}
 		finish()
 	})
+}
+
+// isOffDuty reports whether a record is a duty device's, and that device has lost its name. Anyone may ask, so it tells nothing of other staff.
+func (d *Directory) isOffDuty(data []byte) bool {
+	c := d.table.known(data)
+	return c != nil && c.Terms().Role.Duty && !d.View(c.Name).Holds(c.KeyID())
 }
 
 func (d *Directory) answerDesk(f *wire.RecordsRequest, answer *wire.Records) {
