@@ -64,6 +64,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [hr-sync](hr-sync.md): `sync` goes by employee id, draws names from the enroller's key, and takes a missing row for nothing.
 - [invitations](invitations.md): An invitation holds a secret that the enroller redeems through any relay.
 - [cards-at-scale](cards-at-scale.md): Three cells keep a first card, and every relay keeps every revocation.
+- [what-desks-share](what-desks-share.md): Relays keep the duty addresses and whose each duty device is, so any desk signs today's.
 - [display-names](display-names.md): The desk seals a display name to its own phone, which passes it on in mail.
 - [which-devices](which-devices.md): Relays prove which devices a person has, in the receipts or in one question, before mail is called saved.
 - [people](people.md): Each of a person's devices is a name of its own, and senders that find one late catch it up.
