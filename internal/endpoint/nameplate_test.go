@@ -95,3 +95,13 @@ func TestNobodyButTheDeskGivesADesksDisplayName(t *testing.T) {
 		}
 	}
 }
+
+func TestHerLaptopLearnsTheNameOfSomeoneToWhomHerPhoneWrites(t *testing.T) {
+	w := startCrew(t)
+	w.name(w.outsider, "Ali Hassan")
+	w.deliver(w.outsider, w.a, "this gives her phone his name")
+	laptop := w.another(w.a)
+	w.Run(minute)
+	w.deliver(w.a, w.outsider, "hello")
+	w.Await("her laptop to have his name", sim.Soon, func() bool { return laptop.Endpoint.Conversation(w.outsider.Address()).DeskName == "Ali Hassan" })
+}

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/screen"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -80,6 +81,9 @@ func (e *Endpoint) withDevices(contact report.Contact) report.Contact {
 
 // taking comes before a new message enters the inbox.
 func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
+	if plate, found := m.Fields.Get(label.Nameplate); found && m.IsOwnCopy() { // its signature shows whether it is its recipient's
+		e.cards.TakeNameplate(m.To, plate)
+	}
 	e.people.Take(m, by, e.rollCalls.IsAnswer(m))
 	e.duty.Take(m, by)
 	e.teams.TakeAcceptance(m, by)

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -104,27 +105,32 @@ func TestAPostBringsBackATeamThatSheJoinedAfterHerBackup(t *testing.T) {
 	w.expectAlarm(w.a, w.outsider, true)
 }
 
-func TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt(t *testing.T) {
-	for _, isSoon := range []bool{true, false} {
-		w := startWatch(t)
-		w.GiveDuty(w.b, "security")
+func TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt(t *testing.T) { revokeAFoundingDispatcher(t, 0) }
+
+func TestKnownTheTeamsOfADispatchersDeviceLapseIfItsTheftIsReportedAfterAWeek(t *testing.T) {
+	known.Bug(t, "A stolen dispatcher's teams can outlast it", "may alarm")
+	revokeAFoundingDispatcher(t, 8)
+}
+
+func revokeAFoundingDispatcher(t *testing.T, afterDays int) {
+	w := startWatch(t)
+	w.GiveDuty(w.b, "security")
+	w.Run(minute)
+	w.update(w.first[0], "region", team.Update{Replace: true, Add: membersOf(w.a, w.b, w.outsider), Appoint: []string{w.outsider.Address()}})
+	w.update(w.outsider, "own", only(w.a))
+	w.On(w.b, func() { w.b.Endpoint.Teams().Accept("region") })
+	w.expectAlarm(w.a, w.outsider, true)
+	for range afterDays {
+		w.Renew()
+		w.Publish()
 		w.Run(minute)
-		w.update(w.first[0], "region", team.Update{Replace: true, Add: membersOf(w.a, w.b, w.outsider), Appoint: []string{w.outsider.Address()}})
-		w.update(w.outsider, "own", only(w.a))
-		w.On(w.b, func() { w.b.Endpoint.Teams().Accept("region") })
-		w.expectAlarm(w.a, w.outsider, true)
-		for day := 0; !isSoon && day < 8; day++ {
-			w.Renew()
-			w.Publish()
-			w.Run(minute)
-			w.Skip(24 * time.Hour)
-		}
-		w.Run(61 * minute)
-		w.PublishCards(w.first[0].Revoke())
-		w.Run(61 * minute)
-		w.expectAlarm(w.a, w.outsider, !isSoon)
-		w.expectAlarm(w.b, w.outsider, true)
+		w.Skip(24 * time.Hour)
 	}
+	w.Run(61 * minute)
+	w.PublishCards(w.first[0].Revoke())
+	w.Run(61 * minute)
+	w.expectAlarm(w.a, w.outsider, false)
+	w.expectAlarm(w.b, w.outsider, true)
 }
 
 func TestARevokedDispatchersKeyFoundsNoTeamThatNeedsNoAccepting(t *testing.T) {

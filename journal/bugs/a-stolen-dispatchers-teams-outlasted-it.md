@@ -17,3 +17,10 @@ Held by `TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt` and `TestARevokedDis
 
 An independent test found one more way. Her phone gave the list to her new laptop, which took that for her own acceptance, with no sponsor. The thief's friend could then alarm the laptop for good, and was sent her signature.
 Her first device now gives her others no list that has a sponsor. They get it from the team, and note the sponsor themselves (`TestAStolenDispatchersTeamLapsesThoughSheHasAddedADevice`).
+
+## Still open: a theft that is reported late (K57)
+
+Its takes now fall at any age. Its teams still stay after a week, and its closes after a day. A closed call is erased then, as the manual promises, so there is nothing to ring.
+For teams, two fixes were weighed, and neither was built. To drop the week would silence every manager's roll calls whenever the dispatcher who made their teams leaves or changes her laptop. To lapse them only on a revocation with
+`--wipe` does the same for any lost laptop. Both make true alarms quiet, which is the worse harm. A fix needs the revocation to say since when the device was in other hands.
+Shown by `TestKnownTheTeamsOfADispatchersDeviceLapseIfItsTheftIsReportedAfterAWeek`.

@@ -107,12 +107,20 @@ func (d *Directory) ShowAgain(to string) { d.env.Store.Delete(record.Key(rows.Sh
 // ShowNameplate offers this device's plate for a message to a name, unless that name's phone has had it lately.
 // Add reports whether the message had room for it.
 func (d *Directory) ShowNameplate(to string, add func(encoded []byte) bool) {
-	own := d.Nameplate(d.env.Identity.Name)
-	if own.Signed.IsZero() {
+	d.show(d.Nameplate(d.env.Identity.Name), to, record.Key(rows.ShowingTable, to), add)
+}
+
+// PassNameplate is ShowNameplate with the plate of someone to whom the user writes, for another of her devices.
+func (d *Directory) PassNameplate(of, sibling string, add func(encoded []byte) bool) {
+	d.show(d.Nameplate(of), sibling, record.Key(rows.ShowingTable, sibling+" "+of), add)
+}
+
+func (d *Directory) show(plate nameplate.Plate, to string, key []byte, add func(encoded []byte) bool) {
+	if plate.Signed.IsZero() {
 		return
 	}
 	var last showing
-	key, now := record.Key(rows.ShowingTable, to), showing{plate: [8]byte(own.Sig[:]), at: d.env.Keeper.Now()}
+	now := showing{plate: [8]byte(plate.Sig[:]), at: d.env.Keeper.Now()}
 	if c := d.Usable(to); c != nil {
 		now.to = c.KeyID()
 	}
@@ -121,7 +129,7 @@ func (d *Directory) ShowNameplate(to string, add func(encoded []byte) bool) {
 	if shown && last.to == now.to {
 		return
 	}
-	if (shown && last.to == wire.KeyID{}) || add(wire.Marshal(nil, &own)) {
+	if (shown && last.to == wire.KeyID{}) || add(wire.Marshal(nil, &plate)) {
 		record.Put(d.env.Store, key, &now)
 	}
 }

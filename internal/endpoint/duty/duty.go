@@ -79,15 +79,15 @@ func Open(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, perso
 	s.Needed = func(Trouble) bool { return false }
 	for key, c := range record.Values[call](env.Store, []byte{rows.HelpTable}, nil) {
 		c.device = string(key[1:])
-		s.fillAddresses(c)
+		s.convert(c)
 		s.hold(c)
 	}
 	return s
 }
 
-// fillAddresses is for a row of release 5.0.0, which has only the names of devices.
-func (s *Set) fillAddresses(c *call) {
-	if c.from != "" {
+// convert is for a row of release 5.0.0, which has only the names of devices, and words in the order of their coming.
+func (s *Set) convert(c *call) {
+	if c.from != "" || c.sinceMs == 0 && !slices.ContainsFunc(c.words, func(w word) bool { return w.of == "" }) {
 		return
 	}
 	c.from, c.heardMs = s.cards.AddressOf(c.device), s.nowMs()
@@ -95,7 +95,9 @@ func (s *Set) fillAddresses(c *call) {
 		c.from, _ = address.Split(c.device)
 	}
 	for i := range c.words {
-		c.words[i].of, _ = address.Split(c.words[i].seat)
+		w := &c.words[i]
+		w.of, _ = address.Split(w.seat)
+		w.rank = int64(i + 1)
 	}
 }
 

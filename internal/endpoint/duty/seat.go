@@ -173,7 +173,7 @@ func (s *Set) takeWord(m *rows.Message, n *note, by wire.KeyID) {
 	c := s.callOf(n.caller)
 	w := word{seat: m.Peer, of: m.Person(), key: by, version: n.version, closed: n.closed, text: n.text, rank: n.rank, atMs: s.nowMs(), sentMs: m.SentMs}
 	if held := c.wordOf(w.seat); held != nil && held.key == by {
-		isSame := held.version == w.version && held.closed == w.closed && held.text == w.text && held.rank == w.rank
+		isSame := held.version == w.version && held.closed == w.closed && held.text == w.text && (held.rank == w.rank || w.rank == 0)
 		if isSame || w.sentMs <= held.sentMs && w.rank < held.rank || w.sentMs < held.sentMs && w.press != c.press {
 			return
 		}

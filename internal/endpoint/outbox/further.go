@@ -126,7 +126,15 @@ func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared row
 	} else if shared.To != "" {
 		p.fields = append(p.fields, label.Field{Kind: label.OwnCopy, Value: []byte(shared.To)})
 	}
-	p.fields = append(p.fields, note.Field())
+	if p.fields = append(p.fields, note.Field()); p.fields.Has(label.OwnCopy) {
+		o.parts.Cards.PassNameplate(shared.To, name, func(plate []byte) bool { // the user may have found her in the directory here
+			named := append(slices.Clip(p.fields), label.Field{Kind: label.Nameplate, Value: plate})
+			if named.FitWith(len(p.body)) {
+				p.fields = named
+			}
+			return len(p.fields) == len(named)
+		})
+	}
 	m := o.enter(name, p)
 	o.shareDoubts(o.waiting[pos], m)
 	lead.Copies = append(lead.Copies, m.pos)
