@@ -232,3 +232,23 @@ func TestSheIsNotShownATakeThatAThiefsCloseHasEndedAtTheDesk(t *testing.T) {
 	w.a.Start()
 	w.awaitCall(report.HelpDelivered, 10*second, w.a)
 }
+
+func TestANewSeatDoesNotGoOnRingingForAnOldMessageOfACallThatIsClosed(t *testing.T) {
+	w := startWatch(t)
+	for _, seat := range w.second {
+		seat.Kill()
+	}
+	w.press(w.a, "two injured")
+	w.awaitCall(report.HelpDelivered, sim.Soon, w.a)
+	w.revoke(w.second...)
+	w.Run(minute)
+	w.GiveDuty(w.a, "security")
+	w.Run(minute)
+	w.press(w.a, "at km 12")
+	w.Run(sim.Soon)
+	w.Must(w.answer(w.first[0], callAt(w.first[0]).ID, true))
+	w.Run(20 * minute)
+	next := w.AddDuty("hq", 1)[0]
+	w.Await("its first message", 10*minute, func() bool { return callAt(next).ID != "" })
+	w.awaitCall(report.HelpClosed, 3*minute, next)
+}

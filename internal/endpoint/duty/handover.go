@@ -99,12 +99,15 @@ func (s *Set) takeHandover(m *rows.Message, h *handover, by wire.KeyID) {
 	case n.last == c.last:
 		c.repeatedMs = s.nowMs()
 		s.takeAgain(c, told)
-		s.tell(c, m.Peer)
+		s.tell(c, s.seats(c.addresses())...)
 	case c.has(n.last) && c.calledMs > n.calledMs && slices.Contains(c.addresses(), m.Person()):
 		s.tell(c, m.Peer)
 		s.handOver(c, m.Peer)
 	case isNewer && (!s.isOpen(c) || s.since(c.heardMs) >= repeatUntaken):
+		wasBehind := s.isOpen(c)
 		c.repeatedMs = s.nowMs()
-		s.takeVersion(c, told)
+		if s.takeVersion(c, told); wasBehind { // others may have had the older version from here
+			s.handOver(c, without(s.seats(c.addresses()), m.Peer)...)
+		}
 	}
 }

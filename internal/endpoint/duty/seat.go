@@ -63,13 +63,14 @@ func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
 	// before, since she may have been restored. But a repeat that a later version has overtaken says nothing.
 	isOvertaken := m.Late || told.writtenMs < c.writtenMs+sameMoment.Milliseconds()
 	standsAgain := isRepeat && !isOvertaken || !m.Late && s.isOpen(c) && n.calledMs > c.calledMs && told.writtenMs >= c.writtenMs
+	heardMs := max(s.nowMs()-s.waited(m).Milliseconds(), 1) // it may have waited for days for this name's next device
 	switch {
 	case n.last != c.last && (!c.has(n.last) || standsAgain):
-		c.heardMs = s.nowMs()
+		c.heardMs = heardMs
 		s.takeVersion(c, told)
 		return
 	case n.last == c.last:
-		c.heardMs = s.nowMs()
+		c.heardMs = max(min(c.heardMs, s.nowMs()), heardMs)
 		s.takeAgain(c, told)
 	case n.press == c.press: // it has been overtaken by an addition
 		c.text = joined(strings.Join(linesBeyond(n.text, c.text), "\n"), c.text)
