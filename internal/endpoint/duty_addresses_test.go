@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -251,4 +252,36 @@ func TestANewSeatDoesNotGoOnRingingForAnOldMessageOfACallThatIsClosed(t *testing
 	next := w.AddDuty("hq", 1)[0]
 	w.Await("its first message", 10*minute, func() bool { return callAt(next).ID != "" })
 	w.awaitCall(report.HelpClosed, 3*minute, next)
+}
+
+func TestAPhoneThatHasLostItsCallGetsItBackAndTakesItToALaterAddress(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		w := startWatch(t)
+		north, backup := w.AddDuty("north", 1)[0], sim.BackUpAndRestart(w.a)
+		w.pressAt(w.a, "hiding at the mill", hideout)
+		w.awaitCall(report.HelpDelivered, sim.Soon, w.a)
+		if isReplaced {
+			w.a = w.newPhone(w.a)
+			w.GiveDuty(w.a, "security", "hq")
+		} else {
+			w.a.Restore(backup)
+		}
+		w.awaitCall(report.HelpDelivered, 30*minute, w.a)
+		w.GiveDuty(w.a, "north")
+		w.Await("the later address to ring", 10*second, ring(north))
+		if hers, desks := callAt(w.a), callAt(w.first[0]); hers.Text != "" || hers.Location != nil || desks.Text == "" || desks.Revoked {
+			t.Errorf("she has %+v, and the desk %+v", hers, desks)
+		}
+		w.Must(w.answer(north, callAt(north).ID, true))
+		w.awaitCall(report.HelpClosed, sim.Soon, append(w.seats(), w.a)...)
+	}
+}
+
+func TestNoTextOrPlaceHoldsBackACall(t *testing.T) {
+	w := startWatch(t)
+	w.pressAt(w.a, "two injured \xff"+strings.Repeat("é", duty.MaxText), label.Location{Latitude: 333.5, Longitude: 36.25})
+	w.Await("a ring", sim.Soon, ring(w.first...))
+	if text := callAt(w.first[0]).Text; !strings.HasPrefix(text, "333.5,36.25\ntwo injured") || !strings.HasSuffix(text, "é…") {
+		t.Errorf("the desk has %q", text)
+	}
 }

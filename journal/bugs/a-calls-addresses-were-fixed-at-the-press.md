@@ -6,7 +6,7 @@
 
 **Cause.** `Call` read the addresses once, refused if there were none, and only her device ever repeated a call.
 
-**Fix.** A call is always stored, and each address is owed its latest version until that can be written. A later address rings at once, and gets her words by her touch, or once relays have shown that no first address has a working device. She is then told `no_dispatcher`, and the call goes back to `not_sent`. The second desk asks the same of the first. Seats hand an open call to a new seat, and repeat it to each other once she has missed two repeats.
+**Fix.** A call is always stored, and each address is owed its latest version until that can be written. A later address rings at once, and gets her words by her touch, or once relays have shown that no first address has a working device. She is then told `no_dispatcher`, and the call goes back to `not_sent`. The second desk asks the same of the first. Seats hand an open call to a new seat, and repeat it to each other once she has missed two repeats. They also return it, without her words, to her restored or replaced phone. A text that is too long is cut, and a bad place goes as words.
 
 **Cost.** While a call is open, her device looks up one seat of each address every five minutes, and a seat every 30 s. A call whose phone is dead costs one notice to each seat every ten minutes, or every two hours once it is taken. A stolen seat can now make a call ring in someone else's name, though it cannot overrule what her device has said in the last five minutes.
 

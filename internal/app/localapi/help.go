@@ -46,8 +46,8 @@ func (s *server) routeHelp(mux *http.ServeMux) {
 	mux.Handle("GET /v1/help", route(s.helpCalls))
 	mux.Handle("POST /v1/help", oneHelpCall(func(c *call, text string) (device.HelpCall, error) {
 		t, err := c.terms()
-		if err != nil {
-			return device.HelpCall{}, err
+		if err != nil { // nothing may hold back a call for help
+			return help.Call(c.Context(), text+"\n"+c.URL.Query().Get("location"), nil)
 		}
 		return help.Call(c.Context(), text, t.Location)
 	}, "location"))

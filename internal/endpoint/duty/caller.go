@@ -1,6 +1,7 @@
 package duty
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -26,10 +27,7 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 		return report.HelpCall{}, errSeatCalls
 	}
 	c, given := s.callOf(s.self()), s.Addresses()
-	text = strings.TrimSpace(text)
-	if err := checkText(text, place); err != nil {
-		return report.HelpCall{}, err
-	}
+	text, place = fitted(text, place)
 	copies := 1
 	for _, of := range given {
 		copies += s.copiesFor(of)
@@ -75,6 +73,18 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 		return s.describe(c), errNoDutyYet
 	}
 	return s.describe(c), nil
+}
+
+// fitted makes anything fit in a call, since nothing may hold one back. A place that is not on the globe goes as words.
+func fitted(text string, place *label.Location) (string, *label.Location) {
+	const end = "…"
+	if text = strings.TrimSpace(strings.ToValidUTF8(text, "\uFFFD")); place != nil && place.Check() != nil {
+		text, place = strings.TrimSpace(fmt.Sprintf("%v,%v\n%s", place.Latitude, place.Longitude, text)), nil
+	}
+	if len(text) > MaxText {
+		text = strings.ToValidUTF8(text[:MaxText-len(end)], "") + end
+	}
+	return text, place
 }
 
 // Ended follows a sent message that is delivered or cancelled.

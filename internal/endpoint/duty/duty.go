@@ -234,6 +234,7 @@ func (s *Set) CardChanged(name string) {
 	view := s.cards.View(name)
 	if c := s.calls[name]; c != nil && view.Excludes(c.key) {
 		s.announce()
+		s.env.Host.After(0, func() { s.handBack(c) })
 	}
 	if !isSeat && !s.answerers[name] && !s.cards.IsDutyAddress(of) {
 		return
@@ -266,12 +267,9 @@ func (s *Set) dropWords(seat string, hasEnded func(wire.KeyID) bool) {
 	}
 }
 
-func checkText(text string, place *label.Location) error {
+func checkText(text string) error {
 	if !utf8.ValidString(text) || len(text) > MaxText {
 		return ErrBadText
-	}
-	if place != nil && place.Check() != nil {
-		return label.ErrBadLocation
 	}
 	return nil
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // Her phone may be dead by the time that a dispatcher's device is replaced or restored. So seats hand an open call to a new seat,
-// and repeat it to each other once she has stopped doing so.
+// and repeat it to each other once she has stopped doing so. They also return it to her phone, which may have been restored or
+// replaced, since only that hears of her later addresses.
 
 // A handover is a field of kind Duty in which a seat tells another of a call.
 type handover struct {
@@ -54,13 +55,40 @@ func (s *Set) handOver(c *call, seats ...string) {
 	for _, name := range seats {
 		of := s.cards.AddressOf(name)
 		h, place := handover{c.device, c.from, c.key, wire.Marshal(nil, &plate), *s.noteFor(c, of)}, c.place
-		if !slices.Contains(c.desks, of) || len(c.withheld) > 0 {
+		if name == c.device { // a stolen enroller may have made this phone, so it is told only whether this address had her words
+			h.call.text, h.call.withheld, place = "", len(c.withheld) > 0, nil
+		} else if !slices.Contains(c.desks, of) || len(c.withheld) > 0 {
 			h.call.text, h.call.withheld, place = "", true, nil
 		}
 		if !s.outbox.Holds(name, isSame) && s.outbox.MayKeep(len(c.text), 1) == nil {
 			s.outbox.SendNotice(name, append(label.Fields{{Kind: label.Duty, Value: wire.Marshal(nil, &h)}}, place...)...)
 		}
 	}
+}
+
+func (s *Set) handBack(c *call) {
+	if s.isOpen(c) && s.cards.Usable(c.device) != nil {
+		s.handOver(c, c.device)
+	}
+}
+
+// takeBack makes a call that this device has lost its own again. Only a seat of some address that she has been given can do that.
+func (s *Set) takeBack(m *rows.Message, n *note) {
+	c, given := s.callOf(s.self()), s.Addresses()
+	isHers := len(given) > 0 && slices.Contains(slices.Concat(s.cards.EveryDuty()...), m.Person()) && slices.Contains(n.desks, m.Person())
+	if !isHers || s.isOpen(c) || c.has(n.last) || c.calledMs > n.calledMs {
+		return
+	}
+	c.advance(n.version, true, s.beganMs(m, n))
+	c.followOrder(n.earlier)
+	c.from, c.key, c.opener, c.desks, c.others = s.persons.Own(), s.env.Identity.KeyID(), n.opener(), n.desks, n.others
+	c.calledMs, c.spokeMs, c.addedMs, c.sent, c.overdue, c.repeatedMs = n.calledMs, n.spokeMs, 0, nil, false, 0
+	if c.withheld = without(c.others, given...); n.withheld {
+		c.withheld = without(c.addresses(), given...)
+	}
+	s.save(c)
+	s.repeatTo(c, s.persons.Siblings()...)
+	s.tendWithin(0)
 }
 
 // silence is how long a seat has been told nothing of an open call before it speaks for her: two of her own repeats.
@@ -81,6 +109,7 @@ func (s *Set) repeatForHer(c *call) {
 	if s.since(max(c.heardMs, c.repeatedMs)) >= s.silence(c)+time.Duration(ahead)*2*tendEvery {
 		s.tell(c, seats...)
 		s.handOver(c, seats...)
+		s.handBack(c)
 		c.repeatedMs = s.nowMs()
 		s.save(c)
 	}
@@ -89,6 +118,9 @@ func (s *Set) repeatForHer(c *call) {
 // takeHandover never overrules what her own device has lately said.
 func (s *Set) takeHandover(m *rows.Message, h *handover, by wire.KeyID) {
 	n := &h.call
+	if h.caller == s.self() && !s.IsSeat() && s.speaksAsSeat(m, by) {
+		s.takeBack(m, n)
+	}
 	if !s.IsSeat() || !s.speaksAsSeat(m, by) || !slices.Contains(n.addresses(), m.Person()) || !slices.Contains(n.desks, s.persons.Own()) {
 		return
 	}

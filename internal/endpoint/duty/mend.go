@@ -40,5 +40,7 @@ func (s *Set) restateTo(c *call, name string) {
 	s.repeatTo(c, name)
 	if s.isOpen(c) && s.cards.IsSeat(name) {
 		s.handOver(c, name)
+	} else if name == c.device {
+		s.handBack(c)
 	}
 }

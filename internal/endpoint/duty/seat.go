@@ -70,7 +70,9 @@ func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
 		s.takeVersion(c, told)
 		return
 	case n.last == c.last:
-		c.heardMs = max(min(c.heardMs, s.nowMs()), heardMs)
+		if c.heardMs = max(min(c.heardMs, s.nowMs()), heardMs); s.cards.View(m.Peer).Holds(by) { // her next phone has taken the call over
+			c.key = by
+		}
 		s.takeAgain(c, told)
 	case n.press == c.press: // it has been overtaken by an addition
 		c.text = joined(strings.Join(linesBeyond(n.text, c.text), "\n"), c.text)
@@ -203,7 +205,7 @@ func (s *Set) Answer(typed string, closes bool, text string) (report.HelpCall, e
 		return shown, nil
 	}
 	if text = strings.TrimSpace(text); err == nil {
-		err = checkText(text, nil)
+		err = checkText(text)
 	}
 	if err == nil {
 		err = s.outbox.MayKeep(len(text), len(s.audience(c))+s.copiesFor(c.from))
