@@ -161,3 +161,20 @@ func TestATakeDoesNotStandAgainWhenTheCloseThatEndedItProvesAThiefs(t *testing.T
 	w.awaitCall(report.HelpDelivered, 6*minute, w.a)
 	w.Never("silence", 11*minute, func() bool { return !ring(w.first[0], w.first[2])() })
 }
+
+func TestACallIsNotSavedWhileTheRelaysOfOneDeskLackIt(t *testing.T) {
+	w := startWatch(t)
+	for _, seat := range w.seats() {
+		seat.Kill()
+	}
+	lacking := w.Cell(w.Bundle.Roster.Cells[w.Bundle.Roster.Home("security--3")].Name)
+	for _, r := range lacking {
+		r.Kill()
+	}
+	w.press(w.a, "")
+	w.Never("a call that is saved", 2*minute, func() bool { return callAt(w.a).State != report.HelpNotSent })
+	for _, r := range lacking {
+		r.Start()
+	}
+	w.awaitCall(report.HelpSaved, 5*minute, w.a)
+}

@@ -108,18 +108,19 @@ func (s *Set) MailMoved() {
 	}
 }
 
+// progress calls a version saved once the relays have it for every dispatcher, since her phone may not outlive that word.
 func (s *Set) progress(c *call) report.HelpState {
+	state := report.HelpNotSent
 	for _, pos := range c.sent {
-		sent, _ := s.outbox.Find(pos)
-		isSaved := sent.State == report.Saved && s.cards.IsSeat(sent.To)
-		for _, one := range sent.Copies {
-			isSaved = isSaved || (one.State == report.Saved && s.cards.IsSeat(one.Device))
-		}
-		if isSaved {
-			return report.HelpSaved
+		switch sent, found := s.outbox.Find(pos); {
+		case !found || sent.NoDevice || s.areUnstaffed([]string{sent.To}):
+		case sent.State != report.Saved && sent.State != report.Delivered:
+			return report.HelpNotSent
+		case len(s.cards.Seats(sent.To)) > 0:
+			state = report.HelpSaved
 		}
 	}
-	return report.HelpNotSent
+	return state
 }
 
 // repeat says an open call again, in case a seat has lost it.
