@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -67,9 +68,11 @@ func TestAPhoneCallsForHelpAndADispatchersPhoneTakesAndClosesTheCall(t *testing.
 	n := dt.Start(t, 1)
 	phone, hers := openAs(t, n, "amina", card.Role{})
 	desk, her, heard := openSeat(t, n, "security", card.Role{Duty: true}).Help(), phone.Help(), new(helpCounter)
+	dt.Must(her.device.WaitStatus(dt.Context(t), func(s device.Status) bool { return len(s.Connected) == 3 }))
 	if _, err := her.Call("", nil); err == nil {
 		t.Error("a phone with no duty address has called")
 	}
+	dt.Must(her.CloseCall(dt.Must(her.List()).At(0).CallID, "")) // it is stored, and would leave with the profile
 	n.Describe(hers, time.Now(), "", "security")
 	desk.Listen(heard)
 	only := func(h *Help, what string, holds func(*HelpCall) bool) (call *HelpCall) {
