@@ -407,3 +407,11 @@ The check read only the items. One reader proposed that it is at fault, and a se
 
 `v5-ops-a-thief-of-the-root-keeps-every-device-with-one-deal` required his `bridges deal --only` to exit with 0. It now exits with 1, since [the phones do not obey](who-may-close-a-way.md).
 The copy takes any exit status there, and requires that both phones hold his three bridges. The fault and the verdict are the same, and the copy fails on 5.0.0.
+
+## Saved is for a person
+
+- `Households` requires each saved text at every device that had joined, whether or not its sender lives, and no longer waits a week. A new device may have old mail only if that was not saved when it joined.
+- `cases/lib/check/people.py` no longer excuses a device that its sender did not know. A lost sender's message is owed once it was `saved`, or `delivered` and not `unsaved`.
+- `cases/lib/check/promises.py` accepts `late` behind a later text from her other device.
+- `TestATextDoesNotWaitForAPostToMany` requires half the post to be unsaved, and not one member's letter, whose turn is drawn at random.
+- `TestKnownARestoredSenderGivesANewDeviceNoOldMail…` adds the laptop after the backup, which would otherwise have its copy.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -179,6 +180,14 @@ func TestMailThatWaitsFindsADeviceThatIsAddedLater(t *testing.T) {
 	w.awaitPost("are you there?", laptop)
 }
 
+func TestAConnectedSenderGivesMailThatHasWaitedForHoursToHerNewDeviceAtOnce(t *testing.T) {
+	w := startCrew(t)
+	w.a.Kill()
+	w.write(w.outsider, w.a, "are you there?", report.Terms{})
+	w.Run(3 * time.Hour)
+	w.awaitPost("are you there?", w.another(w.a))
+}
+
 func TestMailForHerLastLaptopGoesToHerNextPhone(t *testing.T) {
 	w := startCrew(t)
 	laptop := w.known(w.a, w.outsider)
@@ -218,5 +227,36 @@ func TestMailByStickFindsHerLaptop(t *testing.T) {
 	v.trips(v.member, 2, 0)
 	if _, count := received(laptop, "we need water"); count != 1 {
 		t.Errorf("after two trips her laptop has it %d times", count)
+	}
+}
+
+func TestHerNextPhoneNamesAGapForMailThatOnlyHerLostLaptopWasSent(t *testing.T) {
+	for name, isPhoneLostFirst := range map[string]bool{"only the laptop was sent it": true, "her phone took it": false} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			phone, laptop := w.spreadOut()
+			laptop.Destroy()
+			revoke := func(d *sim.Device) {
+				record := *d.Revoke()
+				terms := record.Terms()
+				terms.Signed = w.Time()
+				record.SetTerms(terms)
+				w.PublishCards(card.Reissue(sim.NetworkName, w.Enroller, &record, record.Serial))
+				d.Destroy()
+				w.Run(minute)
+			}
+			if isPhoneLostFirst {
+				revoke(phone)
+			}
+			w.writeAndVanish(w.outsider, phone, "the convoy leaves at five")
+			if w.Run(minute); !isPhoneLostFirst {
+				revoke(phone)
+			}
+			revoke(laptop)
+			next := w.another(phone)
+			if isTold := w.Within(3*minute, func() bool { return len(next.Gaps()) > 0 }); isTold != isPhoneLostFirst {
+				t.Errorf("its gaps are %+v", next.Gaps())
+			}
+		})
 	}
 }

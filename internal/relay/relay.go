@@ -312,7 +312,9 @@ func (r *Relay) housekeep() {
 	r.replicator.Remind()
 	r.replicator.PassOnNews()
 	r.ingress.DropSilent()
-	r.mail.Housekeep()
+	if r.mail.Housekeep(); r.mail.TakeNewNotes() {
+		r.replicator.PassOnNotes()
+	}
 	r.claims.Housekeep()
 	r.pouches.Housekeep()
 	r.wakes.Housekeep()

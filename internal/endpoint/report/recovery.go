@@ -13,7 +13,7 @@ type Recovered struct {
 
 // Errors of a recovery.
 var (
-	ErrNotFormer  = errors.New("this is not the backup of a phone that had this device's name before")
+	ErrNotFormer  = errors.New("this is not the backup of a phone that had this device's name before. If it is that of another of your devices, have a device added under that one's name, and recover there")
 	ErrRecovering = errors.New("this device is already recovering a former phone's mail")
 	ErrUnfinished = errors.New("the relays have not given all of the former phone's mail: try again when the device is connected, and its relays are upgraded")
 )

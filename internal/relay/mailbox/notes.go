@@ -29,6 +29,7 @@ func noteKey(n *wire.StrandedNote) []byte { return wire.Marshal(notesOf(n.To), n
 type notebook struct {
 	byCell [][]wire.StrandedNote // those that no phone has asked for
 	under  *roster.Roster        // nil once byCell is out of date
+	areNew bool                  // see lastdevice.go
 	heard  map[roster.Key]map[wire.StrandedNote]bool
 }
 

@@ -16,13 +16,14 @@ import (
 // Rosters and cards move it between these. That of a lost phone is set aside, and yet goes to each new owner
 // until it is purged, since the phone's replacement must be told what it has missed (stranded.go), and may fetch that (leftovers.go).
 type placement struct {
-	home      int    // its cell in the roster
-	revoked   bool   // the name's card is revoked, or is another device's
-	doubts    uint8  // rounds of housekeeping that are left before that is believed
-	gone      bool   // a record says that its key has lost the name, so it was no made-up key
-	handedOff bool   // in this run, its present home has confirmed it
-	shared    bool   // the owners compare its mail
-	aside     *aside // set once it is handed off, or lost
+	home      int        // its cell in the roster
+	revoked   bool       // the name's card is revoked, or is another device's
+	doubts    uint8      // rounds of housekeeping that are left before that is believed
+	gone      bool       // a record says that its key has lost the name, so it was no made-up key
+	handedOff bool       // in this run, its present home has confirmed it
+	shared    bool       // the owners compare its mail
+	aside     *aside     // set once it is handed off, or lost
+	notedFor  wire.KeyID // see lastdevice.go
 }
 
 // An aside says since when, and under which key record, a mailbox has been set aside. It is kept
@@ -226,6 +227,9 @@ func (s *Store) purge() {
 	cramped := s.node.Store.Room() < s.limits.DiskReserve
 	var doomed []*Mailbox
 	for m := range s.tree.All {
+		if m.aside != nil && m.gone && m.Owned() {
+			m.noteForNextPhone()
+		}
 		if m.aside != nil && ((cramped && m.Spare()) || s.node.Outlived(m.aside.since)) {
 			doomed = append(doomed, m)
 		}

@@ -207,9 +207,14 @@ func (origins *origins) known() []node.Origin {
 }
 
 // SendersToRevoked lists the ways back to those who have mail waiting for a name's former phones.
-func (s *Store) SendersToRevoked(name string) (origins []node.Origin) {
+func (s *Store) SendersToRevoked(name string) []node.Origin { return s.sendersTo(name, true) }
+
+// SendersTo is SendersToRevoked for all the name's phones.
+func (s *Store) SendersTo(name string) []node.Origin { return s.sendersTo(name, false) }
+
+func (s *Store) sendersTo(name string, onlyRevoked bool) (origins []node.Origin) {
 	for _, m := range s.mailboxes[name] {
-		if !m.revoked {
+		if onlyRevoked && !m.revoked {
 			continue
 		}
 		for _, q := range m.queues {

@@ -116,4 +116,5 @@ func (o *Owner) TellSenders(c *card.Card) {
 	for _, origin := range o.mail.SendersToRevoked(c.Name) {
 		o.Reply(origin, o.cards.Answer(c.Name))
 	}
+	o.tellOfSibling(c)
 }

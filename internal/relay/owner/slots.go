@@ -1,10 +1,27 @@
 package owner
 
 import (
+	"tideline.example/driftwood/internal/protocol/address"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
 )
+
+// tellOfSibling shows a person's new device to those whose mail waits for her others. Their next question may be hours away.
+func (o *Owner) tellOfSibling(c *card.Card) {
+	of := address.Of(c)
+	if c.Revoked || !c.HasKey() || (of == c.Name && c.Serial <= 1) {
+		return
+	}
+	for slot := 1; slot <= address.Slots; slot++ {
+		if name := address.Name(of, slot); name != c.Name {
+			for _, origin := range o.mail.SendersTo(name) {
+				o.Reply(origin, o.cards.Answer(c.Name))
+			}
+		}
+	}
+}
 
 // serveSlots says which devices some addresses have. A relay that may lack a card stays silent.
 func (o *Owner) serveSlots(from node.Origin, device roster.Key, f *wire.SlotsRequest) {

@@ -122,6 +122,15 @@ func (c *courier) restart() {
 	c.offerFirstCards()
 }
 
+// PassOnNotes gives the peers the notes that have been made for their names since their links opened.
+func (r *Replicator) PassOnNotes() {
+	for _, p := range r.mesh.Peers() {
+		if p.Open() {
+			r.couriers[p].sendNotes()
+		}
+	}
+}
+
 // sendNotes comes ahead of all else, so whatever the peer then confirms from its disk shows that it has been given them.
 func (c *courier) sendNotes() {
 	if c.peer.Version() == c.node.Version() {
