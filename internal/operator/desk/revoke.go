@@ -30,6 +30,9 @@ func (d *Desk) Revoke(ctx context.Context, b *roster.Bundle, names []string, wip
 
 // revoke stores what also writes together with the first records that it signs.
 func (d *Desk) revoke(ctx context.Context, b *roster.Bundle, names []string, wipe bool, also func(*ledger)) ([]Outcome, error) {
+	if slices.Contains(names, settingsName) {
+		return nil, fmt.Errorf("%s: %w", settingsName, ErrUnknown)
+	}
 	c, err := d.readOnly(ctx, b, names)
 	if err == nil {
 		err = c.resume(true)

@@ -231,3 +231,10 @@ func TestADutyAddressIsKnownByAnyOfItsDevices(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSettingsNameIsNobodyToRevoke(t *testing.T) {
+	s := newDutyScene(t, 1)
+	s.name = "driftwood--settings"
+	s.want(s.revokePerson(s.here, sim.Online, false), desk.ErrUnknown)
+	s.wantWarning(s.here, "")
+}
