@@ -45,5 +45,5 @@ a different wait, and one that hears a repeat starts its wait again. So mostly o
 
 ## The storm
 
-`Watches` has crossing takes, blocks, a laptop, lost and restored phones, new and closed addresses, both changes of enroller, and a stolen root. Its first 440 seeds found one fault of the product, a take that stood
-only at her phone. Two more failures were the storm's own: it asked a device to keep a profile that it had never had, or had lost to a restore.
+`Watches` has crossing takes, blocks, a laptop, lost and restored phones, new and closed addresses, both changes of enroller, and a stolen root. About 1,100 seeds found three faults in the first versions of these fixes. A new seat took old waiting notes for news (2127). A stale telling put a closed part back for good (5056). And a take stood
+only at her phone (1246). Two more failures were the storm's own: it asked a device to keep a profile that it had never had, or had lost to a restore.

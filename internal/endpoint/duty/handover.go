@@ -127,9 +127,10 @@ func (s *Set) takeHandover(m *rows.Message, h *handover, by wire.KeyID) {
 	s.cards.TakeNameplate(h.caller, h.plate)
 	c := s.callOf(h.caller)
 	told := telling{note: n, from: h.from, key: h.key, place: m.Fields.Location(), whole: true, writtenMs: c.writtenMs, began: s.beganMs(m, n)}
+	saidMs := max(min(c.repeatedMs, s.nowMs()), s.nowMs()-s.waited(m).Milliseconds()) // it may have waited for this name's next device
 	switch isNewer := c.press == (id{}) || slices.Contains(n.earlier, c.last) || n.calledMs > c.calledMs; {
 	case n.last == c.last:
-		c.repeatedMs = s.nowMs()
+		c.repeatedMs = saidMs
 		s.takeAgain(c, told)
 		s.tell(c, s.seats(c.addresses())...)
 	case c.has(n.last) && c.calledMs > n.calledMs && slices.Contains(c.addresses(), m.Person()):
@@ -137,7 +138,7 @@ func (s *Set) takeHandover(m *rows.Message, h *handover, by wire.KeyID) {
 		s.handOver(c, m.Peer)
 	case isNewer && (!s.isOpen(c) || s.since(c.heardMs) >= repeatUntaken):
 		wasBehind := s.isOpen(c)
-		c.repeatedMs = s.nowMs()
+		c.repeatedMs = saidMs
 		if s.takeVersion(c, told); wasBehind { // others may have had the older version from here
 			s.handOver(c, without(s.seats(c.addresses()), m.Peer)...)
 		}

@@ -101,7 +101,7 @@ func (s *Set) takeVersion(c *call, told telling) {
 		c.opener = told.opener()
 	}
 	if c.followOrder(told.earlier); told.whole {
-		c.text = merged(c.text, told.text)
+		c.merge(told)
 	} else {
 		c.text = joined(c.text, told.text)
 	}
@@ -134,6 +134,14 @@ func (s *Set) takeVersion(c *call, told telling) {
 	}
 }
 
+// merge takes in a whole text. The call then reaches as far back as that does, so that a later note can say that this part was closed.
+func (v *call) merge(told telling) {
+	if isSame, isNamed := told.isAbout(v.opener); isSame && isNamed || v.opener == told.last {
+		v.opener = told.opener()
+	}
+	v.text = merged(v.text, told.text)
+}
+
 // takeAgain takes whatever is new in another note on the version that stands.
 func (s *Set) takeAgain(c *call, told telling) {
 	c.include(told.addresses())
@@ -149,7 +157,7 @@ func (s *Set) takeAgain(c *call, told telling) {
 	}
 	if !told.withheld {
 		if told.whole {
-			c.text = merged(c.text, told.text)
+			c.merge(told)
 		} else if c.withheld != nil {
 			c.text = joined(c.text, told.text)
 		}
