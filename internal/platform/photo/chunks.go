@@ -16,6 +16,7 @@ const (
 	startOfScan = 0xda
 	firstApp    = 0xe0
 	exifApp     = 0xe1
+	picturesApp = 0xe2
 )
 
 // shownApps are the only parts for applications that are kept, by how each starts. They tell of density and of colours.
@@ -24,18 +25,23 @@ var shownApps = map[byte]string{0xe0: "JFIF\x00", 0xe2: "ICC_PROFILE\x00", 0xee:
 func stripJPEG(file, exif []byte) ([]byte, error) {
 	c := cursor{rest: file}
 	out := slices.Clone(c.take(2))
+	var sequel sequel
 	for scanned := false; !scanned || len(c.rest) > 0; { // a picture that is cut short can still be shown
 		start, marker := c.number(1), byte(c.number(1))
 		for marker == 0xff {
 			marker = byte(c.number(1))
 		}
 		if start == 0xff && marker == endOfImage {
+			if sequel.isMoreFrames(c.rest) {
+				return nil, errFrames
+			}
 			return append(out, 0xff, marker), nil
 		}
 		body := c.take(c.number(2) - 2)
 		if c.failed || start != 0xff {
 			return nil, errDamaged
 		}
+		sequel.note(marker, body)
 		magic, isShown := shownApps[marker]
 		switch {
 		case marker < firstApp, isShown && bytes.HasPrefix(body, []byte(magic)):
@@ -48,6 +54,29 @@ func stripJPEG(file, exif []byte) ([]byte, error) {
 		}
 	}
 	return out, nil
+}
+
+// A sequel is what a JPEG's parts tell of whatever follows it. A Motion JPEG video is only one picture after another. It is
+// refused, since to cut it would lose the video, and to keep its frames could pass on the original behind an edited photo.
+type sequel struct {
+	header   []byte // the part that gives the picture's size
+	isListed bool   // the photo says that further pictures belong to it
+}
+
+func (s *sequel) note(marker byte, body []byte) {
+	switch {
+	case marker&0xf0 == 0xc0 && !slices.Contains([]byte{0xc4, 0xc8, 0xcc}, marker): // each way of coding has a header of its own
+		s.header = appendSegment(nil, marker, body)
+	case marker == picturesApp && bytes.HasPrefix(body, []byte("MPF\x00")), marker == exifApp && bytes.Contains(body, []byte("Container:Directory")):
+		s.isListed = true
+	}
+}
+
+// isMoreFrames reports whether another picture follows at once, but for padding, and one of the same size is among the rest.
+func (s *sequel) isMoreFrames(rest []byte) bool {
+	between, _, found := bytes.Cut(rest, []byte("\xff\xd8\xff"))
+	isText := func(b byte) bool { return b > ' ' && b != 0xff }
+	return !s.isListed && found && !slices.ContainsFunc(between, isText) && bytes.Contains(rest, s.header)
 }
 
 func appendSegment(out []byte, marker byte, body []byte) []byte {

@@ -21,6 +21,7 @@ var ErrPlace = errors.New("this photo or video may tell where it was taken")
 
 var (
 	errDamaged   = fmt.Errorf("%w, which cannot be removed from a file that is damaged or of an unknown kind", ErrPlace)
+	errFrames    = fmt.Errorf("%w, which cannot be removed from a Motion JPEG video", ErrPlace)
 	errDataTrack = fmt.Errorf("%w, in a track of data that cannot be removed", ErrPlace)
 )
 

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"image"
 	"image/gif"
+	"image/jpeg"
 	"image/png"
 	"reflect"
 	"slices"
@@ -152,6 +153,39 @@ func TestWhatCannotBeTakenApartIsRefused(t *testing.T) {
 			t.Errorf("%s gives %v", name, err)
 		}
 	}
+}
+
+func TestAMotionJPEGIsNotCutToItsFirstFrame(t *testing.T) {
+	frame := string(pt.PlainJPEG())
+	for name, file := range map[string]string{
+		"two frames":          frame + frame,
+		"padded frames":       strings.Repeat(frame+"\x00\x00\xff", 250),
+		"frames with a place": strings.Repeat(withApp(frame, "\xe1", "Exif\x00\x00"+pt.Exif), 3),
+	} {
+		if stripped, err := photo.Strip([]byte(file)); !errors.Is(err, photo.ErrPlace) || !strings.Contains(err.Error(), "Motion JPEG") {
+			t.Errorf("%s gives %v, and %d of %d bytes", name, err, len(stripped), len(file))
+		}
+	}
+}
+
+func TestThePicturesBehindAPhotoAreLeftOut(t *testing.T) {
+	plain := string(pt.PlainJPEG())
+	var preview strings.Builder
+	jpeg.Encode(&preview, image.NewGray(image.Rect(0, 0, 1, 1)), nil)
+	for name, file := range map[string]string{
+		"a preview":           plain + preview.String(),
+		"a listed picture":    withApp(plain, "\xe2", "MPF\x00") + plain,
+		"a container's":       withApp(plain, "\xe1", "http://ns.adobe.com/xap/1.0/\x00<Container:Directory/>") + plain,
+		"a maker's own block": plain + "DualShot_1" + plain,
+	} {
+		if stripped, err := photo.Strip([]byte(file)); err != nil || string(stripped) != plain {
+			t.Errorf("%s gives %v, and %q", name, err, stripped)
+		}
+	}
+}
+
+func withApp(picture, marker, body string) string {
+	return picture[:2] + "\xff" + marker + big(len(body) + 2)[2:] + body + picture[2:]
 }
 
 func TestAPlaceIsFoundInEachFormat(t *testing.T) {
