@@ -415,3 +415,8 @@ The copy takes any exit status there, and requires that both phones hold his thr
 - `cases/lib/check/promises.py` accepts `late` behind a later text from her other device.
 - `TestATextDoesNotWaitForAPostToMany` requires half the post to be unsaved, and not one member's letter, whose turn is drawn at random.
 - `TestKnownARestoredSenderGivesANewDeviceNoOldMail…` adds the laptop after the backup, which would otherwise have its copy.
+
+## A block on his laptop now holds on his phone
+
+`v5-record-a-block-that-is-undone-costs-the-timer` waited, as set-up, for the phone to take a timer that came while the laptop had its sender blocked. [Her devices now share blocks](who-gets-her-words.md#blocks), so neither takes it until the undo.
+The copy, which is on the project's own rig, waits for the notice to be delivered. The fault and the verdict are the same, and the copy fails on 5.0.0.

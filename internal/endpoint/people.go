@@ -89,6 +89,9 @@ func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
 	e.teams.TakeAcceptance(m, by)
 	e.rollCalls.Take(m, by)
 	e.screen.Take(m, by, func() report.RollCallMark { return e.rollCalls.Mark(m, false) })
+	if m.Blocked {
+		e.keepBlockedTimer(m, by)
+	}
 }
 
 // denied follows two relays' word that a name has no device, and reports whether mail waits for its next.

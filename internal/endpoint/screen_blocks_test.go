@@ -92,3 +92,18 @@ func TestTheSeatsOfADutyAddressShareNoBlocks(t *testing.T) {
 	w.choose(w.first[0], w.b, true)
 	w.Never("another seat has the block", minute, func() bool { return w.first[1].Endpoint.Screen().IsBlocked(w.b.Address()) })
 }
+
+func TestATimerThatComesDuringABlockHoldsOnceThatIsUndone(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.b, w.a)
+	w.choose(laptop, w.a, true)
+	w.awaitBlock(w.a, true, w.b)
+	w.Must(w.setTimer(w.a, nameOf(w.b), time.Hour))
+	timers := func() [2]time.Duration {
+		return [2]time.Duration{w.b.Endpoint.Conversation(nameOf(w.a)).Timer, laptop.Endpoint.Conversation(nameOf(w.a)).Timer}
+	}
+	w.Never("it passes the block", minute, func() bool { return timers() != [2]time.Duration{} })
+	restartDevice(w.b)
+	w.choose(laptop, w.a, false)
+	w.Await("the timer", minute, func() bool { return timers() == [2]time.Duration{time.Hour, time.Hour} })
+}

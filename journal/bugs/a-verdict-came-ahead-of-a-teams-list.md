@@ -1,6 +1,6 @@
 # A verdict came ahead of a team's list
 
-**Who found it.** An independent test of the clients found the first four, and a reading of the same code the last.
+**Who found it.** An independent test of the clients found the first four, a check of clients' records the fifth, and a reading of the same code the last.
 
 | How it showed | Script (`bug-client-…`) | Fix |
 | --- | --- | --- |
@@ -8,6 +8,7 @@
 | A new manager's timer was acknowledged and dropped. | `timer-is-dropped-behind-a-teams-list` | The same. A member's notice is kept for the list that may appoint her. |
 | A blocked person's post to her team was erased after 30 days. | `post-is-blocked-behind-a-teams-list` | The verdict is made again at each list. |
 | Mail was erased although its block was undone. | `mail-stays-blocked-after-an-undo` | The same, at each undo. |
+| A timer that came during a block was lost for good. | `v5-record-a-block-that-is-undone-costs-the-timer` | It is kept as a bid until the block ends. |
 | A dismissed manager's new team needed no accepting, which gave him his authority back. | | A first list waits for the dismissals in the same mailbox. |
 
 **Cause.** Mail that has waited comes in no order, and a list is judged only after the mailbox is read. These verdicts were made once, as each message came.

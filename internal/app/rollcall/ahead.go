@@ -35,9 +35,7 @@ func (s *Set) needsAheadHelp(c *call) bool {
 
 func (s *Set) tellAhead(caller string, a *aheadHelp) {
 	if of := s.Cards.AddressOf(caller); s.Outbox.MayKeep(len(a.text), len(s.Persons.Devices(of))) == nil {
-		for _, seat := range s.Persons.Devices(of) {
-			s.tellSeat(seat, a)
-		}
+		s.Persons.Tell(of, nil, label.Field{Kind: label.RollCallNote, Value: wire.Marshal(nil, a)})
 	}
 }
 

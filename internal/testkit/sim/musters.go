@@ -20,18 +20,22 @@ func Musters(t *testing.T, config Config) *Network {
 	m := &musters{watches: newWatches(t, config), reported: make(map[string]bool), showedHelp: make(map[seatsRow]int), runs: make(map[*Device]run)}
 	m.mayReadUpTo = make(map[reading]time.Duration)
 	m.ByCommand, m.caller = m.OneIn(2), m.Bearers[m.desks[0]]
+	var office []func() // its checks take everyone to have had only the same two duty addresses
+	if m.OneIn(3) {
+		office = []func(){m.changeEnroller, m.stealRoot, m.succeed}
+	}
 	for _, d := range m.callers {
 		m.people = append(m.people, d.Address())
-		if desks := m.desks[m.IntN(3):]; len(desks) < len(m.desks) { // then only the table tells these seats of her
+		if desks := m.desks[m.IntN(3):]; len(desks) < len(m.desks) && office == nil { // then only the table tells these seats of her
 			m.giveDesks(d, desks)
 		}
 	}
 	m.foundTeam()
 	m.Run(time.Minute)
-	m.storm(func() { m.checkTables(); m.checkReaders() }, m.callRoll, m.callRoll, m.callRoll, m.callRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll,
+	m.storm(func() { m.checkTables(); m.checkReaders() }, append(office, m.callRoll, m.callRoll, m.callRoll, m.callRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll, m.answerRoll,
 		m.reportSafe, m.reportSafe, m.restoreCaller, m.backUpStarter, m.backUpStarter, m.restoreStarter, m.restoreStarter, m.switchStarterOff, m.closeRoll,
 		m.losePhone, m.deleteRoll, m.wait, m.wait, m.crossTakes, m.press, m.press, m.press,
-		m.callManagersRoll, m.callManagersRoll, m.callManagersRoll, m.blockOrAccept, m.blockOrAccept, m.blockOrAccept, m.leaveTeam, m.flood)
+		m.callManagersRoll, m.callManagersRoll, m.callManagersRoll, m.blockOrAccept, m.blockOrAccept, m.blockOrAccept, m.leaveTeam, m.flood)...)
 	if !m.Within(10*time.Minute, func() bool { m.Run(10 * time.Second); m.checkTables(); return m.unshared() == nil }) {
 		m.Failf("%v\n%s", m.unshared(), m.describe())
 	}

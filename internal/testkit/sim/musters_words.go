@@ -92,7 +92,7 @@ func (m *musters) noteReaders(d *Device) {
 func (m *musters) checkReaders() {
 	for _, at := range m.living() {
 		for _, d := range m.callers {
-			if !at.Up() || at == d || slices.Contains(m.desksOf[d.Identity.Name], at.Address()) {
+			if !at.Up() || at == d || at.Address() == thiefsDesk || slices.Contains(m.desksOf[d.Identity.Name], at.Address()) { // Watches checks those
 				continue
 			}
 			upTo := m.mayReadUpTo[reading{d, at.Address()}]

@@ -16,7 +16,8 @@ import (
 // is stored as a bid, and judged once the lists are current. A dismissal can still come later. The timer then lacks a manager's
 // word: it erases nobody else's posts, and yields to the next manager who posts.
 
-// A bid is one device's latest setting for a team.
+// A bid is one device's latest setting for a team. One with no team is for the conversation with someone who is blocked, and waits
+// for the end of that.
 type bid struct {
 	label.TimerNote
 	from     string
@@ -63,24 +64,52 @@ func (e *Endpoint) takeBid(b *bid) {
 	e.bids.judging.NoLater(e.env.Host, e.env.Now(), e.judgeBids)
 }
 
-// judgeBids keeps a member's notice, since the list that appoints her may still be on its way.
 func (e *Endpoint) judgeBids() {
 	e.bids.all = slices.DeleteFunc(e.bids.all, func(b *bid) bool {
-		id, _ := team.ParseID(b.Team)
-		id = e.teams.Spelled(id)
-		timer := e.index.Timer(id.String())
-		isNews := b.Replaces(timer.Setting) || b.Setting == timer.Setting
-		if isNews && !e.teams.AreCurrent(b.cameAt) {
-			return false
+		judge := e.judgeTeamsBid
+		if b.Team == "" {
+			judge = e.judgeBlockedBid
 		}
-		if isNews && e.teams.Manages(id, b.from) {
-			e.adoptTimer(id.String(), b.Setting, b.from)
-		} else if isNews && b.isNotice && e.teams.Lists(id, b.from) {
-			return false
+		isOver := judge(b)
+		if isOver {
+			e.env.Store.Delete(b.key())
 		}
-		e.env.Store.Delete(b.key())
-		return true
+		return isOver
 	})
+}
+
+// judgeTeamsBid keeps a member's notice, since the list that appoints her may still be on its way.
+func (e *Endpoint) judgeTeamsBid(b *bid) (isOver bool) {
+	id, _ := team.ParseID(b.Team)
+	id = e.teams.Spelled(id)
+	switch timer := e.index.Timer(id.String()); {
+	case !b.Replaces(timer.Setting) && b.Setting != timer.Setting:
+		return true
+	case !e.teams.AreCurrent(b.cameAt):
+		return false
+	case e.teams.Manages(id, b.from):
+		e.adoptTimer(id.String(), b.Setting, b.from)
+		return true
+	}
+	return !b.isNotice || !e.teams.Lists(id, b.from)
+}
+
+func (e *Endpoint) judgeBlockedBid(b *bid) (isOver bool) {
+	if e.screen.IsBlocked(b.from) {
+		return false
+	}
+	if b.Replaces(e.index.Timer(b.from).Setting) {
+		e.adoptTimer(b.from, b.Setting, b.from)
+	}
+	return true
+}
+
+// keepBlockedTimer follows a message that is blocked, from a device with some key.
+func (e *Endpoint) keepBlockedTimer(m *rows.Message, by wire.KeyID) {
+	note, told := m.Fields.Timer()
+	if told && note.Team == "" && !m.Fields.Has(label.Post) && e.isInReach(note.Setting) && !e.cards.View(m.Peer).Excludes(by) {
+		e.takeBid(&bid{TimerNote: label.TimerNote{Setting: note.Setting}, from: m.Person()})
+	}
 }
 
 // heedTeamsTimer is heedTimer for a post, or for a notice about a team.
