@@ -59,17 +59,18 @@ type Set struct {
 	outbox  *outbox.Outbox
 	persons *people.Set
 
-	calls     map[string]*call // by the device that has called
-	answerers map[string]bool  // the seats that have had a word on one
-	unstaffed map[string]bool  // the addresses in which relays have lately shown no working device
-	seeking   map[string]bool  // those that they are being asked about
-	doubted   map[string]bool  // the seats whose void cards they are being asked about
-	started   bool
-	startedAt time.Duration
-	tending   host.Alarm
-	ringing   host.Alarm
-	telling   host.Alarm
-	checkedAt time.Duration // when the seats' cards were last asked for
+	calls          map[string]*call // by the device that has called
+	answerers      map[string]bool  // the seats that have had a word on one
+	unstaffed      map[string]bool  // the addresses in which relays have lately shown no working device
+	seeking        map[string]bool  // those that they are being asked about
+	doubted        map[string]bool  // the seats whose void cards they are being asked about
+	callersChecked int
+	started        bool
+	startedAt      time.Duration
+	tending        host.Alarm
+	ringing        host.Alarm
+	telling        host.Alarm
+	checkedAt      time.Duration // when the seats' cards were last asked for
 }
 
 // Open loads the calls.

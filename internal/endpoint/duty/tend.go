@@ -72,10 +72,21 @@ func (s *Set) tend() {
 		}
 	}
 	s.check(seats, addresses)
+	s.checkCallers()
 	if len(s.calls) > 0 {
 		s.tendWithin(tendEvery)
 	} else if len(s.Addresses()) > 0 {
 		s.tendWithin(idleEvery)
+	}
+}
+
+// checkCallers asks in turn whether the phones of open calls have been revoked, since a thief may have made one.
+func (s *Set) checkCallers() {
+	const atOnce = 2
+	open := slices.DeleteFunc(s.all(), func(c *call) bool { return !s.IsSeat() || !s.isOpen(c) || s.cards.View(c.device).Excludes(c.key) })
+	for range min(len(open), atOnce) {
+		s.callersChecked++
+		s.cards.RefreshRoutinely(open[s.callersChecked%len(open)].device, func(bool) {})
 	}
 }
 
