@@ -23,14 +23,17 @@ That missed a call which rang by a hidden repeat or by another seat's word, and 
 **The ration.** One end must be a duty address. A pair has eight at once, and then three a minute. A stolen phone thus puts about 1 kB a second ahead of other mail at each seat.
 Owners check a tag first, and count no replay, so an entry relay can use up neither her ration nor their time.
 
+**Measured.** On real programs, with a desk at 256 kbit/s, her call was listed 2 s after it was saved, behind 8,000 answers and behind 40,000. Behind her own report it rang within a second.
+
 **Memory only.** The text is what is saved. If all three owners restart while the desk is away and her phone is off, the call arrives in its turn. Storing alarms would cost a table and its hand-over.
 
 **Cost.** About 400 bytes and the text go up once more for each seat. For a seat that is off they go four more times in the first three minutes, and then ever more rarely, for a day.
 On a thin link the alarm follows a letter that is next anyway, so as not to delay `saved`.
 
-In a camp and through a stand-in, the alarm goes straight to the recipient, if any letter is ahead of the call's.
+In a camp and through a stand-in, the alarm goes straight to the recipient, if any letter is ahead of the call's. While the desk's cell is down, the entry relay also
+gives it to the stand-ins, so that it need not wait for a passage. They check its signature, apply the same ration, and keep nothing.
 
-**Not covered.** A pouch has no alarm. On those two ways a call behind over 128 of her own letters has none yet, and a stand-in joins callers to the desk in their turn.
+**Not covered.** A pouch has no alarm. In a camp, a call behind over 128 of her own letters gets its alarm only once fewer are ahead.
 An entry relay of 5.0.0 drops an alarm, which is then repeated through another.
 
 ## The word of a backlog

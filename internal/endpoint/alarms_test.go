@@ -201,3 +201,27 @@ func TestHerEarlierTextIsMarkedAtAnAddressThatSheIsGivenDuringTheCall(t *testing
 		t.Errorf("it has %q", marksAt(north, 4))
 	}
 }
+
+func TestACallPassesOtherSendersAtAStandIn(t *testing.T) {
+	n := sim.New(t, sim.Traced(sim.Config{Seed: *sim.FirstSeed, Cells: 3, Devices: 150}))
+	staff, desk := slices.Clone(n.Devices), n.AddDuty("security", 1)[0]
+	staff = slices.DeleteFunc(staff, func(d *sim.Device) bool { return d.Home()[0] == desk.Home()[0] })
+	w := &watch{crew: &crew{Network: n}}
+	for _, d := range staff {
+		d.Unwatched = true
+		w.write(d, "security", []byte("Good morning"))
+	}
+	n.GiveDuty(staff[0], "security")
+	desk.Unwatched = true
+	n.Run(minute)
+	sim.Radio(desk, 30, 300*time.Millisecond)
+	n.PowerDown(desk.Home()...)
+	n.Await("the outage to be known", 2*sim.OutageNotice, func() bool { return len(staff[0].Status().CellsDown) > 0 && desk.Status().HomeDown })
+	n.Run(minute)
+	for _, d := range staff[1:] {
+		w.write(d, "security", make([]byte, 1000))
+	}
+	n.Run(5 * second)
+	w.press(staff[0], "armed men")
+	n.Await("the desk to ring", 8*second, ring(desk))
+}

@@ -157,7 +157,7 @@ func (s *Service) askForCalls(st *standIn) {
 	const bytesForEach = 1500 // two stand-ins' calls, and a text
 	most := min(max(s.Links.Budget().DownRate()/bytesForEach, 2), wire.MaxCalls)
 	if st.path != nil && st.path.Ready() && st.owed <= most/2 {
-		st.path.Send(&wire.Passing{Kind: wire.Listen, Window: most - st.owed})
+		st.path.Send(&wire.Passing{Kind: wire.Listen, Alarms: true, Window: most - st.owed})
 		st.owed = most
 	}
 }

@@ -37,10 +37,11 @@ func StandIn(r *roster.Roster, name string, isDown func(cell string) bool) (cell
 // Passing is a frame of a passage: a link from a sender to a recipient whose cell is down, through the sender's entry relay
 // and one relay of the stand-in cell. Relays store none of it.
 type Passing struct {
-	Kind  PassingKind
-	Back  bool  // it goes from the recipient to the sender
-	Route Route // from the sender to the recipient, whichever way the frame goes
-	Call  PassageNonce
+	Kind   PassingKind
+	Back   bool  // it goes from the recipient to the sender
+	Alarms bool  // of a Listen: the device reads those
+	Route  Route // from the sender to the recipient, whichever way the frame goes
+	Call   PassageNonce
 	// Window is how many bytes the device that speaks will have on their way to it. In a Listen it is a number of calls.
 	Window int
 
@@ -98,7 +99,7 @@ func (f *Passing) HungUp() *Passing {
 
 func (f *Passing) Code(c *Coder) {
 	Int(c, &f.Kind, 255)
-	c.Flags(&f.Back)
+	c.Flags(&f.Back, &f.Alarms)
 	Int(c, &f.Window, MaxWindow)
 	if f.Kind == Listen || f.Kind > HangUp {
 		return

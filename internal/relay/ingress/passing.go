@@ -19,7 +19,7 @@ func (s *session) takePassing(f *wire.Passing) {
 	switch in, route := s.in, &f.Route; {
 	case s.carried:
 	case f.Kind == wire.Listen:
-		in.standIn.listen(s, f.Window)
+		in.standIn.listen(s, f.Window, f.Alarms)
 	case f.Back && route.To == s.card.Name && route.ToKey == s.key:
 		in.standIn.passBack(s, f)
 	case f.Back || route.From != s.card.Name || route.FromKey != s.key:

@@ -28,12 +28,14 @@ type standIn struct {
 	calls     map[caller]*call
 	oldest    list.List // of all the calls
 	passages  *recent.Map[passageKey, *passage]
+	alarms    passedAlarms
 }
 
 // A listener is the latest session of a name that has asked for calls.
 type listener struct {
 	*session
-	wanted int // calls
+	wanted      int // calls
+	readsAlarms bool
 }
 
 // callers are the calls for one name. Each stays until she accepts it, since her link may be dead unseen.
@@ -158,14 +160,14 @@ func (st *standIn) drop(c *call) {
 }
 
 // listen takes a device's word that its link has room for more calls. A new session is given all that wait.
-func (st *standIn) listen(s *session, calls int) {
+func (st *standIn) listen(s *session, calls int, readsAlarms bool) {
 	name := s.card.Name
 	if st.in.node.Owns(name) {
 		return
 	}
 	l := st.listeners[name]
 	if l == nil || l.session != s {
-		l = &listener{session: s}
+		l = &listener{session: s, readsAlarms: readsAlarms}
 		st.listeners[name] = l
 		if waiting := st.inboxes[name]; waiting != nil {
 			waiting.next = waiting.line.Front()

@@ -11,8 +11,12 @@ import (
 // can make one.
 func (o *Owner) serveAlarm(device roster.Key, f *wire.Alarm) {
 	l := &f.Letter
+	if !o.node.Owns(l.To) {
+		o.passAlarm(f)
+		return
+	}
 	sender, reason := o.uploader(device, &wire.Upload{Letter: *l, Card: f.Card})
-	if reason != wire.None || !o.node.Owns(l.To) || o.cards.MayUpload(sender) != wire.None {
+	if reason != wire.None || o.cards.MayUpload(sender) != wire.None {
 		return
 	}
 	to, pair := o.cards.View(l.To), o.pairs.With(device)

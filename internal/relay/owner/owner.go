@@ -36,6 +36,8 @@ type Config struct {
 	Claimed func(from node.Origin, device roster.Key, f *wire.OfferClaim)
 	// Alarmed takes an alarm whose sender is proved.
 	Alarmed func(l *wire.Letter, sender *card.Card, forSeat bool)
+	// PassAlarm takes one for another cell's device, for which this relay may stand in.
+	PassAlarm func(*wire.Alarm)
 }
 
 // An Owner serves requests, whichever relay they entered through.
@@ -49,6 +51,7 @@ type Owner struct {
 	stored     func(host.Link, string)
 	claimed    func(node.Origin, roster.Key, *wire.OfferClaim)
 	alarmed    func(*wire.Letter, *card.Card, bool)
+	passAlarm  func(*wire.Alarm)
 	pairs      *proof.Pairs
 	signatures pace.Ration
 	shared     *recent.Map[sharedSigning, struct{}] // that have proved true
@@ -76,8 +79,8 @@ const rememberedSignings = 1 << 10
 func New(c Config) *Owner {
 	return &Owner{
 		node: c.Node, mesh: c.Mesh, cards: c.Cards, mail: c.Mail, replicator: c.Replicator, local: c.Local, stored: c.Stored, claimed: c.Claimed,
-		alarmed: c.Alarmed,
-		pairs:   proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
+		alarmed: c.Alarmed, passAlarm: c.PassAlarm,
+		pairs: proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
 	}
 }
 

@@ -67,9 +67,10 @@ func frames() map[string]wire.Frame {
 		"ClaimStatus":  &wire.ClaimStatus{Claim: ref.ID, State: wire.ClaimHeld, Vouch: proved[0]},
 		"ClaimNotice":  &wire.ClaimNotice{From: "amina", Sender: key, Message: ref.ID, Blob: blob, Ack: &answer},
 
-		"Alarm":         &wire.Alarm{Letter: sealed, Tags: seats, Card: cards[0]},
-		"Ping.backlog":  &wire.Ping{Backlog: true},
-		"Prefer.alarms": &wire.Prefer{Rank: 1, Rate: 5, Alarms: true},
+		"Alarm":          &wire.Alarm{Letter: sealed, Tags: seats, Card: cards[0]},
+		"Passing.alarms": &wire.Passing{Kind: wire.Listen, Alarms: true, Window: 4},
+		"Ping.backlog":   &wire.Ping{Backlog: true},
+		"Prefer.alarms":  &wire.Prefer{Rank: 1, Rate: 5, Alarms: true},
 
 		"WantCover":         &wire.WantCover{From: "amina", Message: ref.ID},
 		"ClaimNotice.cover": &wire.ClaimNotice{From: "amina", Sender: key, Message: ref.ID, Blob: blob, HasCover: true, Cover: &wire.Deliver{Letter: sealed, Card: cards[0], Acked: true}},
