@@ -86,6 +86,8 @@ func (c *census) note(frame wire.Frame) {
 		e.id = f.Answer.Ref.ID
 	case *wire.Prefer, *wire.Hello:
 		size = 0 // they carry what the device has measured, and the history of its store
+	case *wire.SlotsRequest:
+		size = 0 // it also names the recipient of a text that is written before it leaves
 	case *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone: // a relay was slow
 		return
 	}
