@@ -45,10 +45,13 @@ hashing or writing. Its CPU time was not measured, since the machine was too bus
 
 - Removing the look-ups also removed their side effect: relays that had denied a name showed its card as soon as it came. A new seat then missed an open call. An urgent `Watch` now leaves one such look-up, and owners show a new device to those whose mail waits.
 - An answer leaves out a first slot that has had one card. Seats never fetched each other's first card, so the second desk did not hear that a call was taken.
+- An independent test of the first build found three more. A sender's cell that was cut off answered stale, and the text was saved after the cut healed. So owners that answer after a long silence are now asked again.
+  Mail that 5.0.0 had queued counted as checked. So each start now checks again whatever is neither saved nor delivered. And a wait never ended if its timed text expired while it was `unsaved`. Such a lead is now remembered until its copies are saved.
 
 ## What is left
 
 - A message that is erased between its letter's leaving and its check goes only to the known devices. Erasure never waits. One load met this once in 1,402 messages.
+- A cell that is cut off, and has both the sender and her first device, can call mail saved for up to a minute without a device that was added during the cut.
 - Own copies are stored at the check, but need not be saved for the message to be. Her laptop's cell would otherwise hold up all that she sends.
 - Two burned relays that keep a device from the roster can end a wait for a message that one device has truly acknowledged. They cannot cause `saved`.
 - Mail that was checked before a device was added, and that nobody has taken, reaches that device only over a link, and not by pouch.

@@ -127,6 +127,48 @@ func TestAWaitForSavedOutlastsOneDevicesAckWhileAnothersCellIsDown(t *testing.T)
 	w.Await("the wait to end", 3*minute, func() bool { return isOver() && isTold })
 }
 
+func TestAWaitEndsThoughItsTextExpiresWhileItIsUnsaved(t *testing.T) {
+	w := startCrew(t)
+	phone, laptop := w.spreadOut()
+	laptop.Kill()
+	outage := w.PowerDown(laptop.Home()...)
+	sent, isOver := w.write(w.outsider, phone, "soon gone", report.Terms{ExpiresIn: 3 * second}), false
+	w.outsider.Hear = func(e report.Event) {
+		isOver = isOver || (e.Kind == report.Progressed && e.Outgoing.Pos == sent.Pos && e.Outgoing.HasCome(report.Saved))
+	}
+	w.Never("the wait is over", 20*second, func() bool { return isOver })
+	outage.Heal()
+	for _, r := range laptop.Home() {
+		r.Start()
+	}
+	w.Await("the wait to end", 3*minute, func() bool { return isOver })
+}
+
+func TestTheWordOfACellThatIsCutOffDoesNotHideHerNewLaptop(t *testing.T) {
+	for name, restarts := range map[string]bool{"he runs": false, "he runs again": true} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			phone := []*sim.Device{w.a, w.b, w.c}[slices.IndexFunc([]*sim.Device{w.a, w.b, w.c}, func(d *sim.Device) bool {
+				placed := w.Bundle.Roster.Home
+				return placed(nameOf(d)) != placed(nameOf(w.outsider)) && placed(nameOf(d)+"--2") != placed(nameOf(w.outsider))
+			})]
+			w.deliver(w.outsider, phone, "hello")
+			inside := append(sim.NodesOf(w.outsider.Home()), w.outsider.Node)
+			cut := w.Block(func(from, to *world.Node) bool { return slices.Contains(inside, from) != slices.Contains(inside, to) })
+			laptop := w.another(phone)
+			w.write(w.outsider, phone, "leave the valley", report.Terms{})
+			if w.Run(8 * second); restarts {
+				w.outsider.Kill()
+			}
+			if cut.Heal(); restarts {
+				w.Run(minute)
+				w.outsider.Start()
+			}
+			w.awaitPost("leave the valley", laptop)
+		})
+	}
+}
+
 func TestAListAndATimerReachALaptopThatTheirSenderHadNotHeardOf(t *testing.T) {
 	for name, isPhoneOn := range map[string]bool{"her phone takes them first": true, "her phone is off": false} {
 		t.Run(name, func(t *testing.T) {

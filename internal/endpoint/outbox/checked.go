@@ -2,8 +2,9 @@ package outbox
 
 import (
 	"cmp"
-	"iter"
+	"maps"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -22,16 +23,41 @@ func (o *Outbox) isChecked(pos uint64, row *rows.Message) bool {
 // IsCutOffInCamp reports whether neighbours are all that the device can reach. Their acks are then all that a user can wait for.
 func (o *Outbox) IsCutOffInCamp() bool { return !o.parts.Links.Connected() && o.parts.InCamp() }
 
-// Queued yields the position and address of each of the user's messages that has yet to be shown as saved for some device.
-func (o *Outbox) Queued() iter.Seq2[uint64, string] {
-	return func(yield func(uint64, string) bool) {
-		for _, s := range o.active {
-			for _, m := range s.all() {
-				if m.shown == report.Queued && !m.row.Fields.Automatic() && !m.row.IsOwnCopy() && !yield(cmp.Or(m.row.Lead, m.pos), m.row.Person()) {
-					return
-				}
-			}
+// CheckAgain has the relays asked again about all mail that is checked, but that is neither saved nor delivered yet.
+func (o *Outbox) CheckAgain() {
+	for _, s := range o.active {
+		o.checkAgain(s, "")
+	}
+}
+
+// CheckAgainFor is CheckAgain for the mail to some names.
+func (o *Outbox) CheckAgainFor(names []string) {
+	for _, name := range names {
+		if s := o.streams[name]; s != nil {
+			o.checkAgain(s, "")
 		}
+	}
+}
+
+// checkAgain is that for one stream. It may name the cell to ask.
+func (o *Outbox) checkAgain(s *stream, cell string) {
+	for _, m := range s.all() {
+		if m.shown != report.Queued || m.row.Fields.Automatic() || m.row.IsOwnCopy() {
+			continue
+		}
+		pos := cmp.Or(m.row.Lead, m.pos)
+		if lead, found := o.rowAt(pos); found && !o.HasReached(pos, &lead) {
+			o.parts.People.Doubt(m.row.Person(), pos, cell)
+		}
+	}
+}
+
+// followSilence follows receipts or an ack, before they are shown. If they were long in coming, the cell that checked the mail
+// meanwhile may have been cut off from the others, and from news of a device. So these owners are asked too.
+func (o *Outbox) followSilence(s *stream) {
+	const longEnough = 3 * time.Second
+	if s.wait.tries > 0 && o.env.Now()-s.wait.since > longEnough {
+		o.checkAgain(s, o.env.CellOf(s.to).Name)
 	}
 }
 
@@ -72,6 +98,9 @@ func (o *Outbox) FollowCheck(address string, names []string, from, upTo uint64) 
 			o.dropPerished(s)
 		}
 	}
+	for _, pos := range slices.Sorted(maps.Keys(o.erasedUnsaved)) {
+		o.followErased(pos)
+	}
 	if _, any := o.endedUnchecked[address]; any || from <= o.loaded {
 		o.announceEnded(address, from, upTo)
 	}
@@ -109,4 +138,38 @@ func (o *Outbox) markUnsaved(sent report.Outgoing, row *rows.Message, counted []
 		sent.Unsaved, sent.Reason = true, cmp.Or(sent.Reason, unsavedReason)
 	}
 	return sent
+}
+
+// An erasedLead is a delivered message that has left the outbox while it was unsaved. Its sender may still wait for that.
+type erasedLead struct {
+	sent report.Outgoing
+	row  rows.Message // only its address and its copies
+}
+
+// noteErasing comes before a lead's row is removed.
+func (o *Outbox) noteErasing(pos uint64, row *rows.Message) {
+	if row.Lead != 0 || !row.Delivered || row.Fields.Automatic() || o.waiting[pos] != nil {
+		return
+	}
+	if sent := o.describeRow(pos, row); sent.Unsaved {
+		sent = report.Outgoing{Pos: pos, ID: sent.ID, To: sent.To, State: sent.State, Sent: sent.Sent, Post: sent.Post, Team: sent.Team, Reason: unsavedReason}
+		sent.Erased, sent.Unsaved = true, true
+		o.erasedUnsaved[pos] = &erasedLead{sent, rows.Message{Peer: row.Peer, Shared: rows.Shared{Address: row.Address, Copies: row.Copies}}}
+	}
+}
+
+// followErased ends such a wait once it can. The message is still found for a moment, since one call may wait twice.
+func (o *Outbox) followErased(pos uint64) {
+	const foundFor = 10 * time.Second
+	e := o.erasedUnsaved[pos]
+	isQueued := func(at uint64) bool {
+		m := o.waiting[at]
+		return m != nil && m.shown == report.Queued && !m.row.IsOwnCopy() && o.parts.People.Counts(m.row.Peer)
+	}
+	if e == nil || !e.sent.Unsaved || !o.isChecked(pos, &e.row) || slices.ContainsFunc(e.row.Copies, isQueued) {
+		return
+	}
+	e.sent.Unsaved, e.sent.Reason = false, ""
+	o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: e.sent})
+	o.env.Host.After(foundFor, func() { delete(o.erasedUnsaved, pos) })
 }

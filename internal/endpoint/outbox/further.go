@@ -36,6 +36,8 @@ type People interface {
 	// MayBeSole reports whether receipts could check a name's mail. TakeSole follows those that do.
 	MayBeSole(name string) bool
 	TakeSole(name string, pos uint64)
+	// Doubt makes a checked message unchecked again. It may name the cell to ask.
+	Doubt(address string, pos uint64, cell string)
 	// Hurry says that an address's mail lacks only its check.
 	Hurry(address string)
 	// Polled follows a question to the owners about a message that waits.
@@ -216,6 +218,7 @@ func (o *Outbox) notify(kind report.EventKind, sent report.Outgoing, row *rows.M
 		case found:
 			sent = o.describeRow(pos, &lead)
 		case row.Lead != 0:
+			o.followErased(pos)
 			return
 		}
 	}

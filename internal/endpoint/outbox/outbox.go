@@ -111,6 +111,7 @@ type Outbox struct {
 	postsLeft map[proof.MessageID]bool // see hasLeft
 	// endedUnchecked has, by address, the last lead that was delivered before its check.
 	endedUnchecked map[string]uint64
+	erasedUnsaved  map[uint64]*erasedLead // by position
 
 	synced  uint64 // the last position that is on disk
 	loaded  uint64 // the last position at the start
@@ -128,7 +129,7 @@ func New(env *env.Env, parts Parts) *Outbox {
 		boxes:   recent.New[string, *box](keptBoxes),
 		streams: make(map[string]*stream), waiting: make(map[uint64]*message), byID: make(map[wire.ID]*message),
 
-		endedUnchecked: make(map[string]uint64),
+		endedUnchecked: make(map[string]uint64), erasedUnsaved: make(map[uint64]*erasedLead),
 	}
 	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, cells: make(map[string]*cell)}
 	o.dater = dater{env: env, links: parts.Links, members: parts.MembersClock, resume: o.Resume}
@@ -215,6 +216,9 @@ func (o *Outbox) List(after uint64, limit int) (sent []report.Outgoing) {
 
 // Find returns one sent message.
 func (o *Outbox) Find(pos uint64) (report.Outgoing, bool) {
+	if e := o.erasedUnsaved[pos]; e != nil {
+		return e.sent, true
+	}
 	row, found := o.rowAt(pos)
 	if !found || pos > o.synced || o.parts.Expiry.Hides(rows.OutboxTable, pos, &row) || !o.isListed(pos, &row) {
 		return report.Outgoing{}, false

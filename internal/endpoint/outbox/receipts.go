@@ -197,6 +197,7 @@ func (x *transmitter) takeAck(p *links.Path, m *message, ack *wire.Answer) {
 // moved follows receipts or an ack for the first letters that were unconfirmed, up to a position. They came through p.
 func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
 	now, ended := x.env.Now(), s.wait
+	x.outbox.followSilence(s)
 	var landed flight
 	for len(s.flights) > 0 && s.flights[0].pos <= upTo {
 		landed = s.flights[0]

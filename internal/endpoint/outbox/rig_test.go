@@ -307,5 +307,6 @@ func (loners) Written(string, uint64, bool)  {}
 func (loners) IsChecked(string, uint64) bool { return true }
 func (loners) MayBeSole(string) bool         { return false }
 func (loners) TakeSole(string, uint64)       {}
+func (loners) Doubt(string, uint64, string)  {}
 func (loners) Hurry(string)                  {}
 func (loners) Polled(*rows.Message)          {}

@@ -114,6 +114,7 @@ func (s *Set) Start() {
 		s.history.beganMs = s.nowMs()
 		s.saveHistory()
 	}
+	s.Outbox.CheckAgain() // an earlier run's word may have been stale, and release 5.0.0 had none
 	for _, e := range s.checks.expected {
 		if !s.MayBeSole(e.address) || !s.Outbox.Owes(e.address) {
 			s.want(e.address, bulk)
@@ -125,7 +126,7 @@ func (s *Set) Start() {
 func (s *Set) WentBack() {
 	s.history.breakPos = s.Totals.Outbox()
 	s.saveHistory()
-	s.wantAs(s.Own(), want{routine, true})
+	s.wantAs(s.Own(), want{haste: routine, isNoted: true})
 }
 
 // Connected follows the first link to a relay, after a time without one.

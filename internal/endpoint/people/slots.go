@@ -185,6 +185,7 @@ func (s *Set) followHolder(p *person, n int, c *card.Card) {
 	}
 	if at.stage != open && at.stage != catching {
 		at.stage, at.sinceMs = catching, max(s.byOwnClock(joinedAt(c)), s.nowMs()-farthestBack.Milliseconds(), 0)
+		s.Outbox.CheckAgainFor(p.names(p.open())) // the word on mail that is still unsaved has left this device out
 	}
 	if !isNew {
 		return

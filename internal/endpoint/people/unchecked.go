@@ -83,6 +83,16 @@ func (s *Set) Written(of string, pos uint64, inCrowd bool) {
 	}
 }
 
+// Doubt implements outbox.People.
+func (s *Set) Doubt(of string, pos uint64, cell string) {
+	if s.isUnchecked(of, pos) || !s.hasRoom() {
+		return
+	}
+	if s.Written(of, pos, false); cell != "" {
+		s.wantAs(of, want{haste: prompt, cell: cell})
+	}
+}
+
 // MayBeSole implements outbox.People.
 func (s *Set) MayBeSole(name string) bool {
 	return s.checks.byAddress[name] != nil && s.Own() == s.self() && s.find(name) == nil && s.find(s.self()) == nil
@@ -174,11 +184,7 @@ func (s *Set) FollowRoster(old *roster.Roster) {
 			s.want(of, prompt)
 		}
 	}
-	for pos, of := range s.Outbox.Queued() {
-		if !s.isUnchecked(of, pos) {
-			s.Written(of, pos, false)
-		}
-	}
+	s.Outbox.CheckAgain()
 }
 
 // tryChecks follows such word, or the end of a catch-up.

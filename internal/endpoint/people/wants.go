@@ -1,6 +1,7 @@
 package people
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -39,7 +40,8 @@ type wants struct {
 
 type want struct {
 	haste   haste
-	isNoted bool // the time of the answer is stored, for Watch
+	isNoted bool   // the time of the answer is stored, for Watch
+	cell    string // to ask first; empty for the entry relay's own
 }
 
 // A moment is when the relays were asked about an address.
@@ -68,7 +70,7 @@ func (s *Set) wantAs(of string, w want) {
 		w.haste = bulk
 	}
 	old, wasWanted := all.byAddress[of]
-	all.byAddress[of] = want{max(w.haste, old.haste), w.isNoted || old.isNoted}
+	all.byAddress[of] = want{max(w.haste, old.haste), w.isNoted || old.isNoted, cmp.Or(w.cell, old.cell)}
 	if !wasWanted || w.haste > old.haste {
 		all.lines[w.haste] = append(all.lines[w.haste], of)
 		s.askSoon()
@@ -82,9 +84,9 @@ func (s *Set) Watch(of string, within time.Duration, isUrgent bool) {
 	switch {
 	case s.nowMs()-s.lookedMs(of) < within.Milliseconds():
 	case isUrgent:
-		s.wantAs(of, want{prompt, true})
+		s.wantAs(of, want{haste: prompt, isNoted: true})
 	default:
-		s.wantAs(of, want{routine, true})
+		s.wantAs(of, want{haste: routine, isNoted: true})
 	}
 }
 
@@ -183,6 +185,7 @@ func (s *Set) nextWanted(h haste, most int) *question {
 		if u := s.checks.byAddress[of]; u != nil && h > routine {
 			u.asked = asked.pos
 		}
+		q.frame.Cell, asked.cell = cmp.Or(q.frame.Cell, asked.cell), ""
 		q.open[of] = subject{place, asked}
 		delete(all.byAddress, of)
 	}
