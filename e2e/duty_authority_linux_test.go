@@ -52,7 +52,7 @@ func TestDutyABlockedPersonGetsNoWordInByATeamOrATimer(t *testing.T) {
 		t.Errorf("he has set her timer: %+v", c)
 	}
 	n.run("driftwood team set --dir mallory pest amina; driftwood send --dir mallory --team pest 'in a new team' --wait delivered")
-	if c := n.conversation("amina", "pest@mallory"); !c.Request {
+	if c := n.conversation("amina", "pest@mallory"); !c.Blocked || c.Unread > 0 {
 		t.Errorf("his new team is %+v", c)
 	}
 	n.run("driftwood send --dir mallory --team office 'to the office' --wait delivered")
