@@ -33,7 +33,7 @@ On a thin link the alarm follows a letter that is next anyway, so as not to dela
 In a camp and through a stand-in, the alarm goes straight to the recipient, if any letter is ahead of the call's. While the desk's cell is down, the entry relay also
 gives it to the stand-ins, so that it need not wait for a passage. They check its signature, apply the same ration, and keep nothing.
 
-**Not covered.** A pouch has no alarm. In a camp, a call behind over 128 of her own letters gets its alarm only once fewer are ahead.
+**Not covered.** A pouch has no alarm. Its letters all come at once.
 An entry relay of 5.0.0 drops an alarm, which is then repeated through another.
 
 ## The word of a backlog

@@ -225,3 +225,23 @@ func TestACallPassesOtherSendersAtAStandIn(t *testing.T) {
 	w.press(staff[0], "armed men")
 	n.Await("the desk to ring", 8*second, ring(desk))
 }
+
+func TestACallRingsAheadOfHerBacklogInACamp(t *testing.T) {
+	w := startWatch(t)
+	desk := w.first[0]
+	w.write(w.a, "security", []byte("Good morning"))
+	w.Run(minute)
+	w.NewCamp(w.a, desk).Isolate()
+	w.Run(2 * minute)
+	desk.Kill()
+	for range 600 {
+		w.write(w.a, "security", []byte("All is well"))
+	}
+	w.press(w.a, "armed men")
+	desk.Start()
+	w.Await("the desk to ring", 2*minute, ring(desk))
+	if had := len(desk.Endpoint.Inbox(0, 1000)); had > 400 {
+		t.Errorf("it rang behind %d texts", had)
+	}
+	w.Await("her texts", 2*minute, func() bool { return len(desk.Endpoint.Inbox(0, 1000)) == 602 })
+}

@@ -108,16 +108,7 @@ func (x *transmitter) serveAlarms() {
 func (x *transmitter) sound(a *alarm) (cost int) {
 	o, s, m := x.outbox, a.stream, a.message
 	now, _, timed := o.dater.now(o.parts.BreakUndated())
-	to := o.parts.Cards.Usable(s.to)
-	if !timed || to == nil {
-		return 0
-	}
-	if route := (wire.Route{To: s.to, ToKey: to.KeyID()}); m.pos > s.sealed && (!m.left || m.toKey != route.ToKey) {
-		// Its letter will take the same key, so the recipient's erasing of that closes both. And it can no longer be cancelled.
-		m.key = o.keyFor(m, route, now)
-		m.left, m.toKey, a.syncing = true, route.ToKey, true
-		m.save(x.env.Store)
-		x.env.Store.Sync(func() { a.syncing = false; x.reviewAlarms(s) })
+	if !timed || !o.readyAlarm(a, now) {
 		return 0
 	}
 	if !a.rationed && !s.alarmRation.Take(x.env.Now(), wire.AlarmGap, wire.AlarmsAtOnce) { // owners would drop it
@@ -140,6 +131,29 @@ func (x *transmitter) sound(a *alarm) (cost int) {
 	return links.Cost(frame)
 }
 
+// readyAlarm reports whether an alarm may leave. For a message that has no letter yet, the disk must first have that it can no longer be
+// cancelled, and its key. The letter will take the same, so the recipient's erasing of that closes both.
+func (o *Outbox) readyAlarm(a *alarm, now wire.Date) bool {
+	s, m, to := a.stream, a.message, o.parts.Cards.Usable(a.stream.to)
+	switch {
+	case to == nil || a.syncing:
+		return false
+	case m.pos <= s.sealed:
+		return m.pos <= s.durable
+	case m.left && m.toKey == to.KeyID():
+		return true
+	}
+	m.key = o.keyFor(m, wire.Route{To: s.to, ToKey: to.KeyID()}, now)
+	m.left, m.toKey, a.syncing = true, to.KeyID(), true
+	m.save(o.env.Store)
+	o.env.Store.Sync(func() {
+		a.syncing = false
+		o.transmitter.reviewAlarms(s)
+		o.parts.Moved(s.to)
+	})
+	return false
+}
+
 // alarmOf returns nil if the message cannot be sealed.
 func (o *Outbox) alarmOf(m *message, now wire.Date) *wire.Alarm {
 	box, err := o.boxFor(o.parts.Cards.Usable(m.row.Peer))
@@ -157,17 +171,20 @@ func (o *Outbox) alarmOf(m *message, now wire.Date) *wire.Alarm {
 	return frame
 }
 
-// CarryAlarms is Carry for the alarms of the sealed messages after a position, if they wait behind others. It returns the position to go on from.
+// CarryAlarms is Carry for the alarms of the messages after a position, if they wait behind others. It returns the position to go on from.
 func (o *Outbox) CarryAlarms(name string, after uint64, take func(*wire.Alarm)) (last uint64) {
 	s := o.carriable(name)
 	if s == nil {
 		return after
 	}
 	for _, a := range s.latestAlarms() {
-		if a.pos <= after || a.pos > s.durable || !s.queues(a.message) || s.before(a.pos) == nil || a.row.Erased || a.givenUp {
+		if a.pos <= after || !s.queues(a.message) || s.before(a.pos) == nil || a.row.Erased || a.givenUp {
 			continue
 		}
 		now, _ := o.dater.atOnce(o.parts.BreakUndated())
+		if !o.readyAlarm(a, now) {
+			break
+		}
 		if frame := o.alarmOf(a.message, now); frame != nil {
 			a.left, after = true, a.pos
 			take(frame)
