@@ -11,19 +11,24 @@ import (
 	"tideline.example/driftwood/roster/rostertest"
 )
 
+// publishLongRoster gives the relays one that takes about 13 kB, even as a difference.
+func (s *stage) publishLongRoster() {
+	s.Sign(func(r *roster.Roster) {
+		for i := range 300 {
+			gone, _ := rostertest.NewRelay(s.Network, fmt.Sprint("gone-", i))
+			r.Removed = append(r.Removed, roster.Removed{Relay: gone, Cell: "gone", Version: r.Version, At: s.Time().Truncate(second)})
+		}
+	})
+	s.Publish(s.Seated()...)
+}
+
 // P3: the roster takes these links longer than a relay may otherwise be silent.
 func TestALongRosterIsNotCutOffOnItsWay(t *testing.T) {
 	for _, kbit := range []int{5, 10, 16} {
 		t.Run(fmt.Sprint(kbit, " kbit"), func(t *testing.T) {
 			play(t, sim.Config{Cells: 3}, func(s *stage) {
 				s.from.Kill()
-				s.Sign(func(r *roster.Roster) {
-					for i := range 300 {
-						gone, _ := rostertest.NewRelay(s.Network, fmt.Sprint("gone-", i))
-						r.Removed = append(r.Removed, roster.Removed{Relay: gone, Cell: "gone", Version: r.Version, At: s.Time().Truncate(second)})
-					}
-				})
-				s.Publish(s.Seated()...)
+				s.publishLongRoster()
 				s.Run(10 * second)
 				s.Confine(s.from, sim.Parties(s.Seated())...)
 				sent := sim.Tally(s.Network, func(_, to *world.Node, f wire.Frame) int {
@@ -52,13 +57,7 @@ func TestAPhoneThatHasSleptPastItsRosterIsSentTheNextOnce(t *testing.T) {
 			s.Publish()
 			s.Run(minute)
 		}
-		s.Sign(func(r *roster.Roster) {
-			for i := range 300 {
-				gone, _ := rostertest.NewRelay(s.Network, fmt.Sprint("gone-", i))
-				r.Removed = append(r.Removed, roster.Removed{Relay: gone, Cell: "gone", Version: r.Version, At: s.Time().Truncate(second)})
-			}
-		})
-		s.Publish(s.Seated()...)
+		s.publishLongRoster()
 		s.Run(10 * second)
 		s.Confine(s.from, sim.Parties(s.Seated())...)
 		sent := count[*wire.Roster](s, s.from, nil)

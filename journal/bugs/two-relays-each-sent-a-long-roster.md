@@ -19,6 +19,7 @@ The machine's load was 60 to 280 in all of these.
 
 A first version applied to networks of any size, and gave one of the last row's runs. It changed what every simulation draws, and one test of overload then failed. That is [an open lead](../open-without-a-test.md), since nothing in it depends on a start.
 
-**What remains.** A device with an unexpired roster still gets two copies if its relays have no difference for it: after their restart, or 17 rosters later. So does one whose network changes. The second relay could be told the device's version only once the first has answered, but that was not tried.
+**What remained.** A device with an unexpired roster still got two copies, if its relays had no difference for it. An independent test showed that as K43, with `v5-known-long-roster-comes-twice-and-late`:
+at 9.6 kbit/s most phones took 36 to 54 s, and some over 100 s. Relays now only offer a long roster, and [the device asks one at a time](../one-source.md).
 
-**Test.** `TestAPhoneThatHasSleptPastItsRosterIsSentTheNextOnce`.
+**Tests.** `TestAPhoneThatHasSleptPastItsRosterIsSentTheNextOnce`, and `internal/endpoint/longroster_source_test.go`.

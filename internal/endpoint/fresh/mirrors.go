@@ -101,11 +101,17 @@ func (w *mirrors) period() time.Duration {
 	return max(period, linkTime(w.links, 4*pollBytes*len(w.all)))
 }
 
-// dueAt lets the first poll wait while a home relay may be shaking hands, which a thin link must do alone.
+// dueAt lets the first poll wait for a long roster that a home relay is sending, since a mirror would send the same.
 func (w *mirrors) dueAt(m *mirror) time.Duration {
-	switch adrift, hurried := w.monitor.adrift(), w.progress.hurried(); {
-	case m.polled:
+	if m.polled {
 		return m.polledAt + w.period()
+	}
+	return max(w.firstDue(), min(w.links.SourceBorneOutUntil(), w.startedAt+timers.LongestSource+timers.HomeFirst))
+}
+
+// firstDue lets it wait while a home relay may be shaking hands, which a thin link must do alone.
+func (w *mirrors) firstDue() time.Duration {
+	switch adrift, hurried := w.monitor.adrift(), w.progress.hurried(); {
 	case adrift && !w.links.HomeUntried(), hurried && !adrift:
 		return w.startedAt
 	case hurried && !w.links.Budget().Measured():

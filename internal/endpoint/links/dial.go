@@ -38,6 +38,7 @@ func (l *Set) FollowRoster() {
 		}
 	}
 	l.Close(doomed...)
+	l.takeOffers()
 }
 
 func (l *Set) allPaths(seats []*seat) []*Path {

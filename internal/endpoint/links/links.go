@@ -58,6 +58,7 @@ type Set struct {
 	last     lastLink // see start.go
 	answered bool     // some dial of this run has connected
 
+	source     source
 	turnedAway turnedAway
 	knocker    knocker
 	witnesses  witnesses
@@ -85,7 +86,7 @@ func New(env *env.Env, hooks Hooks) *Set {
 	l := &Set{env: env, hooks: hooks, byLink: make(map[host.Link]*Path)}
 	l.budget = budget.New(env.Now, func() { l.gauge.retime() })
 	l.gauge = &gauge{env: env, budget: l.budget, ranked: &l.ranked}
-	l.turns = &turns{env: env, budget: l.budget, ranked: &l.ranked, last: &l.last, homeHolds: l.HomeHolds}
+	l.turns = &turns{env: env, budget: l.budget, ranked: &l.ranked, last: &l.last, claimed: l.claimHeededUntil}
 	l.crowd = &crowd{env: env}
 	l.detours = &detours{env: env, crowd: l.crowd, dial: l.dialDetour, dialGrace: l.DialGrace, close: l.Close, byCell: make(map[string]*detour)}
 	l.preferences = &preferences{env: env, budget: l.budget, ranked: &l.ranked, crowd: l.crowd, metered: hooks.Metered}
@@ -147,7 +148,7 @@ func (l *Set) Opened(p *Path) {
 	p.observeHandshake()
 	p.state, p.since = greeting, l.env.Now()
 	l.stopListening(func(old *Path) bool { return old.relay.Key == p.relay.Key })
-	l.env.Keeper.Greet(p.link)
+	l.greet(p)
 	hello := &wire.Hello{Card: l.hooks.Card().Bytes()}
 	if l.hooks.Named != nil {
 		hello.Named = l.hooks.Named()

@@ -48,7 +48,7 @@ func (l *Set) Start() {
 }
 
 // expectsLongRoster is true of a device that has never run, or has slept past its roster, if a whole one takes more than a packet.
-// Two relays that shook hands side by side would each send it.
+// A second handshake would only delay it, and a relay of release 5.0.0 would send it again.
 func (l *Set) expectsLongRoster() bool {
 	const relaysInAPacket = 26
 	keeper, held := l.env.Keeper, l.env.Roster()

@@ -11,14 +11,15 @@ import (
 )
 
 // A long roster is one frame, which can take a thin link for a minute, and all else from its relay waits behind it.
-// So while a relay that has claimed a roster keeps bytes coming, its path is alive. A device that has no other way in
-// yet dials nobody meanwhile, since each relay would send the same again.
+// So while a relay that has claimed a roster keeps bytes coming, its path is alive. A device that has just come, and
+// that no relay has told otherwise, dials nobody meanwhile.
 
 type transfer struct {
 	claimedAt    time.Duration
 	from, looked int64 // the link's bytes, at the claim and at the last look
 	flowedAt     time.Duration
 	looking      host.Alarm
+	askedOver    uint64 // the rank that the device held when it last took up an offer
 	paidFor      uint64 // the rank that the device held when a roster was last paid for
 }
 
@@ -28,6 +29,9 @@ const mostRosterBytes = 64 << 10
 // HeardOfRoster follows a Version or a Roster, once the keeper has had it.
 func (l *Set) HeardOfRoster(p *Path, frame wire.Frame) {
 	l.AskTheTime()
+	if _, brought := frame.(*wire.Roster); brought && p == l.source.path {
+		l.source.spent = true
+	}
 	if f, brought := frame.(*wire.Roster); brought && p.paidFor != l.env.Roster().Version {
 		p.paidFor = l.env.Roster().Version
 		p.meter()
@@ -38,6 +42,7 @@ func (l *Set) HeardOfRoster(p *Path, frame wire.Frame) {
 		p.from = p.looked
 		l.env.After(&p.looking, timers.TransferLook, p.lookAtTransfer)
 	}
+	l.takeOffers()
 }
 
 func (p *Path) lookAtTransfer() {
@@ -60,9 +65,12 @@ func (p *Path) lookAtTransfer() {
 		return
 	}
 	p.looked, p.flowedAt = arrived, now
-	if !slices.ContainsFunc(l.ranked, (*Path).Welcomed) {
-		longest := min(pace.Transfer(mostRosterBytes, l.budget.DownRate()), timers.LongestHoldUp)
-		l.turns.holdUntil(min(p.claimedAt+longest, p.receivingUntil()))
+	if !p.Welcomed() && !slices.ContainsFunc(l.ranked, func(other *Path) bool { return other.Welcomed() && !l.Ahead(other) }) {
+		until := p.claimedAt + min(pace.Transfer(mostRosterBytes, l.budget.DownRate()), timers.LongestHoldUp)
+		if p == l.source.path {
+			until = max(until, l.SourceBorneOutUntil())
+		}
+		l.turns.holdUntil(min(until, p.receivingUntil()))
 	}
 }
 

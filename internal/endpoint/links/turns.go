@@ -14,11 +14,11 @@ import (
 
 // turns is the queue of connections that wait for the budget to let their handshakes begin.
 type turns struct {
-	env       *env.Env
-	budget    *budget.Budget
-	ranked    *ranking
-	last      *lastLink
-	homeHolds func(version uint64) bool // see Set.HomeHolds
+	env     *env.Env
+	budget  *budget.Budget
+	ranked  *ranking
+	last    *lastLink
+	claimed func() (until time.Duration, claimed bool) // see Set.claimHeededUntil
 
 	waiting   []*Path // that are connected, the oldest first
 	latest    *Path   // to have had its turn
@@ -31,10 +31,15 @@ type turns struct {
 
 // at is when the next handshake with a home relay, or with a guest, may begin.
 func (t *turns) at(atHome bool) time.Duration {
-	if atHome {
-		return max(t.heldUntil, t.budget.HomeTurn(t.ranked.connected(), t.homeHolds(t.env.Keeper.Bundle().Rank()+1)))
+	if !atHome {
+		return max(t.heldUntil, t.budget.GuestTurn())
 	}
-	return max(t.heldUntil, t.budget.GuestTurn())
+	until, claimed := t.claimed()
+	at := t.budget.HomeTurn(t.ranked.connected(), claimed)
+	if claimed { // if the roster has not come by then, the device needs another relay as if it had none
+		at = min(at, max(until, t.budget.HomeTurn(false, false)))
+	}
+	return max(t.heldUntil, at)
 }
 
 func (t *turns) holdUntil(at time.Duration) { t.heldUntil = max(t.heldUntil, at) }

@@ -165,6 +165,8 @@ const (
 	TransferLook, LongestTransfer = time.Second, 5 * time.Minute
 	// LongestHoldUp is how long it keeps other handshakes waiting. If it is false, P3 needs the rest of the minute.
 	LongestHoldUp = 20 * time.Second
+	// LongestSource is how long one relay that keeps pace is left to send a long roster alone, and AllSources how long all are in turn.
+	LongestSource, AllSources = 30 * time.Second, 45 * time.Second
 
 	// RosterDue is P3's minute, less a margin. A mirror is polled in time to fetch a roster by then.
 	RosterDue       = 57 * time.Second

@@ -47,6 +47,8 @@ type Config struct {
 	Rate func() int    // bytes a second that the search may send
 	// Room, if set, is when the link's queue will be short enough for a request for a piece.
 	Room func() time.Duration
+	// Coming, if set, is until when a long update that is on its way by a link has that to itself.
+	Coming func() time.Duration
 	// Removed, if set, reports whether a relay has left the roster. It is sent nothing more (P3).
 	Removed func(roster.Key) bool
 	// Take verifies and stores an update, and reports whether it was newer.
@@ -76,6 +78,7 @@ type Search struct {
 	failed    int               // rounds of fetching, since the search last rested
 	trips     [16]time.Duration // of the latest answers
 	rush
+	lead
 }
 
 type question struct {
@@ -152,6 +155,8 @@ func (s *Search) flush() {
 	for _, c := range s.claims {
 		if c.next == len(c.pieces) {
 			s.sending.NoLater(s.Host, c.wakeAt, s.flush)
+		} else if until := s.heldUntil(c); until > now {
+			s.sending.NoLater(s.Host, min(until, now+time.Second), s.flush) // the hold may end sooner
 		}
 	}
 }
@@ -186,7 +191,7 @@ func (s *Search) suspicious() bool { return s.failed >= suspiciousAfter }
 // dueClaim gives a liar that withholds its pieces no second round before the others have had their first.
 func (s *Search) dueClaim() (due *claim) {
 	for _, c := range s.claims {
-		if c.next < len(c.pieces) && (due == nil || s.suspicious() && c.round < due.round) {
+		if c.next < len(c.pieces) && s.heldUntil(c) <= s.Host.Now() && (due == nil || s.suspicious() && c.round < due.round) {
 			due = c
 		}
 	}
@@ -260,6 +265,7 @@ func (s *Search) askForPiece(c *claim) {
 		// A claim that was given up still counts, since its piece may have waited a minute in a queue.
 		if answer.Size == c.size && len(answer.Piece) >= size && c.rank == s.Rank() && c.pieces[number] == nil {
 			c.pieces[number] = answer.Piece[:size]
+			s.notePiece(c)
 			s.takeIfWhole(c)
 		}
 	})

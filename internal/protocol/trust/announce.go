@@ -86,7 +86,7 @@ func (k *Keeper) tellBatch(size, others int) {
 func (k *Keeper) tell(p *peer) {
 	if p.owed {
 		p.owed = false
-		p.link.Send(k.version())
+		k.sendVersion(p, false)
 		k.supply(p)
 	}
 }

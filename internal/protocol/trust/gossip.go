@@ -48,7 +48,10 @@ type peer struct {
 	owed  bool          // the version held
 
 	// Each of these happens at most once for each rank of ours, which they hold.
-	sent, sentWhole, late uint64
+	sent, sentWhole, offered, late uint64
+
+	patient bool // this end has told it to send no long roster unasked
+	asks    bool // it has asked for the next roster, however long
 
 	wastedUntil time.Duration
 	claims      int    // of its, in line
@@ -65,22 +68,30 @@ func VersionOf(b *roster.Bundle) *wire.Version {
 	return &wire.Version{Version: b.Rank(), Sum: [8]byte(sum[:])}
 }
 
-func (k *Keeper) version() *wire.Version {
+func (k *Keeper) versionFor(p *peer) *wire.Version {
 	v := VersionOf(k.held.bundle)
-	v.Crowd = uint64(scale.Factor * len(k.order) / 100)
+	v.Crowd, v.Patient = uint64(scale.Factor*len(k.order)/100), p.patient
 	return v
 }
 
 // Greet starts the exchange on a link that has just opened. Forget must follow its end.
-func (k *Keeper) Greet(l host.Link) {
+func (k *Keeper) Greet(l host.Link) { k.greet(&peer{link: l}, false) }
+
+func (k *Keeper) greet(p *peer, asks bool) {
 	if k.peers == nil {
 		k.peers = make(map[host.Link]*peer)
 	}
-	if k.peers[l] == nil {
-		p := &peer{link: l, place: len(k.order)}
-		k.peers[l], k.order = p, append(k.order, p)
-		l.Send(k.version())
+	if k.peers[p.link] == nil {
+		p.place = len(k.order)
+		k.peers[p.link], k.order = p, append(k.order, p)
+		k.sendVersion(p, asks)
 	}
+}
+
+func (k *Keeper) sendVersion(p *peer, asks bool) {
+	v := k.versionFor(p)
+	v.Asks = asks
+	p.link.Send(v)
 }
 
 // Forget drops a link, whoever closed it.
@@ -118,7 +129,7 @@ func (k *Keeper) Handle(l host.Link, f wire.Frame) bool {
 	switch f := f.(type) {
 	case *wire.Version:
 		if p := k.peers[l]; p != nil {
-			p.said = f
+			p.said, p.asks = f, (p.asks || f.Asks) && f.Version < k.newest.Rank()
 			k.tell(p)
 			k.supply(p)
 		}
@@ -168,7 +179,7 @@ func (k *Keeper) judge(p *peer, err error) {
 }
 
 func (k *Keeper) askForWhole(p *peer) {
-	again := k.version()
+	again := k.versionFor(p)
 	again.Whole = true
 	p.link.Send(again)
 }
@@ -200,8 +211,7 @@ func (k *Keeper) supply(p *peer) {
 	case p.said.Whole:
 		k.sendWhole(p)
 	case p.sent != ours.Version:
-		p.link.Send(k.updateFor(p))
-		p.sent = ours.Version
+		k.sendOrOffer(p, k.updateFor(p))
 	}
 }
 

@@ -13,13 +13,21 @@ type Version struct {
 	Sum     [8]byte // the start of the roster's hash, to expose two rosters under one version
 	Whole   bool    // the last Roster could not be used: send one that stands alone
 	Crowd   uint64  // the sender's links, in hundreds: so many may dial its cell at once
+
+	// A device fetches a long roster from one relay at a time. If it is Patient, a relay that is ahead sends it no long one, but
+	// another Version with the Offer of so many bytes. The device then Asks, which holds for one roster. Release 5.0.0 just sends it.
+	Patient, Asks bool
+	Offer         uint64
 }
 
 func (f *Version) Code(c *Coder) {
 	c.Uint(&f.Version)
 	c.Fixed(f.Sum[:])
-	c.Flags(&f.Whole)
+	c.Flags(&f.Whole, &f.Patient, &f.Asks)
 	c.Uint(&f.Crowd)
+	if c.More() && (c.reading || f.Offer > 0) {
+		c.Uint(&f.Offer)
+	}
 }
 
 // Roster carries a roster, with the key records that the peer lacks.

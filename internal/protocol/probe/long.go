@@ -1,0 +1,47 @@
+package probe
+
+import "time"
+
+const (
+	// longUpdate is more bytes than fit a packet.
+	longUpdate = 1400
+	// longestLead is how long after its question one relay's pieces may keep the others' waiting. If they are false, P3 needs the rest of the minute.
+	longestLead = 30 * time.Second
+)
+
+// Every relay that is ahead claims the same long update, and the link may be thinner than its measured rate. So while the pieces of the first
+// claim keep coming, no others are asked for. There is one such leader for each rank that the device holds, so that liars cannot each have a turn.
+type lead struct {
+	leader   *claim
+	piecesAt time.Duration // when its latest piece came
+}
+
+// notePiece follows a piece that has come.
+func (s *Search) notePiece(c *claim) {
+	now := s.Host.Now()
+	if c.size > longUpdate && (s.leader == nil || s.leader.rank != c.rank) {
+		s.leader = c
+	}
+	if c == s.leader {
+		s.piecesAt = now
+		c.wakeAt = max(c.wakeAt, s.leadUntil())
+	}
+}
+
+func (s *Search) leadUntil() time.Duration {
+	return min(s.piecesAt+max(leastRound, 2*s.leader.trip), s.leader.askedAt+longestLead)
+}
+
+// heldUntil is when a claim's pieces may be asked for, as things stand.
+func (s *Search) heldUntil(c *claim) (until time.Duration) {
+	if c.size <= longUpdate {
+		return 0
+	}
+	if s.Coming != nil {
+		until = s.Coming()
+	}
+	if s.leader != nil && s.leader != c && s.leader.rank == c.rank && s.claimed(s.leader.relay.Key) {
+		until = max(until, s.leadUntil())
+	}
+	return until
+}
