@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,6 +124,9 @@ func race[T io.Closer](ctx context.Context, d *Dialer, waiting []target, greet G
 		headStart <-chan time.Time // nil once it has passed
 	)
 	for {
+		if ctx.Err() != nil { // the relay may have been burned, and must not be called again (P3)
+			waiting = nil
+		}
 		if len(waiting) > 0 && headStart == nil && len(c.turn) == 0 {
 			go c.run(ctx, waiting[0])
 			if t := waiting[0]; !t.translate && d.mayHaveDeadRoute(t.ip) {
@@ -134,7 +138,7 @@ func race[T io.Closer](ctx context.Context, d *Dialer, waiting []target, greet G
 			headStart = time.After(d.headStart())
 		}
 		if running == 0 && len(waiting) == 0 {
-			return outcome[T]{}, errors.Join(errs...)
+			return outcome[T]{}, cmp.Or(errors.Join(errs...), ctx.Err())
 		}
 		select {
 		case o := <-c.outcomes:

@@ -197,8 +197,14 @@ func (d *dialer) connect(ctx context.Context, route host.Route, stats *counters,
 		s, began := newSocket(conn, stats, new(account)), elapsed()
 		s.onClose = func() {
 			asked := time.Duration(s.askedAt.Load())
+			if asked == 0 || elapsed()-asked <= unanswered {
+				return
+			}
+			if door == inner && s.arrived.Load() > 0 { // a filter may let each connection to an unusual port begin, and then drop it
+				d.doors.update(route.Key, (*doorHints).noteSilentInner)
+			}
 			// An inner door that never speaks is more likely blocked.
-			if asked != 0 && elapsed()-asked > unanswered && asked-began < youngLink && (door == outer || s.arrived.Load() > 0) {
+			if asked-began < youngLink && (door == outer || s.arrived.Load() > 0) {
 				out.Stalled(address)
 			}
 		}

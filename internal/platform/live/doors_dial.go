@@ -23,7 +23,7 @@ const (
 	// An answer to a hello is late after this, and some times as long as the connection took.
 	leastAnswerTime            = 300 * time.Millisecond
 	answerTrips, greetingTrips = 10, 30
-	// innerRest is how long an inner door that has lost to the outer one is not called first.
+	// innerRest is how long an inner door that has lost to the outer one, or whose link has ended in silence, is not called first.
 	innerRest = 10 * time.Minute
 )
 
@@ -34,6 +34,14 @@ type doorHints struct {
 	outerLate      bool // it did not let the last dial in
 	outerCrowded   bool // though it accepted the connection
 	innerRestUntil time.Time
+}
+
+func (h *doorHints) restInner() { h.innerRestUntil = time.Now().Add(innerRest) }
+
+// noteSilentInner also gives the outer door its head start back. Otherwise both would be called at once, and the inner one could win again.
+func (h *doorHints) noteSilentInner() {
+	h.restInner()
+	h.outerLate = false
 }
 
 type doorMemory struct {
@@ -96,7 +104,7 @@ func (c *doorCall) run(ctx context.Context, memory *doorMemory, unhurried bool) 
 		if won == &c.tries[outer] && err == nil {
 			h.outerLate, h.outerCrowded = false, false
 			if first == inner {
-				h.innerRestUntil = time.Now().Add(innerRest)
+				h.restInner()
 			}
 		} else if first == outer || won == nil {
 			h.outerLate, h.outerCrowded = true, c.tries[outer].connected() || h.outerCrowded

@@ -37,6 +37,19 @@ type doorway struct {
 	server, caller *puppet
 	passages       [2]atomic.Int32
 	calls          [2]atomic.Int32
+	muted          atomic.Bool // what the caller writes vanishes
+}
+
+type mutable struct {
+	net.Conn
+	muted *atomic.Bool
+}
+
+func (c mutable) Write(p []byte) (int, error) {
+	if c.muted.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
 }
 
 func bare(t *testing.T, config Config) *puppet {
@@ -79,7 +92,7 @@ func (d *doorway) dial(ctx context.Context, _, address string) (net.Conn, error)
 	default:
 		d.server.accept(far, in, d.server.route.Key, serverTLS(d.server.dialer.certificate))
 	}
-	return near, nil
+	return mutable{near, &d.muted}, nil
 }
 
 // call returns how long a dial took to end, and how.
@@ -123,6 +136,29 @@ func TestADialThatCanWaitPrefersTheInnerDoor(t *testing.T) {
 			t.Errorf("two dials cost %d handshakes", n)
 		}
 	})
+}
+
+func TestALinkThatEndsInSilenceSendsTheNextDialToTheOuterDoor(t *testing.T) {
+	for silence, innerCalls := range map[time.Duration]int32{0: 2, 2 * unanswered: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDoorway(t, passes, passes)
+			route := d.server.route
+			route.PutOff = func(time.Duration) {}
+			d.caller.Do(func() { d.caller.Dial(route) })
+			link := <-d.caller.opened
+			<-d.server.opened
+			synctest.Wait()
+			d.muted.Store(silence > 0)
+			d.caller.Do(func() { link.Send(new(wire.Ping)) })
+			time.Sleep(silence)
+			d.caller.Do(link.Close)
+			synctest.Wait()
+			d.muted.Store(false)
+			if _, end := d.call(true); end == "failed" || d.calls[inner].Load() != innerCalls {
+				t.Errorf("after %v of silence the next dial ended as %q, and the inner door has had %d calls", silence, end, d.calls[inner].Load())
+			}
+		})
+	}
 }
 
 func TestABlockedInnerDoorCostsNoWait(t *testing.T) {

@@ -80,6 +80,9 @@ var synGaps = [...]time.Duration{1, 2, 4, 8, 16, 32, 64}
 // Dial connects as TCP would: it takes a round trip, and while the address is blocked it hangs,
 // to complete with the first repeated SYN that gets through. The network may also be "udp".
 func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if err := ctx.Err(); err != nil { // a real dialler sends nothing then, so nothing may be recorded
+		return nil, err
+	}
 	if network == "udp" && l.Namespace == nil {
 		return l.dialDatagrams(address), nil
 	}
