@@ -12,6 +12,58 @@
 - After a disowning, a desk listed a call for help under her laptop's name, and not her own.
 - After three faults in one cell, mail that its sender still had did not move for two minutes (`Harsh` 43100134).
 
+## Seeds of `Random` that nobody has traced
+
+They failed on commits around a5dfec4e. Any change moves what a seed draws, so they may not fail on another.
+
+| Seeds | What the checker said |
+| --- | --- |
+| 93001986 | Mail came out of order. |
+| 93000623, 93001047 | A relay wrongly called a roster current. |
+| 91001715 | A timed text's life was wrong on a failing disk. |
+| 91001079, 93001965, 93002547, 93003549, 910068 | A repeat was marked `order_unknown`, where the checker demands `late`. |
+
+## Open since 5.0.0, and not worked on
+
+Independent tests and a review of 5.0.0 listed these. None has been tried again since, so another fix may have ended one. Older entries use the same ids for other bugs.
+
+| Id | Pages |
+| --- | --- |
+| P12 | A laptop that was off shows all her questions and then all the answers, not the order in which they were written. |
+| P17 | With one of two cells down, a connected device in the other says that it may be cut off, and `doctor` blames a freeze. |
+| P18 | A text to a paused device whose cell is down offers Cancel, which then says that it is too late. |
+| P19 | A new text can land out of view, above unsent ones, with no sign. |
+| P20 | Cards of roll calls and calls cannot be closed, and can leave no room for messages. |
+| P21 | After a wipe, the web app answers a new invitation by saying falsely that it has joined. |
+| P22 | A change of passphrase accepts ten spaces and one letter, and that letter alone unlocks the app. |
+| P23 | "Use it here" in a second tab drops a file that is being sent, and leaves texts unsent. An update can hand the app to a forgotten tab. |
+| P24 | Four ways back in the web app lead nowhere: a restore while locked, a revoked device, an eviction with the site down, and the padlock's screen. |
+
+| Id | Waits, load and crashes |
+| --- | --- |
+| K41 | [An overload feeds itself](bugs/an-overload-feeds-itself.md). With no filter upstream it may never end, and a burn then reaches nobody. Only the slow start of a large cell has a test. |
+| K48 | A silent link between cellmates, a restored sender's stale `saved` and an upgrade that timed out, each listed on this page, are untraced. |
+| K49 | In [the benchmarks](figures-5.0.0.md) three refills stopped at a refusal and one never ended, one run's slowest 1% took 37 s, and one message of the million was never saved. |
+| K50 | Waiting commands can keep `run` out for 57 s, and a restored phone may not post for 100 s. A post that waits for its list holds later sends for 20 s. |
+| K51 | A passage through a stand-in can wait minutes after a break. New and restored phones get no mail while their cell is down, and a restored sender's queue waits too. |
+| K52 | Beside a dead relay, `saved` takes 28 to 64 s after a start. A liar can hold a restored sender's mail for six minutes, files wait a day after a copy has run, and a quota can keep a move from settling. |
+| K53 | Firefox crashed at one reload of 15 under load, and two of 14 joins failed to download. After a power cut it refuses all writes until it is restarted. |
+| K54 | Devices' memory [had not levelled off](a-steady-load.md) after two hours, and a relay reached 772 MB. |
+
+| Id | Holes |
+| --- | --- |
+| K58 | One lying relay can pass new mail to a revoked phone, or hand in its mail as old. While a cell is down, two can join it to a live device. |
+| K62 | Deletions and blocks hold on one device only. A call's text and place outlast deletion by a day, the browser's history keeps the invitation, and a place stays in makers' notes, PDFs and archives. |
+| K63 | The web app takes a replaced root's release until the site is signed again, and takes a pasted invitation at a seized site. A local proxy can race the launcher's ticket. |
+
+| Id | Programs of 4.0.0 |
+| --- | --- |
+| K9 | A letter to many holds up all later mail at a phone that has gone back to 4.0.0, unless its sender is online. An erased one cannot be sealed again. |
+| K19 | A caller on 4.0.0 keeps her `safe` if she deletes the roll call and then calls for help. |
+| K37 | A manager on 4.0.0 can miss a removal, so the removed phone still gets posts. |
+| K56 | A desk on 4.0.0 revokes only her first device. With an old signer it also drops new roster lines, and does not say so. |
+| None | With two owners on 4.0.0, a restored phone can lose a saved file. |
+
 ## Leads that nobody has followed
 
 Independent tests left these. Those that were only read may be no bugs.

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -495,5 +496,17 @@ func TestADeviceWhoseCellIsDownCallsItSeldomAndIsSoonBack(t *testing.T) {
 		}
 		s.bringBack(cut)
 		s.Await("the device to be at home", 30*second, func() bool { return s.to.Status().Cause == "" })
+	})
+}
+
+func TestKnownAPhoneReachesItsStandInByATunnel(t *testing.T) {
+	known.Bug(t, "A phone that cannot dial its stand-in gets no mail while its cell is down", "in vain for the mail to be delivered")
+	play(t, sim.Config{Cells: 3}, func(s *stage) {
+		s.Sever(s.to, sim.Parties(s.standIns())...)
+		s.PowerDown(s.to.Home()...)
+		s.Await("both ends to be connected, and to know", 5*minute, func() bool {
+			return len(s.from.Status().CellsDown) > 0 && len(s.to.Status().CellsDown) > 0 && len(s.to.Status().Connected) > 0
+		})
+		s.awaitDelivery(10*minute, s.from.Send(s.to, 100))
 	})
 }

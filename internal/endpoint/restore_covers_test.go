@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -81,6 +82,49 @@ func TestAThiefOfItsSenderCannotReplaceASavedFilesLetter(t *testing.T) {
 			n.Await("the saved file", 3*minute, func() bool { return to.HasFiles(m) })
 		})
 	}
+}
+
+// Her relays hold the letter and its claim back, and show both to the thief. The true letter is then saved as well.
+func TestKnownAThiefWhoComesFirstCannotReplaceASavedFilesLetter(t *testing.T) {
+	known.Bug(t, "A thief and a lying relay can cost a restored phone a saved file", "is saved, and the letter with its key is on no honest disk")
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		backup, holding := sim.BackUpAndRestart(s.to), true
+		s.to.Kill()
+		var offer *wire.OfferClaim
+		sim.Tally(s.Network, func(sender, _ *world.Node, f wire.Frame) int {
+			if f, is := f.(*wire.OfferClaim); is && sender == s.from.Node && offer == nil {
+				offer = new(*f)
+			}
+			return 0
+		})
+		for _, r := range s.from.Home() {
+			s.taps[r].Speak = func(l host.Link, f wire.Frame) {
+				if _, forwards := f.(*wire.Forward); !forwards || !holding {
+					l.Send(f)
+				}
+			}
+		}
+		m := s.from.SendFile(s.to, sim.PhotoSize)
+		s.Await("her letter and its claim", minute, func() bool { return offer != nil && len(m.Letters) > 0 })
+		s.from.Kill()
+		s.Run(sim.Soon)
+		holding = false
+		th := sim.CopyKey(s.Network, s.from)
+		offer.Card, offer.HasCover, offer.Cover = s.from.Card.Bytes(), true, &th.Rival(m.Letters[0]).Letter
+		th.Say(offer)
+		s.Run(sim.Soon)
+
+		s.from.Start()
+		s.AwaitSaved(2*minute, m)
+		s.Run(minute)
+		s.from.Destroy()
+		s.to.Start()
+		s.to.SetFetchLimit(5000)
+		s.AwaitReceived(2*minute, m)
+		s.Run(sim.Soon)
+		s.to.Restore(backup)
+		s.Await("the saved file", 10*minute, func() bool { return s.to.HasFiles(m) })
+	})
 }
 
 // An owner that has the ack only from a cellmate is not told which date it was for.

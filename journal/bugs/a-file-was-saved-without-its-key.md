@@ -16,7 +16,7 @@ It broke promise 2. Rows K6 and K8, and the scripts `v5-files-bad-page-saves-a-f
 **Cost.** A claim that waits for over 5 s takes its letter, of at most 4 KiB, to each cellmate until that has admitted it. Our first try sent it with every offer, and a refill of 1,024 small files then took 315 s. It now takes 153 s, and took 150 s before.
 An offer takes one more byte. A saved file's offers carry the letter only when an owner asks.
 
-**What remains of K8.** A thief who gets a rival with the same date to all three owners before the true letter and its claim must have a relay's help too, since only a relay sees the id that early.
+**What remains of K8** is [open](a-thiefs-letter-that-comes-first.md). A thief who gets a rival with the same date to all three owners before the true letter and its claim must have a relay's help too, since only a relay sees the id that early.
 If the sender is then gone as well, the restored phone has a gap and no file. An owner cannot tell which letter opens, and the ack's signed text cannot name it without a new form of answer.
 
 **Tests.** `TestAFileIsSavedOnlyWithItsKeyThoughItsSendersDiskHasLostTheLetter`, `TestASavedFileThatGoesUpAgainToNewOwnersTakesItsKeyAlong`,

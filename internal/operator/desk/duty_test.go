@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 )
@@ -87,6 +88,24 @@ func TestStatusSeesThatAnotherDeskRevokedTheLastDutyDevice(t *testing.T) {
 	s.addDevice(s.there, "security", s.Devices[0].Identity.Name)
 	s.listDuty(s.here)
 	s.wantWarning(s.here, "")
+}
+
+func TestKnownStatusSeesThatAnotherDeskRevokedTheDirectorysDevice(t *testing.T) {
+	known.Bug(t, "One desk can miss that another has revoked the directory", `says "", want "has no working device"`)
+	s := newScene(t, 2)
+	_, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
+		register, err := d.PartialRegister(t.Context(), s.Bundle)
+		s.Must(err)
+		return d.SetDirectory(t.Context(), s.Bundle, s.name, register)
+	})
+	s.Must(err)
+	s.there = s.here.Copy("backup")
+	s.Run(sim.Soon)
+	if warning := s.owes(s.here); warning != "" {
+		t.Fatal("before the revocation: ", warning)
+	}
+	s.Must(s.revoke(s.there, sim.Online, false))
+	s.wantWarning(s.here, "has no working device")
 }
 
 func TestAProbeTellsAStrangerNothingOfAPersonsRevocation(t *testing.T) {

@@ -17,6 +17,11 @@ type Thief struct {
 // Steal destroys a device, and gives its keys to a thief.
 func Steal(n *Network, d *Device) Thief {
 	d.Destroy()
+	return CopyKey(n, d)
+}
+
+// CopyKey is a theft that leaves the device with its user.
+func CopyKey(n *Network, d *Device) Thief {
 	d.stolen = true
 	t := Thief{DialAs(n, d.Key, d.Home()[0]), d, proof.NewPairs(d.Identity.Key, 16)}
 	t.Say(&wire.Hello{Card: d.Card.Bytes()})
