@@ -178,7 +178,7 @@ func rehearse(t *testing.T, in installation) {
 
 	r.play("Another device")
 	r.run("driftwood send --dir %s chen 'to both' --wait delivered", folder("standby"))
-	r.awaitInbox(folder("chen-laptop"), "Everyone is out. Stand down.", "to both") // a restored caller asks every device that it finds
+	r.awaitInbox(folder("chen-laptop"), "to both", "Everyone is out. Stand down.") // this send finds the laptop, and a restored caller then asks it
 
 	r.play("Duty desks")
 	r.awaitOutput("driftwood status --dir "+folder("chen-laptop"), "help from")
