@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -122,14 +121,9 @@ func TestDutyOnlyADispatcherOrAManagerRaisesAnAlarm(t *testing.T) {
 	}
 	n.awaitOutput("driftwood conversations --dir amina | grep mallory", "[request]")
 	n.run("driftwood block --dir amina mallory; driftwood send --dir mallory amina again --wait delivered")
+	n.expectBodies("amina", "EVACUATE, says mallory", "EVACUATE, says bilal", "EVACUATE, says night")
 	n.run("driftwood block --dir amina mallory --undo; driftwood send --dir mallory amina sorry --wait delivered")
-	var inbox []string
-	for _, m := range n.inbox("amina") {
-		inbox = append(inbox, m.Body)
-	}
-	if !slices.Equal(inbox, []string{"EVACUATE, says mallory", "EVACUATE, says bilal", "EVACUATE, says night", "sorry"}) {
-		t.Errorf("her inbox has %q", inbox)
-	}
+	n.expectBodies("amina", "EVACUATE, says mallory", "EVACUATE, says bilal", "EVACUATE, says night", "again", "sorry")
 	if blocked := n.run("driftwood block --dir amina"); blocked != "" {
 		t.Errorf("she has blocked %q", blocked)
 	}

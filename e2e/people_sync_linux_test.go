@@ -76,7 +76,8 @@ func TestPeopleComeAndGoAsTheExportSays(t *testing.T) {
 		t.Fatalf("the plan is %v", restored)
 	}
 	restored := n.run("driftwood-ops sync --link export.csv%s", strings.Replace(atDesk, "--dir desk", "--dir desk.backup", 1))
-	if !strings.Contains(restored, "invite 1, update 2, revoke 1") {
+	if !strings.Contains(restored, "invite 1, update 2, revoke 2") ||
+		!strings.Contains(restored, "revoke  security ") || !strings.Contains(restored, "revoke  "+driver+" ") {
 		t.Errorf("a desk from before the first sync would do:\n%s", restored)
 	}
 	n.sync("export.csv")
