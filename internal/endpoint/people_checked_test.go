@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -242,6 +243,7 @@ func TestMailForHerLastLaptopGoesToHerNextPhone(t *testing.T) {
 	w.Run(minute)
 	sent := w.write(w.outsider, w.a, "for whichever comes", report.Terms{})
 	w.Await("her to have no device", minute, func() bool { now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); return now.NoDevice })
+	restartDevice(w.outsider)
 	w.Run(10 * minute)
 	w.awaitPost("for whichever comes", w.another(w.a))
 }
@@ -300,5 +302,37 @@ func TestHerNextPhoneNamesAGapForMailThatOnlyHerLostLaptopWasSent(t *testing.T) 
 				t.Errorf("its gaps are %+v", next.Gaps())
 			}
 		})
+	}
+}
+
+func TestKnownATextThatIsErasedBeforeItsCheckReachesHerLaptop(t *testing.T) {
+	known.Bug(t, "A text that is erased in its first moments can miss her laptop", "her laptop lacks it")
+	w := startCrew(t)
+	phone, laptop := w.spreadOut()
+	sent := w.write(w.outsider, phone, "soon deleted", report.Terms{})
+	w.Run(5 * time.Millisecond)
+	w.Must(w.deleteSent(w.outsider, sent.Pos))
+	w.awaitPost("soon deleted", phone)
+	if !w.Within(minute, func() bool { _, count := received(laptop, "soon deleted"); return count == 1 }) {
+		t.Error("her laptop lacks it")
+	}
+}
+
+func TestKnownMailWithinACellThatIsCutOffReachesHerNewLaptop(t *testing.T) {
+	known.Bug(t, "Mail within a cell that is cut off can miss a device that is added meanwhile", "her laptop lacks it")
+	w := startCrew(t)
+	from, phone := w.manager, w.a
+	if from.Home()[0] != phone.Home()[0] {
+		t.Fatal("they are in two cells")
+	}
+	w.deliver(from, phone, "hello")
+	inside := append(sim.NodesOf(from.Home()), from.Node, phone.Node)
+	cut := w.Block(func(a, b *world.Node) bool { return slices.Contains(inside, a) != slices.Contains(inside, b) })
+	laptop := w.another(phone)
+	w.deliver(from, phone, "leave the valley")
+	w.Run(second)
+	cut.Heal()
+	if !w.Within(3*minute, func() bool { _, count := received(laptop, "leave the valley"); return count == 1 }) {
+		t.Error("her laptop lacks it")
 	}
 }

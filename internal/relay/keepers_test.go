@@ -396,3 +396,35 @@ func TestAFurtherDevicesCardIsStoredByEveryRelay(t *testing.T) {
 		}
 	}
 }
+
+// Release 5.0.0 wrote no flag for slots in the row that says that a store is complete.
+func TestUpgradedRelaysSpeakOfSlotsOnceEachCellHasTwo(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 4})
+	n.Run(minute)
+	isShown := false
+	watch := n.Watch
+	n.Watch = func(a, b *world.Node, f wire.Frame) {
+		watch(a, b, f)
+		if welcome, is := f.(*wire.Welcome); is && b == from.Node {
+			isShown = welcome.ShowsSlots
+		}
+	}
+	var late []*sim.Relay
+	for _, r := range n.Seated() {
+		r.Kill()
+		r.Disk.Table()[string([]byte{node.FillingTable})][0] &= 1
+		if r.Cell != from.Home()[0].Cell && (late == nil || r.Cell == late[0].Cell) {
+			late = append(late, r)
+		}
+	}
+	for _, r := range n.Seated() {
+		if !slices.Contains(late[1:], r) {
+			r.Start()
+		}
+	}
+	if n.Run(2 * minute); isShown {
+		t.Error("they speak of slots without one cell's cards")
+	}
+	late[1].Start()
+	n.Await("them to speak of slots", minute, func() bool { return isShown })
+}
