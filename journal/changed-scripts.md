@@ -411,6 +411,7 @@ The copy takes any exit status there, and requires that both phones hold his thr
 ## Saved is for a person
 
 - `Households` requires each saved text at every device that had joined, whether or not its sender lives, and no longer waits a week. A new device may have old mail only if that was not saved when it joined.
+- The simulation's `On` stops waiting for a device that the scenario destroys during the call. `Households` seed 8320284 destroyed a sender at `saved` while it was answering the roll call, and then waited for its disk.
 - `cases/lib/check/people.py` no longer excuses a device that its sender did not know. A lost sender's message is owed once it was `saved`, or `delivered` and not `unsaved`.
 - `cases/lib/check/promises.py` accepts `late` behind a later text from her other device.
 - `TestATextDoesNotWaitForAPostToMany` requires half the post to be unsaved, and not one member's letter, whose turn is drawn at random.

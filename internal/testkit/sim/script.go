@@ -188,12 +188,12 @@ func ReplaceHome(n *Network, d *Device) {
 
 func SaysLost(r *Relay) bool { return !r.Status().LostStore.IsZero() }
 
-// On runs f on a device's loop, and lets what it wrote reach the disk.
+// On runs f on a device's loop, and lets what it wrote reach the disk, unless the scenario destroys the device meanwhile.
 func (n *Network) On(d *Device, f func()) {
-	done := false
+	done, existed := false, !d.Destroyed
 	d.Do(func() {
 		f()
 		d.Endpoint.Sync(func() { done = true })
 	})
-	n.Await("a call on "+d.Name, Soon, func() bool { return done })
+	n.Await("a call on "+d.Name, Soon, func() bool { return done || existed && d.Destroyed })
 }
