@@ -541,6 +541,34 @@ func TestAGapIsReportedBeforeALetterThatNamesMailFromBeforeIt(t *testing.T) {
 	}
 }
 
+// The thief's roster is dated 2100, and so is the restore.
+func TestAPhoneThatWasRestoredUnderAThiefsRosterSearchesEverMoreRarely(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	cut := n.Confine(to)
+	stolen, _ := n.Steal()
+	to.Import(stolen)
+	to.Restore(sim.BackUpAndRestart(to))
+	n.Succeed()
+	n.Publish()
+	cut.Heal()
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Run(5 * minute)
+
+	asked := 0
+	sim.Tally(n, func(by, _ *world.Node, f wire.Frame) int {
+		if f, is := f.(*wire.Senders); is && by == to.Node && f.After == "" {
+			asked++
+		}
+		return 0
+	})
+	n.Run(55 * minute)
+	if rounds := asked / len(to.Home()); rounds < 3 || rounds > 4 {
+		t.Errorf("it searched %d times while the restore's age doubled three or four times", rounds)
+	}
+}
+
 // without is a layer that keeps a device from sending one type of frame.
 func without[F wire.Frame]() host.Layer {
 	return (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {

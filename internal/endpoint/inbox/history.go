@@ -217,6 +217,10 @@ func (h *History) followTime() {
 		h.timeRegained = wire.DateOf(now)
 		h.save()
 	}
+	if h.brokeAt > wire.DateOf(now) { // a thief's roster or a fast clock has dated it, and it would never grow older
+		h.brokeAt = wire.DateOf(now)
+		h.save()
+	}
 	if h.leapDue {
 		h.in.leapPositions(wire.DateOf(now), h.reusedLate)
 		h.leapDue, h.reusedLate = false, false
