@@ -23,6 +23,13 @@ They failed on commits around a5dfec4e. Any change moves what a seed draws, so t
 | 91001715 | A timed text's life was wrong on a failing disk. |
 | 91001079, 93001965, 93002547, 93003549, 910068 | A repeat was marked `order_unknown`, where the checker demands `late`. |
 
+## Seeds of `Musters` that nobody has traced
+
+| Seed | What the checker said |
+| --- | --- |
+| 77000004, at d7ae1946 | A dispatcher took a call, and her phone said so. His own device rang for it as untaken 75 minutes later. |
+| 77000019, shortly before d7ae1946 | For over 75 minutes a restored dispatcher's device showed the words and place of a closed call with her new one. It passes at d7ae1946, perhaps only because the draws have moved. |
+
 ## Open since 5.0.0, and not worked on
 
 Independent tests and a review of 5.0.0 listed these. None has been tried again since, so another fix may have ended one. Older entries use the same ids for other bugs.

@@ -157,7 +157,31 @@ func (c *purgedCopy) cameOnlyForItsFile(d *Device, in report.Incoming) bool {
 	id, _ := hex.DecodeString(c.ID)
 	wasLong := slices.ContainsFunc(d.Net.byID[wire.ID(id)], func(l *Letter) bool { return l.To == d && l.Label.Fields.Has(label.LargeBody) })
 	isMarked := in.Unreadable == report.Incomplete && len(in.Body) == 0 && in.MayRepeat && len(in.Attachments) > 0
-	return isMarked && wasLong && d.Restored && slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == in.From })
+	return isMarked && wasLong && d.Restored && slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return isGapOf(g, in, d.Endpoint.Inbox(0, math.MaxInt)) })
+}
+
+// isGapOf reports whether a gap is where a text is missing: behind its sender's earlier mail, and ahead of her later mail.
+// Mail that is marked as out of its place shows neither.
+func isGapOf(g report.Gap, in report.Incoming, inbox []report.Incoming) bool {
+	return g.From == in.From && !slices.ContainsFunc(inbox, func(other report.Incoming) bool {
+		if other.From != in.From || other.MayRepeat || other.Late || other.OrderUnknown {
+			return false
+		}
+		return other.Pos > g.After && other.Sent.Before(in.Sent) || other.Pos <= g.After && other.Sent.After(in.Sent)
+	})
+}
+
+func TestOnlyAGapInItsPlaceExcusesAMissingText(t *testing.T) {
+	text := report.Incoming{Pos: 3, From: "amina", Sent: time.Unix(20, 0), MayRepeat: true}
+	inbox := []report.Incoming{{Pos: 1, From: "amina", Sent: time.Unix(10, 0)}, {Pos: 2, From: "amina", Sent: time.Unix(30, 0)}, text}
+	for after := range uint64(4) {
+		if got := isGapOf(report.Gap{From: "amina", After: after}, text, inbox); got != (after == 1) {
+			t.Errorf("a gap after position %d excuses it: %v", after, got)
+		}
+	}
+	if isGapOf(report.Gap{From: "bilal", After: 1}, text, inbox) {
+		t.Error("another sender's gap excuses it")
+	}
 }
 
 func (p *purge) copies() (all []*purgedCopy) {

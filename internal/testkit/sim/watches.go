@@ -59,9 +59,7 @@ func (w *watches) storm(check func(), further ...func()) {
 	}
 	w.succeed()
 	w.Heal()
-	if !w.Within(w.patience(), func() bool { w.Run(30 * time.Second); return w.unheard() == nil }) {
-		w.Failf("%v\n%s", w.unheard(), w.describe())
-	}
+	w.awaitHeard()
 	w.checkCalls()
 	check()
 }

@@ -79,20 +79,29 @@ func (w *watches) checkCaller(d *Device) {
 	}
 }
 
-// patience is one hourly repeat. If a phone is lost, the seats wait for two before they speak for it.
-func (w *watches) patience() time.Duration {
-	if slices.ContainsFunc(w.callers, func(d *Device) bool { return d.Destroyed }) {
-		return 75*time.Minute + 2*time.Hour
+// awaitHeard allows each call one hourly repeat. Only that of a lost phone has two more, for which the seats wait before they speak for it.
+func (w *watches) awaitHeard() {
+	const patience, forLostPhone = 75 * time.Minute, 2 * time.Hour
+	for healed := w.Elapsed(); ; w.Run(LookEvery) {
+		w.Run(30 * time.Second)
+		waited := w.Elapsed() - healed
+		living, lost := w.unheard(false, w.unheardFromPhone), w.unheard(true, w.unheardFromLostPhone)
+		switch {
+		case living == nil && lost == nil:
+			return
+		case living != nil && waited > patience:
+			w.Failf("%v\n%s", living, w.describe())
+		case waited > patience+forLostPhone:
+			w.Failf("%v\n%s", lost, w.describe())
+		}
 	}
-	return 75 * time.Minute
 }
 
-// unheard says what is still wrong with some call, once all faults have healed.
-func (w *watches) unheard() error {
+// unheard says what is still wrong with some call of the lost phones, or of the others, once all faults have healed.
+func (w *watches) unheard(lost bool, check func(*Device) error) error {
 	for _, d := range w.callers {
-		check := w.unheardFromPhone
-		if d.Destroyed {
-			check = w.unheardFromLostPhone
+		if d.Destroyed != lost {
+			continue
 		}
 		if err := check(d); err != nil {
 			return err
