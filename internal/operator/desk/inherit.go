@@ -2,7 +2,6 @@ package desk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -204,7 +203,7 @@ func (d *Desk) takePapers(ctx context.Context, b *roster.Bundle, p *Papers, s *S
 		return err
 	}
 	for _, setting := range unshared {
-		err = cmp.Or(err, d.share(ctx, b, setting, p.shared[setting.row]))
+		err = errors.Join(err, d.share(ctx, b, setting, p.shared[setting.row]))
 	}
 	return errors.Join(err, d.markTenures(ctx, b, tenures))
 }

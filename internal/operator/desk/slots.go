@@ -108,8 +108,10 @@ func (d *Desk) prepare(ctx context.Context, b *roster.Bundle, v *Vacancy) error 
 	})
 	if err == nil && mustWithdraw {
 		var outcomes []Outcome
-		outcomes, err = d.Withdraw(ctx, b, []string{v.Name})
-		err, v.Displaced = cmp.Or(err, Failures(outcomes)), true
+		v.Displaced = true
+		if outcomes, err = d.Withdraw(ctx, b, []string{v.Name}); err == nil {
+			err = Failures(outcomes)
+		}
 	}
 	if err == nil && v.BridgesOnly {
 		err = d.SetBridgesOnly(ctx, b, []string{v.Name}, true)
