@@ -55,3 +55,19 @@ hashing or writing. Its CPU time was not measured, since the machine was too bus
 - Own copies are stored at the check, but need not be saved for the message to be. Her laptop's cell would otherwise hold up all that she sends.
 - Two burned relays that keep a device from the roster can end a wait for a message that one device has truly acknowledged. They cannot cause `saved`.
 - Mail that was checked before a device was added, and that nobody has taken, reaches that device only over a link, and not by pouch.
+
+## Under load
+
+`load-and-check-5` with `FAULTS=ordinary,phones,liar`, on a very busy machine. Seed 7530966, before texts from two devices were marked, broke no rule of a new kind, and showed 150 unmarked swaps.
+Seeds 2030220 and 1164329, on the final code, both fail that checker:
+
+| Finding | Counts | What is known of it |
+| --- | --- | --- |
+| A mark of disorder between devices that never changed | 87, 194 | The new `late` mark. Of all 366 such marks in the two records, 351 follow a later text from her other device. The other 15 were not traced; most are on her own copies. |
+| Her two devices' texts changed places, unmarked | 10, 29 | Not traced. The mark goes by the relays' time, so the fix is partial. |
+| A copy was unsaved, and the sender was lost | 0, 6 | The checker takes `delivered` for saved. None is left once it reads `unsaved`. |
+| Her own copy was unsaved, and the sender was lost | 4, 1 | Open: `saved` does not wait for her own copies. |
+| A message came twice | 4, 2 | Two were traced to mail that a block had held back and that then entered the inbox at a new position. |
+| Mail that is not blocked stays out of the inbox | 31, 31 | Not traced. The checker does not know that her devices share blocks. |
+| Her answer safe is not in the table | 0, 3 | Not traced. The row has the doubt `new_phone`. |
+| Mail waits for a revoked device, while another of hers works | 87, 7 | Not traced; a kind that the checker already knew. |
