@@ -1,7 +1,6 @@
 package endpoint_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -129,7 +128,11 @@ func TestARestoredCallerShowsNoOldWord(t *testing.T) {
 		w.ByCommand = true
 		w.a.Restore(backup)
 		w.Never("a word that no longer holds", 10*minute, func() bool { return callAt(w.a).State >= report.HelpTaken })
-		if c := callAt(w.first[0]); !c.Ringing || !strings.HasSuffix(c.Text, "shots fired") {
+		want := "flat tyre\nshots fired"
+		if closes {
+			want = "shots fired"
+		}
+		if c := callAt(w.first[0]); !c.Ringing || c.Text != want {
 			t.Errorf("the desk has %+v", c)
 		}
 		if w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, false)); !closes {

@@ -108,7 +108,7 @@ func TestAPostBringsBackATeamThatSheJoinedAfterHerBackup(t *testing.T) {
 func TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt(t *testing.T) { revokeAFoundingDispatcher(t, 0) }
 
 func TestKnownTheTeamsOfADispatchersDeviceLapseIfItsTheftIsReportedAfterAWeek(t *testing.T) {
-	known.Bug(t, "A stolen dispatcher's teams can outlast it", "may alarm")
+	known.Bug(t, "A stolen dispatcher's teams can outlast it", "may alarm d1: true")
 	revokeAFoundingDispatcher(t, 8)
 }
 
@@ -129,8 +129,10 @@ func revokeAFoundingDispatcher(t *testing.T, afterDays int) {
 	w.Run(61 * minute)
 	w.PublishCards(w.first[0].Revoke())
 	w.Run(61 * minute)
+	if w.expectAlarm(w.b, w.outsider, true); t.Failed() {
+		return // or the known bug's failure would hide this one
+	}
 	w.expectAlarm(w.a, w.outsider, false)
-	w.expectAlarm(w.b, w.outsider, true)
 }
 
 func TestARevokedDispatchersKeyFoundsNoTeamThatNeedsNoAccepting(t *testing.T) {

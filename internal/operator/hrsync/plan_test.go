@@ -25,10 +25,18 @@ func office() Network {
 
 func plan(t *testing.T, n Network, choices Choices, rows string) (*Plan, string) {
 	t.Helper()
-	export, err := staff.ReadExport([]byte("id,name,status,device\n"+rows+"\n"), staff.Hints{}, time.Time{})
-	if export == nil {
+	export, err := exportOf(rows)
+	if err != nil {
 		t.Fatal(err)
 	}
+	return planFor(export, n, choices)
+}
+
+func exportOf(rows string) (*staff.Export, error) {
+	return staff.ReadExport([]byte("id,name,status,device\n"+rows+"\n"), staff.Hints{}, time.Time{})
+}
+
+func planFor(export *staff.Export, n Network, choices Choices) (*Plan, string) {
 	p, err := New(export, n, choices)
 	if err != nil {
 		return p, err.Error()
@@ -136,7 +144,11 @@ func TestADoubtStopsAllButRevokingThoseWhoPlainlyHaveLeft(t *testing.T) {
 		leaver + "1,Yusuf,Amina,active,,more": nil,
 		"1,Chen Wei,terminated":               nil,
 	} {
-		p, refusal := plan(t, office(), Choices{}, rows)
+		export, err := exportOf(rows)
+		if export == nil { // an error beside an export is one of these doubts
+			t.Fatal(err)
+		}
+		p, refusal := planFor(export, office(), Choices{})
 		if !strings.Contains(refusal, "line ") || !slices.Equal(p.People, want) || len(p.Invited)+len(p.DisplayNames) > 0 {
 			t.Errorf("%q revokes %q, invites %d, and says: %s", rows, p.People, len(p.Invited), refusal)
 		}

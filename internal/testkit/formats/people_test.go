@@ -3,6 +3,7 @@ package formats
 import (
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -280,8 +281,11 @@ func TestTheDeskRemembersItsStaffItsSeatsAndItsSlots(t *testing.T) {
 		}
 		s.runRelays(nil)
 		seats, duty := dt.Must(d.Register(dt.Context(s), b)).Seats, dt.Must(d.Duty(b))[desk.Everyone].Duty
-		dispatchers := seats["duty"] + " " + seats[secondSeat] // those of 5.0.0's set have no names of their own
-		if dispatchers != "Wafa Xavier" && dispatchers != "yusuf zara" || !slices.Equal(duty, []string{"duty"}) || dt.Must(d.Directory(b)) != "staff" {
+		dispatchers := "yusuf zara"
+		if path.Base(s.Name()) == "5.0.0" { // that set's have no names of their own
+			dispatchers = "Wafa Xavier"
+		}
+		if seats["duty"]+" "+seats[secondSeat] != dispatchers || !slices.Equal(duty, []string{"duty"}) || dt.Must(d.Directory(b)) != "staff" {
 			s.Errorf("the seats are %q, and calls go to %q", seats, duty)
 		}
 		if next := dt.Must(d.Vacancy(dt.Context(s), b, "sana")); next.Name != address.Name("sana", 3) || len(next.Siblings) != 2 {
