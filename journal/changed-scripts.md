@@ -421,3 +421,8 @@ The copy takes any exit status there, and requires that both phones hold his thr
 
 `v5-record-a-block-that-is-undone-costs-the-timer` waited, as set-up, for the phone to take a timer that came while the laptop had its sender blocked. [Her devices now share blocks](who-gets-her-words.md#blocks), so neither takes it until the undo.
 The copy, which is on the project's own rig, waits for the notice to be delivered. The fault and the verdict are the same, and the copy fails on 5.0.0.
+
+## Two calls of one number
+
+In `Outages` 39 at c588ea74 a liar replayed two `RollQuery` frames of one number on one link, for versions 1 and 2. The relay rightly called version 2 current, and `watchRoll` took that for its answer on version 1.
+It now counts: each true call earns one answer that says "current", and any other such answer fails. With the relay's test of version and expiry taken out, it fails 6 of `Random`'s first 25 seeds.

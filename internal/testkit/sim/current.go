@@ -12,20 +12,34 @@ func (r *Relay) watchRoll() host.Layer {
 		on     host.Link
 		number uint64
 	}
-	untrue, m := make(map[call]bool), new(Meddler)
+	// A liar can have several calls of one number open. Each true one earns one answer that says "current".
+	type open struct{ sound, untrue int }
+	calls, m := make(map[call]open), new(Meddler)
 	m.Hear = func(on host.Link, f wire.Frame) {
 		if query, ok := f.(*wire.RollQuery); ok {
+			o := calls[call{on, query.Number}]
 			if held := r.Machine.Bundle().Roster; held.Version != query.Version || !m.Clock().Wall.Before(held.Expires) {
-				untrue[call{on, query.Number}] = true
+				o.untrue++
+			} else {
+				o.sound++
 			}
+			calls[call{on, query.Number}] = o
 		}
 	}
 	m.Speak = func(on host.Link, f wire.Frame) {
 		if answer, ok := f.(*wire.RollAnswer); ok {
-			if answer.Current && untrue[call{on, answer.Number}] {
+			o := calls[call{on, answer.Number}]
+			switch {
+			case !answer.Current && o.untrue > 0:
+				o.untrue--
+			case o.sound > 0:
+				o.sound--
+			case answer.Current:
 				r.Net.Failf("P3, P4: %s called a roster current that it does not hold, or that has expired", r)
 			}
-			delete(untrue, call{on, answer.Number})
+			if calls[call{on, answer.Number}] = o; o == (open{}) {
+				delete(calls, call{on, answer.Number})
+			}
 		}
 		on.Send(f)
 	}
