@@ -336,3 +336,24 @@ func TestKnownMailWithinACellThatIsCutOffReachesHerNewLaptop(t *testing.T) {
 		t.Error("her laptop lacks it")
 	}
 }
+
+func TestASavedTextStaysSavedBehindAFileThatIsCheckedAgain(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	to.Kill()
+	from.Layer = without[*wire.Chunks]()
+	from.Kill()
+	from.Start()
+	from.SendFile(to, 100_000)
+	text := from.Send(to, 100)
+	n.AwaitSaved(minute, text)
+	n.Confine(from)
+	for range 2 {
+		n.Run(second)
+		from.Kill()
+		from.Start()
+	}
+	if sent := from.Endpoint.Outbox(1, 2); sent[0].State != report.Queued || sent[1].State != report.Saved {
+		t.Errorf("the file is %v, and the text %v", sent[0].State, sent[1].State)
+	}
+}

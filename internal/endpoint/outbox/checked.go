@@ -39,14 +39,21 @@ func (o *Outbox) CheckAgainFor(names []string) {
 	}
 }
 
-// checkAgain is that for one stream. It may name the cell to ask.
+// checkAgain is that for one stream. It may name the cell to ask. A doubt covers all later mail, so it begins after the last
+// message that is shown as saved. The word that checked that one was given after all earlier mail had been written.
 func (o *Outbox) checkAgain(s *stream, cell string) {
-	for _, m := range s.all() {
+	all, lastSaved := s.all(), uint64(0)
+	for _, m := range all {
+		if m.shown == report.Saved && !m.row.Fields.Automatic() && !m.row.IsOwnCopy() {
+			lastSaved = max(lastSaved, cmp.Or(m.row.Lead, m.pos))
+		}
+	}
+	for _, m := range all {
 		if m.shown != report.Queued || m.row.Fields.Automatic() || m.row.IsOwnCopy() {
 			continue
 		}
 		pos := cmp.Or(m.row.Lead, m.pos)
-		if lead, found := o.rowAt(pos); found && !o.HasReached(pos, &lead) {
+		if lead, found := o.rowAt(pos); found && pos > lastSaved && !o.HasReached(pos, &lead) {
 			o.parts.People.Doubt(m.row.Person(), pos, cell)
 		}
 	}
