@@ -19,9 +19,9 @@ They failed on commits around a5dfec4e. Any change moves what a seed draws, so t
 | Seeds | What the checker said |
 | --- | --- |
 | 93001986 | Mail came out of order. |
-| 93000623, 93001047 | A relay wrongly called a roster current. |
+| 93000623, 93001047 | A relay wrongly called a roster current. The check [had a fault](changed-scripts.md#two-calls-of-one-number) that says the same. |
 | 91001715 | A timed text's life was wrong on a failing disk. |
-| 91001079, 93001965, 93002547, 93003549, 910068 | A repeat was marked `order_unknown`, where the checker demands `late`. |
+| 91001079, 93001965, 93002547, 93003549 | A repeat was marked `order_unknown`, where the checker demands `late`. |
 
 ## Seeds of `Musters` that nobody has traced
 
@@ -29,6 +29,17 @@ They failed on commits around a5dfec4e. Any change moves what a seed draws, so t
 | --- | --- |
 | 77000004, at d7ae1946 | A dispatcher took a call, and her phone said so. His own device rang for it as untaken 75 minutes later. |
 | 77000019, shortly before d7ae1946 | For over 75 minutes a restored dispatcher's device showed the words and place of a closed call with her new one. It passes at d7ae1946, perhaps only because the draws have moved. |
+
+## Seeds that were traced, and left
+
+The seeds of `Musters` are of 65d9a696, with the office's acts on in every run, also where some people have fewer duty addresses.
+
+| Seed | What was found |
+| --- | --- |
+| `Random` 910068 at 1d756b56 | The repeat was marked `order_unknown` because no relay had timed the later letter, and [no phone's clock earns `late`](order.md#no-clock-earns-late). The mark is true. `fillsUnprovenGap` allows it only where the repeat itself is untimed. None of 3,000 fresh seeds failed at 65d9a696. |
+| `Musters` 823032 | After four changes of enroller and a succession, a phone showed the thief's address. With no listed enroller's profile and no known dispatcher, `Directory.Duty` gives the last addresses of all. By a reading of `mayWriteTo`, it writes nothing there. |
+| `Musters` 823027 and five more | A phone whose addresses had been taken away showed them again. By a reading of `Directory.Duty`, an empty profile stops counting once its enroller is dropped, or a thief's has followed it. |
+| `Musters` 823003 | A phone was restored to an earlier version of a call that had been closed, and a dispatcher took that. A second desk had the take, moved to another version, and so dropped it. It rang as untaken 75 minutes later. The likely cause is a handover of her lost version (`takeHandover`). **This is a bug.** |
 
 ## Open since 5.0.0, and not worked on
 
