@@ -29,14 +29,17 @@ class Staff(Brief):
     def every_device(self):
         """Each device gets what was written after it joined, or names a gap if a restore lost that."""
         covered = {key for key, _, _, row in self.views if row["state"] in ("saved", "delivered") and not row.get("unsaved")}  # a wait for `saved` was over
+        saved = {(key, c["device"]) for key, _, _, row in self.views for c in row.get("copies") or [] if c["state"] in ("saved", "delivered")}
         for key in self.stored:
             q, said = self.requests[key[0]], self.said[key]
             gone, sender = self.ended[q["life"]] < NEVER, self.name(q["life"])
-            if "cancelled" in said or gone and key not in covered:
+            if "cancelled" in said:
                 continue
             for life in [life for life in self.folders(key[1]) if life in self.final and self.lives[self.line(life)[-1]]["t"] < self.began[key[0]]]:
                 if self.name(life) == sender and len(self.folders(key[1])) > 1 or self.lives[q["life"]].get("old") and self.name(life) != key[1]:
                     continue  # a note to herself is for her others, and 4.0.0 writes only to a first device
+                if gone and key not in covered and (key, self.name(life)) not in saved:
+                    continue  # its lost sender had said nothing good of this copy
                 self.counts["copies owed"] += 1
                 case = key, q["life"], q["how"], self.began[key[0]], said, "lacks at", life, "has at", [c[:2] for c in self.got.get(key, [])]
                 if any(m["tag"] == key[0] for _, m in self.box[life].values()):

@@ -46,7 +46,11 @@ func (d *Device) showsText(m *Message, in report.Incoming) bool {
 	if in.Unreadable != report.Incomplete {
 		return bytes.Equal(in.Body, m.Body())
 	}
-	return in.MayRepeat && slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool { return c.file < 0 && c.letter.acknowledged() })
+	return in.MayRepeat && d.Net.wasLongTextAcked(m)
+}
+
+func (n *Network) wasLongTextAcked(m *Message) bool {
+	return slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool { return c.file < 0 && c.letter.acknowledged() })
 }
 
 // isStillShown allows no text to go missing from an entry that came with it.

@@ -90,7 +90,13 @@ func erasingStorm(t *testing.T, config Config) *Network {
 	s.over = true
 	s.Heal()
 	s.Confine(p.sleeper)
-	s.renewIfDue() // a sender under an expired roster asks for no ack, so its post's life does not start
+	p.awaitNone("the posts to leave the senders whose roster holds", func(c *purgedCopy) string {
+		if c.from.expired() { // it asks for no ack, so its post's life does not start
+			return ""
+		}
+		return p.lingers(c)
+	})
+	s.renewIfDue()
 	p.awaitNone("the posts to leave their senders", p.lingers)
 	s.Settle()
 	p.awaitNone("every copy to end", p.isOwed)
@@ -152,12 +158,12 @@ func (p *purge) read(d *Device, in report.Incoming) {
 	p.inboxes[d] = append(p.inboxes[d], in)
 }
 
-// cameOnlyForItsFile allows a long text to be missing from a marked repeat at a restored phone, which must name the gap too.
+// cameOnlyForItsFile allows an acknowledged long text to be missing from a marked repeat at a restored phone, which must name the gap too.
 func (c *purgedCopy) cameOnlyForItsFile(d *Device, in report.Incoming) bool {
 	id, _ := hex.DecodeString(c.ID)
-	wasLong := slices.ContainsFunc(d.Net.byID[wire.ID(id)], func(l *Letter) bool { return l.To == d && l.Label.Fields.Has(label.LargeBody) })
+	wasAcked := slices.ContainsFunc(d.Net.byID[wire.ID(id)], func(l *Letter) bool { return l.To == d && d.Net.wasLongTextAcked(l.Message) })
 	isMarked := in.Unreadable == report.Incomplete && len(in.Body) == 0 && in.MayRepeat && len(in.Attachments) > 0
-	return isMarked && wasLong && d.Restored && slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return isGapOf(g, in, d.Endpoint.Inbox(0, math.MaxInt)) })
+	return isMarked && wasAcked && d.Restored && slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return isGapOf(g, in, d.Endpoint.Inbox(0, math.MaxInt)) })
 }
 
 // isGapOf reports whether a gap is where a text is missing: behind its sender's earlier mail, and ahead of her later mail.

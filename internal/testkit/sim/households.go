@@ -68,12 +68,23 @@ type text struct {
 	pos            uint64
 	writtenAt      time.Duration
 	deliveredAt    time.Duration            // when its sender was first shown that; zero if never
-	savedAt        map[string]time.Duration // by address, when a wait for saved would first have ended
+	savedAt        map[string]time.Duration // by address, when a wait for saved would first have ended, or did so again after a restore
 	recipients     int
-	isLast         bool // its sender is destroyed then
-	erased         bool // by its sender, once it was delivered
-	forgotten      bool // by a restore of its sender
-	uncheckedAgain bool // by a restore to before it was saved
+	isLast         bool            // its sender is destroyed then
+	erased         bool            // by its sender, once it was delivered
+	forgotten      bool            // by a restore of its sender
+	uncheckedAgain map[string]bool // by address, from a restore to before it was saved until it is saved again
+}
+
+// checkedAt is when it was last saved for an address, or the end of time. Her own devices' copies go with those of any recipient.
+func (x *text) checkedAt(to string) time.Duration {
+	switch isOwn := to == x.from.Address(); {
+	case isOwn && len(x.uncheckedAgain) == 0:
+		return x.lastSavedAt()
+	case isOwn || x.savedAt[to] == 0 || x.uncheckedAgain[to]:
+		return math.MaxInt64
+	}
+	return x.savedAt[to]
 }
 
 // lastSavedAt is when it was saved for its last recipient, or the end of time.
@@ -115,6 +126,7 @@ func (h *households) foundTeam() {
 
 func (h *households) newText(from *Device, to string) (*text, report.Terms, func(report.Outgoing, error)) {
 	x := &text{body: fmt.Appendf(nil, "text %d.", len(h.texts)), from: from, to: to, writtenAt: h.Elapsed(), savedAt: make(map[string]time.Duration)}
+	x.uncheckedAgain = make(map[string]bool)
 	if x.recipients = 1; to == h.teamID {
 		x.recipients = len(h.people) - 1
 	}
@@ -236,7 +248,11 @@ func (h *households) restore() {
 	}
 	for _, x := range h.texts {
 		x.forgotten = x.forgotten || (x.from == d && x.writtenAt >= h.backups[d].at)
-		x.uncheckedAgain = x.uncheckedAgain || (x.from == d && x.lastSavedAt() >= h.backups[d].at)
+		for to, at := range x.savedAt {
+			if x.from == d && !x.forgotten && at >= h.backups[d].at {
+				x.uncheckedAgain[to] = true
+			}
+		}
 	}
 	d.Restore(h.backups[d].Backup)
 	delete(h.backups, d)

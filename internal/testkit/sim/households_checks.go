@@ -32,8 +32,9 @@ func (h *households) watchEvents(d *Device) {
 		case report.Saved:
 			h.checkSaved(x, e.Outgoing)
 		}
-		if sent := e.Outgoing; sent.HasCome(report.Saved) && sent.State <= report.Delivered && x.savedAt[to] == 0 && !x.erased {
+		if sent := e.Outgoing; sent.HasCome(report.Saved) && sent.State <= report.Delivered && (x.savedAt[to] == 0 || x.uncheckedAgain[to]) && !x.erased {
 			x.savedAt[to] = h.Elapsed()
+			delete(x.uncheckedAgain, to)
 			h.checkCovered(x, to)
 			if x.isLast {
 				h.After(0, d.Destroy)
@@ -154,7 +155,7 @@ func (h *households) checkMail(d *Device) {
 			h.Failf("P2: %s has %.8s twice", d, x.body)
 		case at < latest[x.from] && !(x.from.Restored && (in.Late || in.OrderUnknown)) && !(x.writtenAt <= h.joined[d] && in.OrderUnknown):
 			h.Failf("P2: %s has %.8s after %.8s", d, x.body, h.texts[latest[x.from]].body)
-		case x.lastSavedAt() >= h.joined[d]-time.Second || x.uncheckedAgain || h.namesakes(d) > 1: // until then it may have been unchecked
+		case x.checkedAt(d.Address()) >= h.joined[d]-time.Second || h.namesakes(d) > 1: // until then it may have been unchecked
 		case !isOwn && x.deliveredAt != 0 && x.deliveredAt < h.joined[d]-time.Second:
 			h.Failf("%s has %.8s, which was saved and delivered before it joined", d, x.body)
 		case isOwn:

@@ -72,7 +72,8 @@ func (m *musters) answerRoll() {
 		}
 		err := d.RollCalls.Answer(m.call, help, "", place)
 		m.Logf("%s answers help=%v, as word %d: %v", d, help, len(m.said), err)
-		if !errors.Is(err, rollcall.ErrNotFound) && !errors.Is(err, rollcall.ErrCallOpen) && !errors.Is(err, rollcall.ErrBlocked) {
+		isKeptFromBlocked := errors.Is(err, rollcall.ErrBlocked) && place != nil && d.Endpoint.Screen().IsBlocked(m.caller.Address())
+		if !errors.Is(err, rollcall.ErrNotFound) && !errors.Is(err, rollcall.ErrCallOpen) && !isKeptFromBlocked {
 			m.Must(err)
 			m.noteSaid(d, help, false)
 			own, _ := d.RollCalls.Find(m.call)
@@ -138,7 +139,10 @@ func (m *musters) losePhone() {
 func (m *musters) deleteRoll() {
 	if d := m.pick(func(d *Device) bool { return d.Up() && !m.isSeat(d) }); d != nil && m.call != "" {
 		m.On(d, func() {
-			m.Logf("%s deletes the roll call: %v", d, d.RollCalls.Delete(m.call))
+			err := d.RollCalls.Delete(m.call)
+			if m.Logf("%s deletes the roll call: %v", d, err); err == nil {
+				m.withdrawPlaces(d)
+			}
 			d.Endpoint.Sync(func() {})
 		})
 	}

@@ -20,6 +20,7 @@ type utterance struct {
 	dated       time.Time // an answer, by her phone
 	stored      bool
 	forgotten   bool          // her phone has been restored from before it
+	withdrawn   bool          // she has since deleted the roll call or blocked its caller, so her phone may confirm it without its place
 	outAt       time.Duration // since when the starting seat's relays have had to have it; zero until then
 }
 
@@ -32,6 +33,12 @@ func (w *watches) noteSaid(d *Device, help, press bool) {
 		}
 	}
 	d.Endpoint.Sync(func() { u.stored = true })
+}
+
+func (m *musters) withdrawPlaces(d *Device) {
+	for _, u := range m.said {
+		u.withdrawn = u.withdrawn || u.by == d
+	}
 }
 
 // lastSaid returns the number of a person's last utterance that passes a test, or -1.
@@ -55,8 +62,8 @@ func (m *musters) safeOf(row rollcall.Person) int {
 	if row.Answer == nil || row.Answer.State != rollcall.Safe {
 		return -1
 	}
-	if row.Answer.Location == nil { // a phone confirms it without its place once she has deleted the roll call, or blocked its caller
-		return m.lastSaid(row.Name, func(u *utterance) bool { return !u.help && u.dated.Equal(row.Answer.Time) })
+	if row.Answer.Location == nil {
+		return m.lastSaid(row.Name, func(u *utterance) bool { return !u.help && u.withdrawn && u.dated.Equal(row.Answer.Time) })
 	}
 	number := int(row.Answer.Location.Longitude + 0.5)
 	if u := m.said[number]; u.help || u.by.Address() != row.Name {

@@ -57,6 +57,9 @@ func (m *musters) blockOrAccept() {
 		if m.Logf("%s chooses on %s, blocks=%v: %v", d, of, blocks, err); !errors.Is(err, report.ErrNotBlockable) {
 			m.Must(err)
 		}
+		if err == nil && blocks && of == m.caller.Address() {
+			m.withdrawPlaces(d)
+		}
 		d.Endpoint.Sync(func() {})
 	})
 }

@@ -159,10 +159,11 @@ func (w *watches) differs(d *Device, hers report.HelpCall, seat *Device, c repor
 	shown, said := strings.Split(c.Text, "\n"), strings.Split(hers.Text, "\n")
 	lacks := func(text string) bool { return text != "" && !slices.Contains(shown, text) }
 	isAnothers := func(text string) bool { return text != "" && w.wrote[text].by != d }
+	isExtra := func(text string) bool { return text != "" && !slices.Contains(said, text) && !w.wrote[text].forgotten }
 	switch {
 	case c.From != d.Address() || slices.ContainsFunc(shown, isAnothers):
 		return true
-	case !isWithheld && (slices.ContainsFunc(said, lacks) || hers.Location != nil && c.Location == nil || c.Withheld != nil):
+	case !isWithheld && (slices.ContainsFunc(said, lacks) || slices.ContainsFunc(shown, isExtra) || hers.Location != nil && c.Location == nil || c.Withheld != nil):
 		return true
 	case !w.forgetful[d] && (!isWithheld && c.Text != hers.Text || c.Since.Sub(hers.Since).Abs() > 5*time.Second):
 		return true
