@@ -426,3 +426,16 @@ The copy, which is on the project's own rig, waits for the notice to be delivere
 
 In `Outages` 39 at c588ea74 a liar replayed two `RollQuery` frames of one number on one link, for versions 1 and 2. The relay rightly called version 2 current, and `watchRoll` took that for its answer on version 1.
 It now counts: each true call earns one answer that says "current", and any other such answer fails. With the relay's test of version and expiry taken out, it fails 6 of `Random`'s first 25 seeds.
+
+## Eleven checks that were left too loose
+
+An independent review found them, and all are tightened. These are the changes to `Households` and `Erasing`.
+
+- `Households` let a new device have old mail for ever after its sender's restore, or while any recipient was unsaved. It now goes by when the text was saved for that device's person, and notes that time again after a restore. The sender's own devices still go by the last recipient.
+- `Erasing` demanded a long text that had rightly come again as `incomplete` (83102009, 83102381, 83105219). The excuse for that now also requires the text's ack, as `showsText` does.
+- `Erasing` awaited the end of a post's life under an expired roster, where its sender asks for no ack (83104104), and was then changed to renew first. It now checks the senders whose roster holds, renews, and checks all.
+
+The new checks pass the default seeds, but were not shown to catch a planted fault. Two fresh seeds fail under the old checks and the new alike, around d42e4a9c, and nobody has traced them.
+
+- `Musters` 18450032: for over 75 minutes a dispatcher's device showed three earlier lines of hers with her call, which her phone did not.
+- `Households` 18430080: a restored phone gave her new laptop a text that it had called `saved` before its backup, and two minutes before the laptop joined. It may be [the known bug](bugs/a-restored-sender-forgets-who-took-old-mail.md), which is described only for the recipient's devices.
