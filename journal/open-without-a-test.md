@@ -40,6 +40,17 @@ The seeds of `Musters` are of 65d9a696, with the office's acts on in every run, 
 | `Musters` 823032 | After four changes of enroller and a succession, a phone showed the thief's address. With no listed enroller's profile and no known dispatcher, `Directory.Duty` gives the last addresses of all. By a reading of `mayWriteTo`, it writes nothing there. |
 | `Musters` 823027 and five more | A phone whose addresses had been taken away showed them again. By a reading of `Directory.Duty`, an empty profile stops counting once its enroller is dropped, or a thief's has followed it. |
 | `Musters` 823003 | A phone was restored to an earlier version of a call that had been closed, and a dispatcher took that. A second desk had the take, moved to another version, and so dropped it. It rang as untaken 75 minutes later. The likely cause is a handover of her lost version (`takeHandover`). **This is a bug.** |
+## Left open by the fixes since 5.0.0
+
+- Phones at 2 kbit/s whose cell is retired can miss the minute, or never connect again: 34 and 2 of 400 in a run on real programs. It is not traced.
+- Two home relays that both send junk for a long roster made a device miss the minute at one seed of 36.
+- [A load of people with several devices](which-devices.md) still breaks rules of its checker, some untraced. `saved` does not wait for her own copies.
+- A locked page has no help button.
+- Relays hold a call's alarm only in memory. The work of the blob uploader, of a mailbox's list of queues and of a feed's stop still grows with their lines.
+- A restored caller's stand-down reaches a device that it has just found after the text that found it.
+- `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
+- Seeds 5098, 5114 and 7229 of `Watches`, and 5019, 5033, 5035 and 5038 of `Musters`, failed on commits around 1d756b56, and were not traced.
+- `Musters` 18450032 and `Households` 18430080 failed at 19dfffb8, and [are not traced](changed-scripts.md).
 
 ## Open since 5.0.0, and not worked on
 
