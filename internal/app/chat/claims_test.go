@@ -194,6 +194,29 @@ func TestATabThatHasLostItsProgramQuotesNothingAndWarnsOfItsText(t *testing.T) {
 	p.until(warnsBeforeClosing)
 }
 
+func TestAnAnswerThatComesAfterTheProgramIsLostDoesNotStayOnThePage(t *testing.T) {
+	_, _, bilal, p := pair(t)
+	p.run(`{
+		const real = fetch, held = new Promise((release) => (window.release = release));
+		window.asking = 0;
+		window.fetch = async (url, init) => {
+			if (url.includes("v1/events")) return real(url, init);
+			window.asking++;
+			const answer = await real(url, init), body = await answer.text();
+			window.asking--;
+			if (url.includes("/messages") && body.includes("Gate code")) await ((window.isHeld = true), held);
+			return new Response(body, answer);
+		};
+		new MutationObserver(() => (window.wasShown ||= find("#messages").textContent.includes("Gate code"))).observe(find("#messages"), { childList: true, subtree: true });
+	}`)
+	say(t, bilal, "amina", "Gate code 4471")
+	p.until(`window.isHeld && !window.asking`)
+	p.stop()
+	p.shows("#banner", "has stopped")
+	p.run(`window.release()`)
+	p.until(`window.wasShown && !document.body.textContent.includes("Gate code")`)
+}
+
 func TestALongDeviceNameIsShownToItsEnd(t *testing.T) {
 	t.Parallel()
 	const name = "mohammed.abdulrahman.alhassan2"

@@ -79,7 +79,8 @@ const refreshStatus = paced(async () => {
   } catch (error) {
     if (isLocked(error)) return void lock(false);
     showLost(words.stopped, words.notStored);
-    if (!mailHidden) hideMail();
+    if (mailHidden) emptyViews(); // an answer that was on its way may have filled one again
+    else hideMail();
   } finally {
     clearTimeout(overdue);
   }
@@ -103,6 +104,10 @@ function hideMail() {
   mailHidden = true;
   closeSheet();
   search.clear();
+  emptyViews();
+}
+
+function emptyViews() {
   list.hide();
   rollCalls.hide();
   help.hide();
