@@ -285,3 +285,19 @@ func TestNoTextOrPlaceHoldsBackACall(t *testing.T) {
 		t.Errorf("the desk has %q", text)
 	}
 }
+
+func TestACallWhoseCloseWaitsInHerMailboxDoesNotRingAtALaterAddress(t *testing.T) {
+	w := startWatch(t)
+	north := w.AddDuty("north", 1)[0]
+	w.press(w.a, "two injured")
+	w.Await("a ring", sim.Soon, ring(w.first...))
+	w.Run(minute)
+	w.a.Kill()
+	w.Must(w.answer(w.first[1], callAt(w.first[1]).ID, true))
+	w.Run(minute)
+	w.first[1].Kill()
+	w.GiveDuty(w.a, "security", "north")
+	w.a.Start()
+	w.Never("a ring there", 5*minute, ring(north))
+	w.awaitCall(report.HelpClosed, sim.Soon, w.a)
+}

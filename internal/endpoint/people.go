@@ -32,6 +32,7 @@ func (e *Endpoint) openPeople(counts *rows.Counts) {
 		},
 	})
 	e.duty = duty.Open(e.env, e.cards, e.outbox, &e.people)
+	e.duty.CatchingUp = e.isCatchingUp
 	e.cards.ProfileChanged = func() {
 		e.duty.Review()
 		e.teams.ProfileChanged()

@@ -94,7 +94,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 	s.loadSharing()
 	s.judgeOldRows()
 	s.Duty.Changed, s.Duty.Needed = func() { s.noteTouch(); s.helpChanged() }, s.restsOn
-	s.touched = s.ownCall()
+	s.touched = s.Duty.Own()
 	s.helpChanged()
 	s.WatchWaits(s.followWaits)
 }

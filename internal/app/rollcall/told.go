@@ -3,7 +3,6 @@ package rollcall
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -32,25 +31,24 @@ func (s *Set) hearsHelp(c *call) bool {
 		(s.Cards.IsSeat(c.caller) || s.IsManager(s.Cards.AddressOf(c.caller)))
 }
 
-// ownCall is zero unless this device has an open call for help.
-func (s *Set) ownCall() report.HelpCall {
-	if open, _ := s.Duty.Calling(); open.Device == s.Env.Identity.Name {
-		return open
-	}
-	return report.HelpCall{}
-}
-
-// noteTouch follows any change to the calls for help. Only her touch gives her own call another id.
+// noteTouch follows any change to the calls for help. Only her touch gives her own call another id: one that opens again keeps its own.
 func (s *Set) noteTouch() {
 	before := s.touched
-	s.touched = s.ownCall()
+	s.touched = s.Duty.Own()
+	isOpen := func(call report.HelpCall) bool { return call.ID != "" && call.State != report.HelpClosed }
+	if !isOpen(before) {
+		if !isOpen(s.touched) {
+			return
+		}
+		before = report.HelpCall{ID: before.ID}
+	}
 	addsText := s.touched.Text != "" && s.touched.Text != before.Text
 	addsPlace := s.touched.Location != nil && !reflect.DeepEqual(s.touched.Location, before.Location)
-	if s.touched.ID == before.ID || (s.touched.ID != "" && !addsText && !addsPlace) { // calling again has no form
+	if isOpen(s.touched) && (s.touched.ID == before.ID || !addsText && !addsPlace) { // calling again has no form
 		return
 	}
 	for _, c := range s.calls {
-		if named := s.touched.ID != "" && s.hearsHelp(c); named != c.named {
+		if named := isOpen(s.touched) && s.hearsHelp(c); named != c.named {
 			c.named = named
 			s.save(c)
 		}
@@ -59,8 +57,7 @@ func (s *Set) noteTouch() {
 
 // asToldTo returns as much of her call for help as a caller may have.
 func (s *Set) asToldTo(c *call, open report.HelpCall) report.HelpCall {
-	of := s.Cards.AddressOf(c.caller)
-	isHerDesk := s.Cards.IsSeat(c.caller) && slices.Contains(open.To, of) && !slices.Contains(open.Withheld, of)
+	isHerDesk := s.Cards.IsSeat(c.caller) && s.Duty.MayHaveWords(open.Device, s.Cards.AddressOf(c.caller))
 	if !isHerDesk && !(c.named && open.Device == s.Env.Identity.Name && s.hearsHelp(c)) {
 		open.Text, open.Location = "", nil
 	}

@@ -156,3 +156,32 @@ func TestAManagerWhoseDismissalLiesInHerMailboxHearsNothingOfHerCall(t *testing.
 		})
 	}
 }
+
+func TestHerLaptopKeepsHerPlaceFromALaterDesk(t *testing.T) {
+	d := newDesk(t)
+	d.caller = d.AddDuty("north", 1)[0]
+	laptop := d.AddDevice(d.her.Address())
+	d.Run(time.Second)
+	laptop.Start()
+	d.Run(time.Minute)
+	d.callFromHiding(d.her)
+	d.GiveDuty(d.her, "security", "north")
+	d.Run(time.Minute)
+	d.her.Kill()
+	d.start(0)
+	d.expectOnlyTheDeskKnows()
+}
+
+func TestACallThatARevocationReopensKeepsHerPlaceFromAManager(t *testing.T) {
+	d, _ := newTeamsDesk(t)
+	d.callFromHiding(d.her)
+	d.closeCall(d.seats[1])
+	d.start(0)
+	d.awaitOwed()
+	d.PublishCards(d.seats[1].Revoke())
+	d.seats[1].Destroy()
+	d.her.Kill()
+	d.her.Start()
+	d.Await("her call to answer", 10*time.Minute, func() bool { return d.row().State == rollcall.Help })
+	d.expectOnlyTheDeskKnows()
+}

@@ -118,8 +118,11 @@ func (v *call) Code(c *wire.Coder) {
 func (v *call) has(i id) bool { return i == v.last || slices.Contains(v.earlier, i) }
 
 // outranks orders words by what they carry, so that all devices agree. A word outranks all that its seat had heard.
-// Of two that have crossed, the one from the first name does.
+// Of two that have crossed, the one from the first name does. Release 5.0.0 gives no rank, so of two such words the later does.
 func (w *word) outranks(other *word) bool {
+	if other != nil && w.rank == 0 && other.rank == 0 && w.sentMs != other.sentMs {
+		return w.sentMs > other.sentMs
+	}
 	return other == nil || cmp.Or(cmp.Compare(w.rank, other.rank), cmp.Compare(other.seat, w.seat)) > 0
 }
 

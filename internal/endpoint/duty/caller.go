@@ -178,6 +178,14 @@ func (s *Set) Calling() (open report.HelpCall, isCalling bool) {
 	return open, false
 }
 
+// Own returns this device's latest call, open or closed. It is zero if there is none.
+func (s *Set) Own() report.HelpCall {
+	if c := s.callOf(s.self()); c.press != (id{}) {
+		return s.describe(c)
+	}
+	return report.HelpCall{}
+}
+
 // EndWithoutDesk ends this device's call if it has never had a duty address, or a listed enroller has since taken them away,
 // so that nobody may ever close it.
 func (s *Set) EndWithoutDesk() {

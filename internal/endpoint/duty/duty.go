@@ -53,6 +53,8 @@ type Set struct {
 	Changed func() // follows any change to a call; it must change none
 	// Needed reports whether a seat must remember the time of a call that it would erase.
 	Needed func(Trouble) bool
+	// CatchingUp reports whether mail may be waiting at relays that the device can reach.
+	CatchingUp func() bool
 
 	env     *env.Env
 	cards   *directory.Directory
@@ -71,6 +73,7 @@ type Set struct {
 	ringing        host.Alarm
 	telling        host.Alarm
 	checkedAt      time.Duration // when the seats' cards were last asked for
+	mailAwaitedTo  time.Duration // when her call goes to a new address though mail still waits; zero if it does not wait
 }
 
 // Open loads the calls.

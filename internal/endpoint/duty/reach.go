@@ -20,6 +20,13 @@ func (v *call) addresses() []string { return slices.Concat(v.desks, v.others) }
 // informed lists the addresses that may have her words and her place.
 func (v *call) informed() []string { return without(v.addresses(), v.withheld...) }
 
+// MayHaveWords reports whether an address is known to be one that may have the words and the place of some device's call.
+// Only the device that has called knows that of the later addresses.
+func (s *Set) MayHaveWords(device, of string) bool {
+	c := s.callOf(device)
+	return slices.Contains(c.informed(), of) && (device == s.self() || slices.Contains(c.desks, of))
+}
+
 func without(names []string, unwanted ...string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unwanted, name) })
 }
@@ -39,6 +46,8 @@ func (s *Set) followAddresses(c *call) {
 	var added, trusted []string
 	if len(c.desks) == 0 {
 		c.desks, c.owed = given, given
+	} else if s.awaitsMail(without(given, c.addresses()...)) {
+		s.tendWithin(time.Second)
 	} else if added = c.include(given); added != nil {
 		c.withheld, c.owed = append(c.withheld, added...), append(c.owed, added...)
 		s.checkedAt = 0
@@ -55,6 +64,20 @@ func (s *Set) followAddresses(c *call) {
 	if len(added) > 0 { // the first seats must know whose words count
 		s.repeatTo(c, append(s.seats(without(c.addresses(), added...)), s.persons.Siblings()...)...)
 	}
+}
+
+// awaitsMail keeps her call from some new addresses, for a minute at most, while its close may lie in the mailbox. Its closer does
+// not know of them, so nobody would stop the ringing there.
+func (s *Set) awaitsMail(newcomers []string) bool {
+	now := s.env.Now()
+	if s.mailAwaitedTo == 0 {
+		s.mailAwaitedTo = now + time.Minute
+	}
+	if len(newcomers) > 0 && now < s.mailAwaitedTo && (now-s.startedAt < leastGrace || s.CatchingUp()) {
+		return true
+	}
+	s.mailAwaitedTo = 0
+	return false
 }
 
 // sendOwed writes all that she has said to each address that has yet to be sent this version, if it may.

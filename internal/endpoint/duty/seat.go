@@ -93,8 +93,10 @@ func (s *Set) takeVersion(c *call, told telling) {
 	if s.isOpen(c) && s.standing(c) == nil {
 		ringMs = min(ringMs, c.ringMs)
 	}
-	hasForgotten := told.whole && s.isOpen(c) && told.calledMs < c.calledMs // a restored device lacks what she said last
 	isSame, isNamed := told.isAbout(c.last)
+	// A restored device lacks what she said last. One that names that, and is no earlier by the relays' time, has had its clock put back.
+	isLater := isNamed && (told.spokeMs == 0 || told.spokeMs >= c.spokeMs)
+	hasForgotten := told.whole && s.isOpen(c) && told.calledMs < c.calledMs && !isLater
 	isSame = (isSame || !isNamed) && (s.isOpen(c) || told.press == c.press)
 	c.advance(told.version, !isSame, told.began)
 	if !isSame {
