@@ -46,6 +46,7 @@ The seeds of `Musters` are of 65d9a696, with the office's acts on in every run, 
 - Two home relays that both send junk for a long roster made a device miss the minute at one seed of 36.
 - [A load of people with several devices](which-devices.md) still breaks rules of its checker, some untraced. `saved` does not wait for her own copies.
 - A locked page has no help button.
+- A console or monitor that looks while a site's first release is being copied raises the alarm that stays. `try --web` met that, and now signs its site before it starts the console.
 - Relays hold a call's alarm only in memory. The work of the blob uploader, of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - A restored caller's stand-down reaches a device that it has just found after the text that found it.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.

@@ -111,10 +111,13 @@ func (c tryCmd) start(ctx context.Context, network *playground.Network, app stri
 	if err := network.OpenSite(); err != nil {
 		return "", err
 	}
-	if err := network.Start(ctx); err != nil {
+	if err := network.StartRelays(ctx); err != nil {
 		return "", err
 	}
 	if err := network.Release(ctx, app); err != nil {
+		return "", err
+	}
+	if err := network.StartPages(ctx); err != nil {
 		return "", err
 	}
 	if err := network.StartDesk(); err != nil {

@@ -55,10 +55,15 @@ func (n *Network) StartRelays(ctx context.Context) error {
 }
 
 // Start returns once the pages can be opened, and a first message has been delivered.
-func (n *Network) Start(ctx context.Context) (err error) {
+func (n *Network) Start(ctx context.Context) error {
 	if err := n.StartRelays(ctx); err != nil {
 		return err
 	}
+	return n.StartPages(ctx)
+}
+
+// StartPages is the rest of Start, after StartRelays. A site must have its release by then, since the console watches it.
+func (n *Network) StartPages(ctx context.Context) (err error) {
 	for _, name := range []string{Amina, Chen} {
 		n.Chats[name], err = n.startDevice(ctx, name)
 		if err != nil {
