@@ -178,7 +178,13 @@ func rehearse(t *testing.T, in installation) {
 
 	r.play("Another device")
 	r.run("driftwood send --dir %s chen 'to both' --wait delivered", folder("standby"))
-	r.awaitInbox(folder("chen-laptop"), "to both", "Everyone is out. Stand down.") // this send finds the laptop, and a restored caller then asks it
+	// A restored caller writes to each device when it finds that, which it may do before this send or by it.
+	laptopsMail := []string{"Everyone is out. Stand down.", "to both"}
+	r.eventually("the laptop has mail", func() bool { return len(r.inbox(folder("chen-laptop"))) > 0 })
+	if r.inbox(folder("chen-laptop"))[0].Body == "to both" {
+		slices.Reverse(laptopsMail)
+	}
+	r.awaitInbox(folder("chen-laptop"), laptopsMail...)
 
 	r.play("Duty desks")
 	r.awaitOutput("driftwood status --dir "+folder("chen-laptop"), "help from")
