@@ -242,6 +242,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [fleet-1.0.0](fleet-1.0.0.md): Runs of 1.0.0 on many machines, with plots of [a burn](fleet-burn.svg) and of [500,000 devices](fleet-headroom.svg).
 - [fleet-3.0.0](fleet-3.0.0.md): Runs of 3.0.0's message layer with 40,000, 200,000 and a million devices. The million failed.
 - [where-the-time-goes](where-the-time-goes.md): 40,000 devices on many machines, phase by phase, beside the limit.
+- [a-blackouts-end](a-blackouts-end.md): all 40,000 return at once, before and after each big change.
 - [blackout-on-the-model](blackout-on-the-model.md): A blackout and a burn, on a one-machine model of a million devices.
 - [a-million-on-many-machines](a-million-on-many-machines.md): With two doors and a filter upstream, 500,000 devices pass, and a million do not.
 

@@ -177,3 +177,8 @@ derive a key for each of the network's devices, shake hands with their own and c
 | A burn takes 0.47 s on LTE, where the link needs 0.03 s. | All 30,000 devices are served within that second, on machines that are a third idle. Relays' disks are busy half of the time. | Not traced further, since promise 3 allows 60 s |
 | A text at 2 kbit/s takes 2.8 times its limit, and the slowest hundredth 49 s. | The tail is on that link whatever the machines do. | Fewer bytes: a text costs 2,400 on its two links, for a body of 60. |
 | A replaced cell takes 16 to 22 s to be safe. | Its new relays wait for each other while their 2,000 devices connect. | [Traced, and shortened](#why-a-replaced-cell-was-slow-to-be-safe) |
+
+## The fourth question for many machines
+
+Where does the time go when 40,000 devices return at once with long texts, on 5.0.0 and after each big change? One machine cannot saturate a relay's kernel without also starving the
+devices, and twenty small cells never ration bulk. [The answer has its own page](a-blackouts-end.md).

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Generates the Java and Objective-C bindings, and fails if gobind leaves anything out, which it
-# does with a comment and exit status 0.
+# does with a comment and exit status 0. With --download it only fetches what that needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -15,7 +15,12 @@ go mod init app
 go mod edit -require "$module@v0.0.0" -replace "$module=$root"
 cp "$root/go.sum" .
 export GOFLAGS="${GOFLAGS:-} -mod=mod"
-go get -tool golang.org/x/mobile/cmd/gobind@v0.0.0-20261011034528-197770444867
+# Unlike go get, this asks no server once the modules are cached.
+go mod edit -require golang.org/x/mobile@v0.0.0-20261011034528-197770444867 -tool golang.org/x/mobile/cmd/gobind
+if [[ ${1:-} == --download ]]; then
+	go mod download all
+	exit
+fi
 go tool gobind -lang=go,java,objc -outdir out "$module/mobile"
 
 grep -q syncUntil out/java/mobile/Device.java

@@ -75,7 +75,7 @@ func Catalogue() []Entry {
 		{"one-honest", "one relay of 60 passes a burn on to phones at 2 and 30 kbit/s", 40, 20, 0, 110 * s, []string{"silent", "stale", "vouching", "lying"}, 2, oneHonest},
 
 		{"fleet-burn-storm", "a burn; then a cell is replaced as a quarter of the fleet regains its links", 40000, 20, 2000, 70 * s, nil, 1, fleetBurnStorm},
-		{"fleet-blackout", "every device is cut off for a minute, through a burn, and all return in one moment", 40000, 20, 2000, 130 * s, nil, 1, fleetBlackout},
+		{"fleet-blackout", "every device is cut off for a minute, through two burns, and all return at once with long texts", 40000, 20, 2000, 130 * s, nil, 1, fleetBlackout},
 		{"fleet-mixed-window", "mixed-window on the fleet's links", 40000, 20, 2000, 200 * s, nil, 2, onFleetLinks(mixedWindow)},
 		{"fleet-freeze", "freeze on the fleet's links", 40000, 20, 2000, 110 * s, nil, 1, onFleetLinks(freeze)},
 		{"fleet-machines", "machines of relays and of devices crash, pause, are cut off and are lost; a whole cell crashes", 40000, 20, 2000, 150 * s, nil, 1, onFleetLinks(machines)},

@@ -1,6 +1,9 @@
 package workload
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // The workloads for a whole fleet.
 
@@ -48,14 +51,38 @@ func fleetBurnStorm(b *builder) {
 }
 
 // fleetBlackout lasts until every device is sweeping, and goes on for P3's minute afterwards.
+// Its second burn comes so late that the replacement is filled while everyone returns.
 func fleetBlackout(b *builder) {
+	const cut, back = 0.05, 0.5
 	b.fleetLinks()
 	b.talk()
 	b.teamLife()
 	everyone := Args{Devices: list(b.draw(1)...)}
-	b.do(0.05, Offline, everyone)
+	b.do(cut, Offline, everyone)
 	b.to(0.3, Burn, b.relay(0, 0))
-	b.do(0.5, Online, everyone)
+	b.to(back-0.005, Burn, b.relay(b.Cells-1, 1))
+	b.do(back, Online, everyone)
+	b.longReports(cut, back)
+}
+
+// longReports gives 5 to 900 kB to one in twelve of the texts that are written between two shares of the duration.
+// It spares posts, and links below 3G, which would need longer than the run lasts.
+func (b *builder) longReports(from, to float64) {
+	const oneIn, shortest, longest = 12, 5e3, 900e3
+	thin := map[int]bool{}
+	for _, s := range b.Steps {
+		if s.Op == Link && s.Kbit < thirdGen.kbit {
+			for _, n := range s.Devices.List {
+				thin[n] = true
+			}
+		}
+	}
+	for i, s := range b.Steps {
+		between := s.T > float64(b.ms(from)) && s.T < float64(b.ms(to))
+		if s.Op == Send && s.Post == 0 && between && !thin[s.From] && !thin[s.To] && b.chance.IntN(oneIn) == 0 {
+			b.Steps[i].Size = int(shortest * math.Pow(longest/shortest, b.chance.Float64()))
+		}
+	}
 }
 
 // machines fails what one machine would hold: one seat of up to four cells, or a tenth of the devices.
