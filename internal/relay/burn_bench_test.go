@@ -69,7 +69,7 @@ func (r *liveRelay) start(b *testing.B) {
 	backend, err := pebblekv.Open(r.dir, pebblekv.Options{})
 	must(b, err)
 	r.loop = live.New(live.Config{Key: r.key})
-	r.store, r.isRunning = kv.NewPaced(r.loop, backend, 8*time.Millisecond), true
+	r.store, r.isRunning = kv.NewPaced(r.loop, backend, kv.Pace{Gap: 8 * time.Millisecond}), true
 	must(b, r.loop.Start(func(h host.Host) (_ host.Machine, err error) {
 		r.machine, err = New(Config{Host: h, Store: r.store, Files: blobdir.Dir{FS: vfs.Default, Path: b.TempDir()}, Vault: r.vault, Key: r.key})
 		return r.machine, err

@@ -114,7 +114,7 @@ func newWiredCell(b *testing.B, enroller ed25519.PrivateKey) *wiredCell {
 			must(b, trust.Pin(vault, bundle, c.loop.Clock()))
 			backend, err := pebblekv.Open(b.TempDir(), pebblekv.Options{})
 			must(b, err)
-			store := kv.NewPaced(c.loop, backend, 8*time.Millisecond)
+			store := kv.NewPaced(c.loop, backend, kv.Pace{Gap: 8 * time.Millisecond})
 			b.Cleanup(func() { c.loop.Close(); store.Close() })
 			c.relays[seat.Key], err = New(Config{
 				Host: wiredHost{c.loop, c, seat.Key}, Store: store, Files: blobdir.Dir{FS: vfs.Default, Path: b.TempDir()},

@@ -13,11 +13,37 @@ const (
 	lazyDelay = 500 * time.Millisecond
 	lazyBytes = 1 << 20
 
+	// So many Syncs are worth a commit.
+	enoughWaiters = 32
+
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
 )
 
-// hurry asks for a commit.
+func (p Pace) gapFor(waiters int) time.Duration {
+	if p.Longer == nil || waiters >= enoughWaiters {
+		return p.Gap
+	}
+	return max(p.Gap, p.Longer())
+}
+
+// commitAfter asks for a commit, once the last is so old.
+func (s *Store) commitAfter(gap time.Duration) { s.commitBy(s.began.Add(gap)) }
+
+// commitBy runs on the loop. The store's goroutine sleeps until then, since each waking costs as much as a message.
+func (s *Store) commitBy(due time.Time) {
+	if !s.due.IsZero() && !due.Before(s.due) {
+		return
+	}
+	s.due = due
+	if wait := time.Until(due); wait > 0 {
+		s.alarm.Reset(wait)
+	} else {
+		s.hurry()
+	}
+}
+
+// hurry asks for a commit now.
 func (s *Store) hurry() {
 	select {
 	case s.wake <- struct{}{}:
@@ -29,19 +55,16 @@ func (s *Store) hurry() {
 func (s *Store) commitAll() {
 	defer close(s.closed)
 	var writes []Write
-	rest, retry := time.NewTimer(0), firstRetry
-	defer rest.Stop()
+	retry := firstRetry
 	var idle bool
 	seal := func() { s.seal(); idle = s.sealed.empty() } // the loop may add waiters at any time after
-	for await(s, rest.C) && await(s, s.wake) && s.loop.Do(seal) {
+	for await(s, s.wake) && s.loop.Do(seal) {
 		if idle {
-			rest.Reset(0)
 			continue
 		}
 		// A goroutine that is woken shares its processor's last time slice. The runtime's monitor would take each sync
 		// for a hog, and then poll every 20 µs, which costs a tenth of a relay's CPU. Yielding starts a new slice.
 		runtime.Gosched()
-		began := time.Now()
 		s.mu.RLock()
 		writes = s.sealed.AppendRows(writes[:0])
 		s.mu.RUnlock()
@@ -52,10 +75,8 @@ func (s *Store) commitAll() {
 		}
 		s.loop.Do(func() { s.settle(err) })
 		if err == nil {
-			rest.Reset(s.gap - time.Since(began))
 			retry = firstRetry
-		} else {
-			rest.Reset(retry)
+		} else if await(s, time.After(retry)) {
 			retry = min(2*retry, lastRetry)
 			s.hurry()
 		}
@@ -91,7 +112,11 @@ func (s *Store) seal() {
 	} else {
 		s.sealed.absorb(s.open)
 	}
-	s.lazy.Stop()
+	if !s.sealed.empty() {
+		s.began = time.Now()
+	}
+	s.due = time.Time{}
+	s.alarm.Stop()
 	select {
 	case <-s.wake:
 	default:

@@ -64,7 +64,7 @@ type Store struct {
 	loop    Loop
 	backend Backend
 	holder  Holder // the backend, or nil
-	gap     time.Duration
+	pace    Pace
 
 	// The loop changes and scans these under mu, which only readers off the loop need.
 	mu     sync.RWMutex
@@ -75,7 +75,9 @@ type Store struct {
 	failing error
 	room    int64
 	roomAt  time.Time
-	lazy    *time.Timer // starts a commit that no Sync has asked for
+	began   time.Time   // the last commit
+	due     time.Time   // the next, or zero
+	alarm   *time.Timer // rings then
 
 	wake    chan struct{}
 	closing chan struct{}
@@ -87,17 +89,23 @@ type Store struct {
 var _ host.Store = (*Store)(nil)
 
 // New returns a store that owns the backend.
-func New(loop Loop, backend Backend) *Store { return NewPaced(loop, backend, 0) }
+func New(loop Loop, backend Backend) *Store { return NewPaced(loop, backend, Pace{}) }
 
-// NewPaced is New for a store whose commits start at least gap apart. A sync costs the same CPU
-// for one write as for hundreds, so a busy store saves a lot by waiting a little. A quiet one
-// does not wait.
-func NewPaced(loop Loop, backend Backend, gap time.Duration) *Store {
-	s := &Store{loop: loop, backend: backend, gap: gap, open: new(batch), sealed: new(batch)}
+// A Pace keeps the starts of commits apart. A sync costs the same CPU for one write as for hundreds, so a busy store
+// saves a lot by waiting a little. A quiet one does not wait.
+type Pace struct {
+	Gap time.Duration
+	// Longer, if set, is the gap while too few Syncs wait to be worth a commit. It is called on the loop.
+	Longer func() time.Duration
+}
+
+// NewPaced is New for a store with a pace.
+func NewPaced(loop Loop, backend Backend, pace Pace) *Store {
+	s := &Store{loop: loop, backend: backend, pace: pace, open: new(batch), sealed: new(batch), began: time.Now().Add(-time.Hour)}
 	s.holder, _ = backend.(Holder)
 	s.wake, s.closing, s.closed = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
 	s.close = sync.OnceValue(s.finish)
-	s.lazy = time.AfterFunc(lazyDelay, s.hurry)
+	s.alarm = time.AfterFunc(lazyDelay, s.hurry)
 	go s.commitAll()
 	return s
 }
@@ -150,7 +158,7 @@ func (s *Store) Delete(key []byte) { s.write(Write{Key: bytes.Clone(key)}) }
 
 func (s *Store) write(w Write) {
 	if s.open.empty() {
-		s.lazy.Reset(lazyDelay)
+		s.commitBy(time.Now().Add(lazyDelay))
 	}
 	s.mu.Lock()
 	s.open.Set(w)
@@ -159,7 +167,7 @@ func (s *Store) write(w Write) {
 		s.open.cost += s.holder.Cost(w)
 	}
 	if s.open.size > lazyBytes {
-		s.hurry()
+		s.commitAfter(s.pace.Gap)
 	}
 }
 
@@ -168,7 +176,7 @@ func (s *Store) Sync(done func()) {
 	switch {
 	case !s.open.empty():
 		s.open.waiters = append(s.open.waiters, done)
-		s.hurry()
+		s.commitAfter(s.pace.gapFor(len(s.open.waiters)))
 	case !s.sealed.empty():
 		s.sealed.waiters = append(s.sealed.waiters, done)
 	default:

@@ -127,7 +127,7 @@ func TestAnUnaskedWriteIsCommittedWithinASecondAndOnlyOnce(t *testing.T) {
 func TestAPacedStoreWaitsOnlyWhenItIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := live.New(live.Config{})
-		store := kv.NewPaced(h, new(diskless.Backend), 3*time.Millisecond)
+		store := kv.NewPaced(h, new(diskless.Backend), kv.Pace{Gap: 3 * time.Millisecond})
 		defer store.Close()
 		defer h.Close()
 		var waits []time.Duration
@@ -145,6 +145,35 @@ func TestAPacedStoreWaitsOnlyWhenItIsBusy(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestFewSyncsWaitLongerForACommitThanMany(t *testing.T) {
+	const gap, longer = 8 * time.Millisecond, 24 * time.Millisecond
+	for eachMillisecond, want := range map[int]time.Duration{1: longer, 2: 2 * gap, 10: gap} {
+		synctest.Test(t, func(t *testing.T) {
+			h := live.New(live.Config{})
+			store := kv.NewPaced(h, new(diskless.Backend), kv.Pace{Gap: gap, Longer: func() time.Duration { return longer }})
+			defer store.Close()
+			defer h.Close()
+			commits, longest := make(map[time.Time]bool), time.Duration(0)
+			for range 960 {
+				began := time.Now()
+				h.Do(func() {
+					store.Put([]byte("k"), []byte("v"))
+					for range eachMillisecond {
+						store.Sync(func() { commits[time.Now()], longest = true, max(longest, time.Since(began)) })
+					}
+				})
+				time.Sleep(time.Millisecond)
+				synctest.Wait()
+			}
+			h.Do(func() {
+				if most := int(960*time.Millisecond/want) + 1; len(commits) > most || longest > want {
+					t.Errorf("with %d a millisecond: %d commits, and a wait of %v; want %d and %v", eachMillisecond, len(commits), longest, most, want)
+				}
+			})
+		})
+	}
 }
 
 func TestAFailedCommitIsRetriedWithLaterWrites(t *testing.T) {

@@ -45,23 +45,23 @@ func (l *link) schedule(f wire.Frame) {
 // want counts a write, and reports whether the host is busy.
 func (w *writes) want() bool {
 	w.wanted.count++
-	return w.wanted.aTick() >= busyWrites
+	return w.wanted.within(tick) >= busyWrites
 }
 
 // A gauge measures how often something has happened lately.
 type gauge struct {
-	since time.Duration
-	count int // since then
-	rate  int // before then
+	since    time.Duration
+	count    int           // since then
+	last     int           // in the period before
+	lastTook time.Duration // that period
 }
 
-// aTick is the average number in a tick, rounded down.
-func (g *gauge) aTick() int {
-	const period = 20 * tick
-	if passed := elapsed() - g.since; passed >= period {
-		g.since, g.count, g.rate = g.since+passed, 0, g.count/int(passed/tick)
+// within is the average number in a span, rounded down. The longer the span, the longer the average takes.
+func (g *gauge) within(span time.Duration) int {
+	if passed := elapsed() - g.since; passed >= 20*span {
+		*g = gauge{since: g.since + passed, last: g.count, lastTook: passed}
 	}
-	return g.rate
+	return int(time.Duration(g.last) * span / max(g.lastTook, 1))
 }
 
 func (l *link) hold(why holdUp) {

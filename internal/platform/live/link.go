@@ -51,6 +51,7 @@ type link struct {
 	dirty      bool
 	waits      [holdUps]bool
 	meter      meter
+	spares     int           // see distances; 0 unless it is a device's
 	place      *place[*link] // in its crowd
 	crowd      *crowd[*link] // nil if it can never be displaced
 	cancelDial context.CancelFunc
@@ -180,6 +181,7 @@ func (l *link) end() bool {
 	delete(l.host.links, l)
 	l.standAmong(nil, 0)
 	l.setServed(false)
+	l.setSpares(0)
 	if l.cancelDial != nil {
 		l.cancelDial()
 	}

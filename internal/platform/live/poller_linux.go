@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// Changes in a tick, on average, from which a poller is busy.
+	// Changes in the gap between two rounds, on average, from which a poller is busy.
 	busyChanges = 1
-	// A busy poller's rounds begin this far apart, so a frame waits half as long on average.
-	roundGap = tick
 
 	// What one round may spend on reading. Devices must not fall behind in an overload. Their acks would wait
 	// with their uploads, and quiet senders with busy ones, where the machine could neither see that nor tell them.
@@ -32,7 +30,7 @@ const (
 // turn, and then each link that was sent something gets one write. How it waits follows the load.
 //
 //   - Quiet: it parks, and each packet wakes it at once. Timers and other goroutines write for themselves.
-//   - Busy: it sleeps through packets until roundGap has passed, so that many share a wake-up and a
+//   - Busy: it sleeps through packets for the host's patience, so that many share a wake-up and a
 //     write. It rings the timers and writes for all.
 //   - Pressed, when rounds take most of that time: helpers on another core read ahead of it, and write behind it.
 type poller struct {
@@ -123,7 +121,8 @@ func (p *poller) run() {
 		keep := p.epoll.mayKeepProcessor()
 		p.began = elapsed()
 		h.inRound.Store(true)
-		pressed := p.took > roundGap/2
+		gap := h.distances.patience()
+		pressed := p.took > gap/2
 		if pressed {
 			p.ahead.start(p.devices)
 		}
@@ -135,9 +134,13 @@ func (p *poller) run() {
 			p.serve(&p.visitors, devicesTime)
 		}
 		p.noteLag()
-		quiet := p.load.aTick() < busyChanges && !p.hasWork()
-		if !p.endRound(quiet) {
+		quiet := p.load.within(gap) < busyChanges && !p.hasWork()
+		pausing, running := p.endRound(quiet)
+		if !running {
 			return
+		}
+		if pausing {
+			gap = leastPatience
 		}
 		p.outgoing.write(p.dirty, pressed)
 		clear(p.dirty)
@@ -149,7 +152,7 @@ func (p *poller) run() {
 		case p.hasWork():
 			p.collect()
 		default:
-			nap(p.began+roundGap-elapsed(), keep)
+			nap(p.began+gap-elapsed(), keep)
 			p.collect()
 		}
 	}
@@ -270,20 +273,23 @@ func (p *poller) resume(l *polled) {
 
 // endRound rings the timers, and takes the links that need a write.
 // Unless the poller is about to park, it also rings the timers that other goroutines set from now on.
-func (p *poller) endRound(parking bool) (running bool) {
+// It reports whether the machine is in a pause between two slices of work, which a long gap would draw out.
+func (p *poller) endRound(parking bool) (pausing, running bool) {
 	h := p.host
 	if !h.enter() {
-		return false
+		return false, false
 	}
 	h.ring()
 	h.complete()
+	h.busy = !parking
 	if parking {
 		h.inRound.Store(false)
 		h.arm(h.Now())
 	}
 	p.dirty = h.takeDirty(p.dirty[:0])
+	pausing = h.timers.pauses > 0
 	h.loop.Unlock()
-	return true
+	return pausing, true
 }
 
 // lag is how long the first in the devices' line has waited for a turn. It may be called anywhere.

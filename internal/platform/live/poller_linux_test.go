@@ -72,6 +72,31 @@ func TestAPolledLinkHasNoGoroutineAndLeavesNothingBehind(t *testing.T) {
 	})
 }
 
+func TestAPatientPollerHurriesOnlyBetweenSlicesOfWork(t *testing.T) {
+	h := New(Config{})
+	defer h.Close()
+	p := &poller{host: h}
+	h.inRound.Store(true) // so no timer rings by itself
+	pausing := func() bool {
+		h.timers.serial = 0 // nor at the end of the round
+		pausing, _ := p.endRound(false)
+		return pausing
+	}
+	h.Do(func() { h.After(time.Second, func() {}) })
+	if pausing() {
+		t.Error("a long timer shortens the rounds")
+	}
+	var pause host.Timer
+	h.Do(func() { pause = h.After(tick, func() {}) })
+	if !pausing() {
+		t.Error("a pause has to wait for a whole gap")
+	}
+	h.Do(pause.Stop)
+	if pausing() {
+		t.Error("the rounds stay short")
+	}
+}
+
 func TestARoundServesRelaysFirst(t *testing.T) {
 	var order []host.Link
 	held, release := make(chan struct{}), make(chan struct{})

@@ -127,6 +127,7 @@ func (l *link) turn(frames []wire.Frame, cost time.Duration) (handled int, pause
 	}
 	for handled < len(frames) && !l.ended && !h.stopped.Load() {
 		l.decoder.handOver()
+		l.notePreference(frames[handled])
 		l.machine.Received(l, frames[handled])
 		handled++
 		if allowed := &allowances[l.class]; handled == allowed.framesATurn || (h.contended() && elapsed()-began > allowed.turnLength) {

@@ -34,6 +34,9 @@ func (h *Host) seat(l *link) {
 		l.ticketedIn = in
 		in.tickets.add(l.peer, l.ticket())
 	}
+	if l.class == host.Device && !l.ended {
+		l.noteTrip(l.socket.waited)
+	}
 	if l.class == host.Relay && !l.served {
 		h.door.side.openTo(l.socket.caller)
 	}

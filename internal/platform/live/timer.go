@@ -25,6 +25,7 @@ const (
 type timers struct {
 	heap    timerHeap
 	serial  uint64
+	pauses  int // in the heap
 	alarm   *time.Timer
 	armed   bool
 	armedAt time.Duration // when the alarm rings
@@ -32,8 +33,9 @@ type timers struct {
 }
 
 type timer struct {
-	heap   *timerHeap
-	index  int // in the heap; negative once it has left
+	of     *timers
+	pause  bool // it is too short to wait for a patient host's next round
+	index  int  // in the heap; negative once it has left
 	due    time.Duration
 	serial uint64 // calls that are due together run in the order of their making
 	call   func()
@@ -48,18 +50,24 @@ func (h *Host) After(d time.Duration, f func()) host.Timer {
 	}
 	now := h.Now()
 	h.timers.serial++
-	t := &timer{heap: &h.timers.heap, due: now + min(max(d, 0), century), serial: h.timers.serial, call: f}
+	t := &timer{of: &h.timers, pause: d < mostPatience, due: now + min(max(d, 0), century), serial: h.timers.serial, call: f}
 	if h.config.Crowded && d >= longTimer {
 		t.due = t.due.Truncate(longTimerSlack) + longTimerSlack
 	}
-	heap.Push(t.heap, t)
+	if t.pause {
+		h.timers.pauses++
+	}
+	heap.Push(&h.timers.heap, t)
 	h.arm(now)
 	return t
 }
 
 func (t *timer) Stop() {
 	if t.index >= 0 {
-		heap.Remove(t.heap, t.index)
+		if t.pause {
+			t.of.pauses--
+		}
+		heap.Remove(&t.of.heap, t.index)
 		t.call = nil
 	}
 }
