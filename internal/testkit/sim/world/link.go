@@ -54,6 +54,7 @@ type link struct {
 	busy     time.Duration // when the last of out will have left
 	progress time.Duration // when something last arrived, or out began to fill
 
+	write   *Write    // see World.WatchWrite
 	sending sendQueue // comes before out, if either node has a Radio
 }
 
@@ -218,7 +219,11 @@ func (l *link) Send(f wire.Frame) {
 		panic("world: Send before Opened")
 	}
 	l.process.world.Watch(l.process.node, l.far.process.node, f)
-	l.enqueue(l.shorthand.Append(nil, f))
+	if l.process.world.WatchWrite != nil {
+		l.gather(f)
+	} else {
+		l.enqueue(l.shorthand.Append(nil, f))
+	}
 }
 
 func (l *link) enqueue(data []byte) {
@@ -263,7 +268,12 @@ func (l *link) launch(data []byte, left time.Duration) {
 	if l.carrier != nil {
 		delay += 2 * l.carrier.node.Delay
 	}
-	next := packet{data: data, left: left, arrives: left + w.Between(delay, delay+delay/2) + l.stall(len(data), 2*delay)}
+	longest := delay + delay/2
+	if w.Distance != nil {
+		delay = w.Distance(from, to)
+		longest = delay + delay/16
+	}
+	next := packet{data: data, left: left, arrives: left + w.Between(delay, longest) + l.stall(len(data), 2*delay)}
 	l.out, l.bytes = append(l.out, next), l.bytes+len(data)
 	if len(l.out) == 1 {
 		l.progress = w.now
@@ -337,9 +347,14 @@ func (l *link) receive(from *link, data []byte) {
 		l.fail(errReset)
 		return
 	}
-	if l.through != nil || len(data) == 0 {
-		return
+	for l.through == nil && !l.closed && len(data) > 0 {
+		size := firstFrame(data)
+		l.takeFrame(from, data[:size])
+		data = data[size:]
 	}
+}
+
+func (l *link) takeFrame(from *link, data []byte) {
 	l.read += int64(len(data))
 	w := l.process.world
 	_, n := binary.Uvarint(data)

@@ -32,6 +32,10 @@ type World struct {
 	DatagramsPassBlocks bool
 	// Watch sees each frame as a machine hands it to its host.
 	Watch func(from, to *Node, f wire.Frame)
+	// WatchWrite, if set, has the frames of one instant cross a link together, and sees each such write.
+	WatchWrite func(*Write)
+	// Distance, if set, is the time that frames take from one node to another, in the place of their Delays and most of the jitter.
+	Distance func(from, to *Node) time.Duration
 	// WatchDatagram, if set, sees each request to a node as it leaves.
 	WatchDatagram func(from, to *Node, datagram []byte)
 	// Called sees each dial, fetch and datagram as it begins, with the node that it goes to first, which may be nil.
