@@ -265,6 +265,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 		OwnCardChanged: e.reportStatus,
 		CardChanged:    e.cardChanged,
 		WritesTo:       func(name string) bool { return e.outbox.WritesTo(name) || e.people.MayBeSlot(name) },
+		HasOnlyBacklog: func(name string) bool { return e.outbox.HasOnlyBacklog(name) },
 		Denied:         func(name, reason string) bool { return e.denied(name, reason) },
 		Prepare:        func(c *card.Card) directory.Preparation { return e.outbox.Prepare(c) },
 	})

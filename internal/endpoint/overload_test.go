@@ -185,18 +185,18 @@ func TestRoutineFreshnessProofsRideWithMailOrGoAloneSoon(t *testing.T) {
 	askAsRelease4(n.Devices...)
 	n.Run(2 * minute)
 	var untimed, ridden int
-	lastMail := make(map[[2]*world.Node]time.Duration)
+	lastRequest := make(map[[2]*world.Node]time.Duration)
 	sim.Tally(n, func(a, b *world.Node, f wire.Frame) int {
 		if forward, ok := f.(*wire.Forward); ok {
 			if request, ok := forward.Frame.(*wire.FreshnessRequest); !ok {
-				lastMail[[2]*world.Node{a, b}] = n.Elapsed()
+				if lastRequest[[2]*world.Node{a, b}] == n.Elapsed() {
+					ridden++
+				}
 			} else if request.All {
 				t.Error("a keep-alive had to be repeated")
 			} else if request.Untimed {
 				untimed++
-				if lastMail[[2]*world.Node{a, b}] == n.Elapsed() {
-					ridden++
-				}
+				lastRequest[[2]*world.Node{a, b}] = n.Elapsed()
 			}
 		}
 		return 0

@@ -139,7 +139,7 @@ func onLinks(t *testing.T, most map[fieldLink]cost, test func(*testing.T, fieldL
 }
 
 func TestWhatAFirstContactCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {99, 99, 99, 99}, threeG: {99, 99, 99, 99}, satellite: {99, 99, 99, 99}}
+	most := map[fieldLink]cost{lte: {36, 36, 22, 22}, threeG: {42, 42, 26, 26}, satellite: {42, 42, 26, 26}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) {
 		n, seen := inThreeSites(t, l, 24)
 		seen.reset()
@@ -149,7 +149,7 @@ func TestWhatAFirstContactCosts(t *testing.T) {
 }
 
 func TestWhatACalmTextCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {99, 99, 99, 99}, threeG: {99, 99, 99, 99}, satellite: {99, 99, 99, 99}}
+	most := map[fieldLink]cost{lte: {18, 18, 11, 11}, threeG: {24, 24, 16, 16}, satellite: {24, 24, 18, 18}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) {
 		n, seen := inThreeSites(t, l, 24)
 		writeToNeighbours(n, l)
@@ -163,7 +163,7 @@ func TestWhatACalmTextCosts(t *testing.T) {
 // Four devices in five return together. Each has written two texts to each of four others, of whom two are strangers, and
 // the devices that stayed have done the same.
 func TestWhatABacklogCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {99, 99, 99, 99}, threeG: {99, 99, 99, 99}, satellite: {99, 99, 99, 99}}
+	most := map[fieldLink]cost{lte: {10, 5.2, 7, 3.2}, threeG: {10, 5.5, 7, 3.2}, satellite: {10.5, 7.2, 7.5, 4.5}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) {
 		n, seen := inThreeSites(t, l, 40)
 		write := func(steps ...int) (mail []*sim.Message) {

@@ -153,7 +153,8 @@ func (s *search) question(p *links.Path) {
 
 func (d *Directory) askSecond(s *search) {
 	second := links.Another(d.links.Ranked(), s.first)
-	if s.step == flying && second != nil && d.links.Budget().Unanswered() < budget.BlindBytes && d.links.Budget().MayCopy(d.window.Flying()-answerBytes) {
+	isHurried := s.haste > ForOne || len(s.waiters) > 0 || !d.hooks.HasOnlyBacklog(s.name)
+	if s.step == flying && isHurried && second != nil && d.links.Budget().Unanswered() < budget.BlindBytes && d.links.Budget().MayCopy(d.window.Flying()-answerBytes) {
 		s.question(second)
 		d.links.Budget().Charge(budget.Copies, answerBytes)
 		s.asked, s.copied = append(s.asked, second), true

@@ -22,6 +22,7 @@ type Hooks struct {
 	OwnCardChanged func()
 	CardChanged    func(name string)
 	WritesTo       func(name string) bool // the outbox has a stream to the name
+	HasOnlyBacklog func(name string) bool // and all its mail takes one way
 	// Denied reports that two relays have no usable card, and returns whether mail waits for the name.
 	Denied func(name, reason string) (waiting bool)
 	// Prepare may return work that needs the card, to be done off the loop with the card's check.

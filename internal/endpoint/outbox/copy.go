@@ -35,7 +35,10 @@ func (x *transmitter) planCopies(s *stream, frame *wire.Upload) {
 	}
 	f := &s.flights[len(s.flights)-1]
 	f.copy = new(*frame)
-	f.copy.Copy = true
+	f.copy.Copy, f.copy.Backlog = true, false
+	if f.backlog { // it is copied only with a later text, which may not overtake it
+		return
+	}
 	for i := range x.copies {
 		q, rank := &x.copies[i], i+1
 		if delay := x.links.Budget().CopyDelayAt(rank); delay > 0 {

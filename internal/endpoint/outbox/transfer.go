@@ -77,6 +77,7 @@ type flight struct {
 	copies   []*links.Path // that its copies took, in order
 	copiedAt time.Duration // when the last of them left
 	untimed  bool          // another letter of its bundle stands for it
+	backlog  bool          // see backlog.go
 	parkedAt *cell         // nil while it counts in the window
 }
 

@@ -91,6 +91,9 @@ func (x *transmitter) deadline(s *stream) (at time.Duration, waits bool) {
 		return 0, false
 	}
 	at = x.phaseEnd(s, phase)
+	if phase == sending && s.flights[0].backlog && !s.wait.hurried {
+		at += wire.BacklogGap + wire.BacklogAnswers
+	}
 	if s.wait.latest.heardAt != 0 {
 		return at, true
 	}

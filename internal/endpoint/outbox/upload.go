@@ -63,6 +63,7 @@ func (x *transmitter) uploadSingly(d departure) {
 	m, s, p, frame := d.message, d.stream, d.path, d.frame
 	retrying := x.depart(d)
 	frame.All, frame.AsksSole = retrying || x.links.Suspicious(), x.outbox.parts.People.MayBeSole(s.to)
+	frame.Backlog = !retrying && x.outbox.isBacklog(m)
 	if retrying {
 		x.repeat(p, frame)
 	} else {
@@ -70,7 +71,7 @@ func (x *transmitter) uploadSingly(d departure) {
 	}
 	size := len(frame.Letter.Seal)
 	// The claims go beside the letter, and a team's photos have thousands, so they take room in the window too.
-	s.flights = append(s.flights, flight{Flight: x.window.Launch(size+uploadOverhead+len(m.claims)*claimBytes, x.env.Now()), pos: m.pos, path: p})
+	s.flights = append(s.flights, flight{Flight: x.window.Launch(size+uploadOverhead+len(m.claims)*claimBytes, x.env.Now()), pos: m.pos, path: p, backlog: frame.Backlog})
 	if size > pace.SmallSealed {
 		x.links.Budget().NoteBulk()
 	} else if !retrying && s.cramped == 0 && m.row.TextSize() <= pace.Small && !s.hasBacklog() {

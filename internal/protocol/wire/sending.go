@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // These frames pass between a sender and its recipient's owners, through an entry relay. That relay may lie, so
 // whatever the sender acts on bears an owner's proof or the recipient's signature.
 
@@ -14,12 +16,17 @@ type Upload struct {
 	Former *Answer // a former phone's ack of the message, which it gave nearby. The owner keeps it, and does not count it.
 	// AsksSole asks for a proof.SoleReceipt, if neither end has a further device. That spares the sender a SlotsRequest.
 	AsksSole bool
+	// Backlog says that the letter has waited long beside others. No standby copies it, and it and its answers may wait for others.
+	Backlog bool
 }
+
+// BacklogGap is the longest that such a letter waits at its entry relay, and BacklogAnswers the same for its receipts.
+const BacklogGap, BacklogAnswers = 50 * time.Millisecond, 30 * time.Millisecond
 
 func (f *Upload) Code(c *Coder) {
 	f.Letter.Code(c)
 	hasBefore, hasCard, hasFormer := f.Before != nil, len(f.Card) > 0, f.Former != nil
-	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard, &hasFormer, &f.AsksSole)
+	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard, &hasFormer, &f.AsksSole, &f.Backlog)
 	optional(c, &f.Before, hasBefore)
 	if hasCard {
 		c.Bytes(&f.Card)

@@ -82,6 +82,21 @@ func (f *Feed) Overdue(ref wire.Ref) {
 	f.pushCopies()
 }
 
+// SpareCopy implements mailbox.Reader. The letter is still watched.
+func (f *Feed) SpareCopy(ref wire.Ref) {
+	f.copier.pending = slices.DeleteFunc(f.copier.pending, func(c pendingCopy) bool { return c.letter.Ref == ref })
+	if y := f.mailbox.Youngest(); y != nil && y.Ref == ref {
+		y.Progress.HasCopy = false
+	}
+}
+
+// CopyAfterAll implements mailbox.Reader.
+func (f *Feed) CopyAfterAll(q *mailbox.Queue, e mailbox.Entry) {
+	if f.planCopy(f.stream(q), e) {
+		f.Overdue(e.Ref)
+	}
+}
+
 func (f *Feed) pushCopies() {
 	c, now := &f.copier, f.host.Now()
 	for len(c.pending) > 0 {

@@ -1,11 +1,14 @@
 package ingress
 
 import (
+	"time"
+
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
 )
 
 // A gatherKey names one session's letter, freshness request or look-up.
@@ -64,7 +67,7 @@ func (s *session) enterUpload(f *wire.Upload) {
 	if !f.All && !bundled {
 		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), new(gather))
 	}
-	f.Card = nil
+	f.Card, s.inBacklog = nil, f.Backlog
 	if s.owesCard(cell) || f.All {
 		f.Card = s.card.Bytes()
 	}
@@ -72,6 +75,7 @@ func (s *session) enterUpload(f *wire.Upload) {
 }
 
 func (s *session) enterOffer(f *wire.Offer) {
+	s.inBacklog = false
 	if f.Route.From != s.card.Name || (s.in.node.Overloaded() && s.showAnswers(&f.Route, f.Refs...)) {
 		return
 	}
@@ -103,14 +107,21 @@ func (s *session) fanOut(cell int, frame wire.Frame, all bool) {
 			continue
 		}
 		s.expect(p, frame)
-		if mayWait(frame) {
-			p.SendSoon(forward)
-		} else {
-			p.Send(forward)
-		}
+		forwardTo(p, forward)
 	}
 	if cell == s.in.node.Cell() {
 		s.in.owner.Serve(node.Origin{Ticket: forward.Ticket}, forward.Device, frame)
+	}
+}
+
+// forwardTo lets a request wait for others that go the same way, if it needs no hurry.
+func forwardTo(p *mesh.Peer, forward *wire.Forward) {
+	if f, ok := forward.Frame.(*wire.FreshnessRequest); ok && f.Untimed {
+		p.SendSoon(forward)
+	} else if f, ok := forward.Frame.(*wire.Upload); ok && f.Backlog {
+		p.SendPaced(forward, wire.BacklogGap)
+	} else {
+		p.Send(forward)
 	}
 }
 
@@ -182,7 +193,26 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		pass = false
 	}
 	if pass {
-		c.Send(frame)
+		s.answer(frame)
+	}
+}
+
+// answer gathers the answers to a backlog, which come from many cells at different times.
+func (s *session) answer(frame wire.Frame) {
+	wait := time.Duration(0)
+	switch f := frame.(type) {
+	case *wire.Receipts:
+		wait = wire.BacklogAnswers
+	case *wire.Delivered:
+		wait = timers.LateAnswer
+		if s.in.gathering.Has(letterKey(s.ticket, f.Answer.Ref.ID)) { // it stands in for the receipts
+			wait = wire.BacklogAnswers
+		}
+	}
+	if s.inBacklog && wait > 0 {
+		s.contact.SendWithin(s.in.node.Host, frame, wait)
+	} else {
+		s.contact.Send(frame)
 	}
 }
 

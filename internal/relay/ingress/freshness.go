@@ -30,9 +30,3 @@ func (in *Ingress) cellNamed(name string) int {
 func freshnessKey(ticket uint64, request [2]byte) gatherKey {
 	return gatherKey{ticket: ticket, subject: [16]byte{request[0], request[1]}}
 }
-
-// mayWait reports whether a request may wait for mail that goes the same way.
-func mayWait(request wire.Frame) bool {
-	f, ok := request.(*wire.FreshnessRequest)
-	return ok && f.Untimed
-}

@@ -27,6 +27,7 @@ type session struct {
 	sender    *admit.Sender
 	greeting  greeting
 	carried   bool // see carried.go
+	inBacklog bool // its last upload was part of one
 	twinning       // see copies.go
 	rolling        // see roll.go
 	bundling  bundling

@@ -263,6 +263,21 @@ func (q *Queue) RefusalBefore(e Entry) *wire.Answer {
 	return &kept.Answer
 }
 
+// CameInBacklog notes that the letter just added has waited so long that a copy would gain it little.
+func (s *Store) CameInBacklog(p Place) {
+	if m := s.Mailbox(p.To); m != nil && m.reader != nil {
+		m.reader.SpareCopy(p.Ref)
+	}
+}
+
+// CopyAfterAll takes that back, if the letter still waits.
+func (s *Store) CopyAfterAll(p Place) {
+	q := s.Queue(p.To, p.From)
+	if e, waits := q.Find(p.Ref); waits && q.Mailbox().reader != nil {
+		q.Mailbox().reader.CopyAfterAll(q, e)
+	}
+}
+
 // CameAsCopy notes that the letter just added is a copy whose original has not come.
 func (s *Store) CameAsCopy(p Place) {
 	if m := s.Mailbox(p.To); m != nil && m.reader != nil {

@@ -20,6 +20,10 @@ type Reader interface {
 	Arrived(*Queue, Entry, *wire.Letter)
 	// Overdue follows Arrived, for a letter that came by its second way and so is already late.
 	Overdue(wire.Ref)
+	// SpareCopy follows Arrived or the storing of a young letter, if one way down is enough for it.
+	SpareCopy(wire.Ref)
+	// CopyAfterAll takes that back, for a letter that is now overdue.
+	CopyAfterAll(*Queue, Entry)
 	// Removed follows a letter's deletion or refusal. If the queue is now empty, later mail will have another Queue.
 	Removed(*Queue, Entry)
 	// Resume says that letters which were held back may be delivered.

@@ -80,6 +80,9 @@ func (m *Mailbox) Young(at int) *Young {
 	return m.young[at].Young
 }
 
+// Youngest returns the last of them, or nil.
+func (m *Mailbox) Youngest() *Young { return m.Young(max(len(m.young)-1, 0)) }
+
 // Behind is Queue.Behind for the young letter at a place.
 func (m *Mailbox) Behind(at int) bool {
 	own := m.young[at]

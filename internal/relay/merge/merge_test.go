@@ -53,6 +53,8 @@ type idleReader struct{}
 
 func (idleReader) Arrived(*mailbox.Queue, mailbox.Entry, *wire.Letter) {}
 func (idleReader) Overdue(wire.Ref)                                    {}
+func (idleReader) SpareCopy(wire.Ref)                                  {}
+func (idleReader) CopyAfterAll(*mailbox.Queue, mailbox.Entry)          {}
 func (idleReader) Removed(*mailbox.Queue, mailbox.Entry)               {}
 func (idleReader) Resume(*mailbox.Queue)                               {}
 func (idleReader) TakeYoung(*mailbox.Young, bool) bool                 { return true }

@@ -47,14 +47,18 @@ type Contact struct {
 	worked     time.Duration // see Charge
 	pooled     [pools]int
 
-	roundAnswers int // that wait for the disk
+	roundAnswers int   // that wait for the disk
+	tray         *tray // nil until a frame has been held
 }
 
 // Link is the contact's link.
 func (c *Contact) Link() host.Link { return c.link }
 
-// Send queues a frame on the link.
-func (c *Contact) Send(frame wire.Frame) { c.link.Send(frame) }
+// Send queues a frame on the link, behind any that were held.
+func (c *Contact) Send(frame wire.Frame) {
+	c.emptyTray()
+	c.link.Send(frame)
+}
 
 // Role follows the roster.
 func (c *Contact) Role() Role { return c.role }

@@ -34,10 +34,6 @@ type Peer struct {
 	incarnation int  // as it last said, if it has since this relay started
 	reusesTag   bool // see tags.go
 	release     int  // as it last said, with its incarnation
-
-	held      []wire.Frame // see SendSoon
-	heldSince time.Duration
-	flush     host.Alarm
 }
 
 // Name is the peer's name in the roster.
@@ -71,47 +67,29 @@ func (p *Peer) Contact() *Contact { return p.contact }
 // Version is the roster version that the peer last said on this link, or 0.
 func (p *Peer) Version() uint64 { return p.version }
 
+// takes reports whether the link is up, and not far behind.
+func (p *Peer) takes() bool { return p.Open() && p.contact.link.Backlog() < MostBacklog }
+
 // Send sends a frame that may be lost, unless the link is down or far behind.
 func (p *Peer) Send(frame wire.Frame) (sent bool) {
-	if !p.Open() || p.contact.link.Backlog() >= MostBacklog {
-		return false
+	if sent = p.takes(); sent {
+		p.contact.Send(frame)
 	}
-	p.contact.link.Send(frame)
-	for _, held := range p.held {
-		p.contact.link.Send(held)
-	}
-	p.held = nil
-	return true
+	return sent
 }
 
-// SendSoon holds a frame for the next write to the peer, for wire.FreshnessWait at most. In a large
-// network each link carries so little that a frame sent at once costs a packet of its own.
+// SendSoon is Send for a frame that may wait for the next, for wire.FreshnessWait at most.
 func (p *Peer) SendSoon(frame wire.Frame) {
-	const mostHeld = 64
-	if len(p.held) == mostHeld {
-		p.Send(frame)
-		return
-	}
-	p.held = append(p.held, frame)
-	if len(p.held) == 1 {
-		p.heldSince = p.host.Now()
-		p.flushWhenDue()
+	if p.takes() {
+		p.contact.SendWithin(p.host, frame, wire.FreshnessWait)
 	}
 }
 
-func (p *Peer) flushWhenDue() {
-	p.flush.NoLater(p.host, p.heldSince+wire.FreshnessWait, func() {
-		switch {
-		case len(p.held) == 0:
-		case p.host.Now() < p.heldSince+wire.FreshnessWait:
-			p.flushWhenDue()
-		default:
-			first := p.held[0]
-			p.held = p.held[1:]
-			p.Send(first)
-			p.held = nil // if there is no link, the rest are lost too
-		}
-	})
+// SendPaced is Send for a frame that may wait for others; see Contact.SendPaced.
+func (p *Peer) SendPaced(frame wire.Frame, gap time.Duration) {
+	if p.takes() {
+		p.contact.SendPaced(p.host, frame, gap)
+	}
 }
 
 // PeerAt is the peer at the other end of a link, whichever side dialled it, or nil.

@@ -30,7 +30,7 @@ type echo struct {
 // Echo asks the peer to answer once it has got through all that it was sent before, and then calls done.
 // The link must be open. If it breaks, done is never called.
 func (p *Peer) Echo(done func()) {
-	p.contact.link.Send(&wire.Echo{})
+	p.contact.Send(&wire.Echo{})
 	p.echoes, p.unechoed = append(p.echoes, echo{p.host.Now(), done}), 0
 }
 

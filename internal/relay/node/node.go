@@ -147,4 +147,6 @@ func (n *Node) CellOverloaded() bool { return n.Overloaded() || n.Host.Now() < n
 type Origin struct {
 	Entry  host.Link // the entry relay's link, or nil if this relay is the entry
 	Ticket uint64    // the device's ticket there; the low bit asks for answers one by one
+	// Backlog says that the device's last letter was part of one, so the answer to it needs no hurry.
+	Backlog bool
 }

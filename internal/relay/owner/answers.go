@@ -30,6 +30,10 @@ func (o *Owner) passOn(f *wire.Acknowledge, origins []node.Origin) {
 		return
 	}
 	delivered := &wire.Delivered{Answer: f.Answer}
+	if origins[0].Backlog {
+		o.replyWithin(origins[0], delivered, timers.LateAnswer)
+		return
+	}
 	o.Reply(origins[0], delivered)
 	if o.node.Overloaded() {
 		return // nearly every sender has then tried a second way, and its first still works
@@ -56,7 +60,7 @@ func (o *Owner) TakeSpread(f *wire.Acknowledge) (repeated bool) {
 		return false
 	}
 	taken := o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date})
-	if len(taken.Origins) > 0 && !o.sparesRepeats(taken.Origins[0]) {
+	if len(taken.Origins) > 0 && !taken.Origins[0].Backlog && !o.sparesRepeats(taken.Origins[0]) {
 		o.Reply(taken.Origins[0], &wire.Delivered{Answer: *a})
 	}
 	return !taken.New

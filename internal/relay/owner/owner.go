@@ -55,6 +55,7 @@ type Owner struct {
 	pairs      *proof.Pairs
 	signatures pace.Ration
 	shared     *recent.Map[sharedSigning, struct{}] // that have proved true
+	spared     *recent.Map[wire.ID, struct{}]       // the latest letters of backlogs
 	repairs    pace.Ration
 
 	awaitingDisk int // of the frames given to Reply
@@ -73,7 +74,7 @@ type sharedSigning struct {
 	letter.Signing
 }
 
-const rememberedSignings = 1 << 10
+const rememberedSignings, rememberedSpared = 1 << 10, 1 << 13
 
 // New returns an Owner.
 func New(c Config) *Owner {
@@ -81,6 +82,7 @@ func New(c Config) *Owner {
 		node: c.Node, mesh: c.Mesh, cards: c.Cards, mail: c.Mail, replicator: c.Replicator, local: c.Local, stored: c.Stored, claimed: c.Claimed,
 		alarmed: c.Alarmed, passAlarm: c.PassAlarm,
 		pairs: proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
+		spared: recent.New[wire.ID, struct{}](rememberedSpared),
 	}
 }
 

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"time"
+
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -8,14 +10,17 @@ import (
 
 // Reply sends a frame towards a device. One that shows a recipient's answer waits for the disk: its sender then
 // takes the mail for delivered, so no crash may bring back the letters that the answer has ended.
-func (o *Owner) Reply(to node.Origin, frame wire.Frame) {
+func (o *Owner) Reply(to node.Origin, frame wire.Frame) { o.replyWithin(to, frame, 0) }
+
+// replyWithin is Reply for a frame that may wait some time for a packet to its entry relay.
+func (o *Owner) replyWithin(to node.Origin, frame wire.Frame, wait time.Duration) {
 	if !o.awaitsDisk(frame) {
-		o.send(to, frame)
+		o.send(to, frame, wait)
 		return
 	}
 	queued := o.mesh.ReceiptOnDisk(func() {
 		o.awaitingDisk--
-		o.send(to, frame)
+		o.send(to, frame, wait)
 	})
 	if queued {
 		o.awaitingDisk++
@@ -34,10 +39,16 @@ func (o *Owner) awaitsDisk(frame wire.Frame) bool {
 	return false
 }
 
-func (o *Owner) send(to node.Origin, frame wire.Frame) {
+func (o *Owner) send(to node.Origin, frame wire.Frame, wait time.Duration) {
 	if to.Entry == nil {
 		o.local(to.Ticket, frame)
-	} else if to.Entry.Backlog() < mesh.MostBacklog {
-		to.Entry.Send(&wire.Return{Ticket: to.Ticket, Frame: frame})
+		return
+	}
+	switch entry, back := o.mesh.Contact(to.Entry), (&wire.Return{Ticket: to.Ticket, Frame: frame}); {
+	case entry == nil || to.Entry.Backlog() >= mesh.MostBacklog:
+	case wait > 0:
+		entry.SendWithin(o.node.Host, back, wait)
+	default:
+		entry.Send(back)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 func (o *Owner) serveUpload(from node.Origin, device roster.Key, f *wire.Upload) {
 	ref := letter.RefOf(&f.Letter)
+	from.Backlog = f.Backlog
 	o.reject(from, ref, o.takeUpload(from, device, f, ref))
 }
 
@@ -56,6 +57,7 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 	if outcome.New {
 		o.stored(from.Entry, l.From)
 	}
+	o.followHaste(f, place, outcome.New)
 	switch {
 	case outcome.Refusal != nil:
 		o.Reply(from, &wire.Delivered{Answer: outcome.Refusal.Answer})
@@ -74,6 +76,17 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 	}
 	o.giveReceipt(from, device, place, f.AsksSole)
 	return wire.None
+}
+
+// followHaste spares a backlog's letter its copies, unless it comes again as a copy. A later text then follows it, or its entry relay has lied.
+func (o *Owner) followHaste(f *wire.Upload, place mailbox.Place, isNew bool) {
+	if isNew && f.Backlog {
+		o.spared.Put(place.Ref.ID, struct{}{})
+		o.mail.CameInBacklog(place)
+	} else if f.Copy && o.spared.Has(place.Ref.ID) {
+		o.spared.Delete(place.Ref.ID)
+		o.mail.CopyAfterAll(place)
+	}
 }
 
 // keepFormerAck comes before the letter is pushed, so that the next phone is shown the ack when it asks. The key must be
