@@ -1,11 +1,13 @@
 package ops
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -52,6 +54,8 @@ type siteCheck struct {
 	inFull     bool
 	progressed func() // is told of each part of an answer
 
+	isFirstLook bool // no release was known before it, so the first may be arriving
+
 	mu sync.Mutex
 	SiteState
 }
@@ -70,6 +74,7 @@ func (c Client) site(ctx context.Context, b *roster.Bundle, inFull bool) SiteSta
 	}
 	s := &siteCheck{Client: c, address: b.Roster.Web.Site, web: c.web(), notes: c.SiteNotes.of(b), inFull: inFull, progressed: func() {}}
 	defer s.web.CloseIdleConnections()
+	s.isFirstLook = s.notes.release() == nil
 	list, front := s.fetchOwnFiles(ctx)
 	release, others := s.release(list, b)
 	s.checkFront(front, release, others)
@@ -167,14 +172,36 @@ func (s *siteCheck) checkFront(front [len(frontFiles)]served, release *site.Rele
 			if release != nil {
 				s.warn("does not serve %s (%s)", name, answer.Status)
 			}
-		case release != nil && slices.ContainsFunc(release.Front, isServed), slices.ContainsFunc(others, isServed):
-		case !s.notes.wasSigned(answer.body):
-			s.keepAlarm(fmt.Sprintf("a file %s that the root has not signed, which can take web devices over", name), answer.body)
-		case release != nil:
-			s.warn("serves the %s of another release than %d: copy all of the folder there", name, release.Number)
+		case release != nil && slices.ContainsFunc(release.Front, isServed):
+			s.notes.excuseStartsOf(answer.body, unsignedFile(name)+beforeAnyRelease)
+		case slices.ContainsFunc(others, isServed):
+		case s.notes.wasSigned(answer.body):
+			if release != nil {
+				s.warn("serves the %s of another release than %d: copy all of the folder there", name, release.Number)
+			}
+		case !s.isFirstLook:
+			s.keepAlarm(unsignedFile(name), answer.body)
+		case name == site.Installer && runsNothing(answer.body):
+			s.alarm("serves a page that the root has not signed. It runs no code, and may be the list of a folder that is still being copied")
+		default:
+			s.keepAlarm(unsignedFile(name)+beforeAnyRelease, answer.body)
 		}
 	}
 }
+
+// beforeAnyRelease marks a file that may only have been half copied.
+const beforeAnyRelease = ", before any release was seen"
+
+func unsignedFile(name string) string {
+	return fmt.Sprintf("a file %s that the root has not signed, which can take web devices over", name)
+}
+
+// plainTag matches the tags with which web servers list a folder. No value may hold a scheme, or an escape that could hide one.
+var plainTag = regexp.MustCompile(`(?i)<!doctype [-\w /."]*(:[\w/.]*")?>|</?(html|head|meta|title|body|h1|hr|br|p|pre|ul|li|table|tr|th|td|address|a|img)` +
+	`( (lang|charset|name|content|align|valign|colspan|alt|href|src)="[-\w ./,;=?%\[\]]*")* ?/?>`)
+
+// runsNothing reports whether a page has no other tags than those.
+func runsNothing(page []byte) bool { return !bytes.ContainsRune(plainTag.ReplaceAll(page, nil), '<') }
 
 // checkHeaders reports whether an answer leaves the app's storage alone.
 func (s *siteCheck) checkHeaders(answer served) bool {

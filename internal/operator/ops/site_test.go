@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -229,6 +230,46 @@ func TestATrueFrontFileRaisesNoLastingAlarmOnceItsReleaseIsSeen(t *testing.T) {
 	w.says("sw.js", "cannot be checked")
 	w.breaks = ""
 	w.says("", "")
+}
+
+func TestOnlyCodeThatWasNeverSignedLeavesAnAlarmAfterTheFirstReleaseIsCopied(t *testing.T) {
+	half := func(name string) func(w *watchedSite, signed string) {
+		return func(w *watchedSite, signed string) {
+			whole, err := os.ReadFile(filepath.Join(signed, name))
+			w.must(errors.Join(err, os.WriteFile(filepath.Join(w.dir, name), whole[:len(whole)*9/10], 0o644)))
+		}
+	}
+	page := func(html string) func(*watchedSite, string) {
+		return func(w *watchedSite, _ string) {
+			w.must(os.WriteFile(filepath.Join(w.dir, "index.html"), []byte(html), 0o644))
+		}
+	}
+	for name, c := range map[string]struct {
+		meanwhile func(w *watchedSite, signed string)
+		stays     string
+	}{
+		"the server lists the folder": {func(w *watchedSite, _ string) { w.must(os.Mkdir(filepath.Join(w.dir, "files"), 0o755)) }, ""},
+		"half of the installer":       {half("index.html"), ""},
+		"half of the worker":          {half("sw.js"), ""},
+		"a script":                    {page(`<pre></pre><script src="x.js"></script>`), "index.html"},
+		"a handler":                   {page(`<img src="x" onerror="steal()">`), "index.html"},
+		"a link that runs":            {page(`<a href="javascript:steal()">files</a>`), "index.html"},
+		"a refresh":                   {page(`<meta http-equiv="refresh" content="0; url=/x">`), "index.html"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, signed := newWatchedSite(t), t.TempDir()
+			w.must(site.Write(signed, appWith("one"), site.Terms{Site: w.server.URL, Number: 1}, w.authority.Root))
+			c.meanwhile(w, signed)
+			w.says("that the root has not signed", "has no release")
+			w.must(errors.Join(os.RemoveAll(w.dir), os.CopyFS(w.dir, os.DirFS(signed))))
+			w.says(c.stays, "")
+
+			half("sw.js")(w, signed) // browsers may have the app by now, and would take this for their worker
+			w.client.Site(t.Context(), w.bundle)
+			w.publish(2, "two")
+			w.says("ALARM", "")
+		})
+	}
 }
 
 func packed(plain string) []byte {

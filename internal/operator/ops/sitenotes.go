@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -75,6 +76,17 @@ func (dir siteNotes) keepForeign(what string, body []byte) error {
 		return nil
 	}
 	return writeNote(dir.path(name), fmt.Appendf(nil, "at %s, %s\n%s", time.Now().UTC().Format(time.RFC3339), what, body))
+}
+
+// excuseStartsOf ends each alarm of one kind whose bytes are only the start of a true file.
+func (dir siteNotes) excuseStartsOf(whole []byte, what string) {
+	names, _ := fs.Glob(os.DirFS(string(dir)), foreignPrefix+"*")
+	for _, name := range names {
+		note, _ := os.ReadFile(dir.path(name))
+		if line, body, _ := bytes.Cut(note, []byte("\n")); bytes.HasSuffix(line, []byte(what)) && bytes.HasPrefix(whole, body) {
+			os.Remove(dir.path(name)) // if it stays, so does the alarm
+		}
+	}
 }
 
 // foreign returns an alarm for each of those notes.
