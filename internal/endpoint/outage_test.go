@@ -8,7 +8,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -499,14 +498,13 @@ func TestADeviceWhoseCellIsDownCallsItSeldomAndIsSoonBack(t *testing.T) {
 	})
 }
 
-func TestKnownAPhoneReachesItsStandInByATunnel(t *testing.T) {
-	known.Bug(t, "A phone that cannot dial its stand-in gets no mail while its cell is down", "in vain for the mail to be delivered")
+func TestAPhoneReachesItsStandInByATunnel(t *testing.T) {
 	play(t, sim.Config{Cells: 3}, func(s *stage) {
 		s.Sever(s.to, sim.Parties(s.standIns())...)
 		s.PowerDown(s.to.Home()...)
 		s.Await("both ends to be connected, and to know", 5*minute, func() bool {
 			return len(s.from.Status().CellsDown) > 0 && len(s.to.Status().CellsDown) > 0 && len(s.to.Status().Connected) > 0
 		})
-		s.awaitDelivery(10*minute, s.from.Send(s.to, 100))
+		s.awaitDelivery(minute, s.from.Send(s.to, 100))
 	})
 }

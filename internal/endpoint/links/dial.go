@@ -56,9 +56,7 @@ func (l *Set) allPaths(seats []*seat) []*Path {
 // DialGuest dials a relay of another cell. It returns nil for one that the roster no longer lists (P3),
 // or that has a path already. For yield, see host.Route. A silent relay is given its usual time, or atLeast if that is longer.
 func (l *Set) DialGuest(relay roster.Relay, yield, atLeast time.Duration) *Path {
-	// A detour carries no proofs and no look-ups, and this relay may be the only one in reach.
-	l.detours.closeTo(relay)
-	if _, _, seated := l.env.Roster().Find(relay.Key); !seated || l.hasPathTo(relay) {
+	if !l.makeWayForGuest(relay) {
 		return nil
 	}
 	p := l.dial(relay, nil, nil, host.Route{Yield: yield, Limit: max(l.dialLimit(), atLeast)})

@@ -134,7 +134,11 @@ func (s *Service) dial(st *standIn) {
 		st.retryAt = s.env.Now() + timers.SlowestStandIn
 		return
 	}
-	s.seat(st, s.Links.DialGuest(st.relay, 0, 0))
+	if st.failures%2 == 0 {
+		s.seat(st, s.Links.DialGuest(st.relay, 0, 0))
+	} else { // her network may block that cell, and not the one that she is connected to
+		s.seat(st, s.Links.TunnelToGuest(st.relay, st.failures/2))
+	}
 	if st.path == nil {
 		s.fail(st)
 	}
