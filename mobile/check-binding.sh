@@ -17,10 +17,8 @@ cp "$root/go.sum" .
 export GOFLAGS="${GOFLAGS:-} -mod=mod"
 # Unlike go get, this asks no server once the modules are cached.
 go mod edit -require golang.org/x/mobile@v0.0.0-20261011034528-197770444867 -tool golang.org/x/mobile/cmd/gobind
-if [[ ${1:-} == --download ]]; then
-	go mod download all
-	exit
-fi
+go list -deps golang.org/x/mobile/cmd/gobind "$module/mobile" >/dev/null
+[[ ${1:-} != --download ]] || exit 0
 go tool gobind -lang=go,java,objc -outdir out "$module/mobile"
 
 grep -q syncUntil out/java/mobile/Device.java
