@@ -34,9 +34,7 @@ class People(Run):
             rig.run.Farm, WebFarm.web = WebFarm, self.web
         self.dormant = []
         super().__init__(seed, seconds, cells, devices, faults, *args)
-        sh("nft -f -", """table ip t { set no_tcp { type ipv4_addr; }
-          chain datagrams { type filter hook forward priority 4; ip saddr @no_tcp ip protocol tcp drop; }
-          set dark { type ipv4_addr; }; chain outage { type filter hook prerouting priority 1; ip saddr @dark drop; ip daddr @dark drop; }; }""")
+        self.prepare_filters()
         self.published = self.net.newest
         start("redeem", "driftwood-ops", "redeem", *self.at_desk())
         self.sync_staff()
@@ -47,6 +45,11 @@ class People(Run):
         call("driftwood-ops", "duty", *self.at_desk(), *DESKS)
         until(lambda: all((s := state(life.folder)).get("directory") and (s.get("duty") or s.get("on_duty") or life.name == DIRECTORY) for life in self.lives if life.name not in self.old), 120, "every device knows the desks")
         self.seats = [name for name in self.life if person(name) in DESKS]
+
+    def prepare_filters(self):
+        sh("nft -f -", """table ip t { set no_tcp { type ipv4_addr; }
+          chain datagrams { type filter hook forward priority 4; ip saddr @no_tcp ip protocol tcp drop; }
+          set dark { type ipv4_addr; }; chain outage { type filter hook prerouting priority 1; ip saddr @dark drop; ip daddr @dark drop; }; }""")
 
     def at_desk(self):
         return "--dir", self.desk, "--roster", self.published, *SECRET
@@ -422,7 +425,5 @@ class People(Run):
             self.note("final", life=life.folder, status=state(life.folder), gaps=ask(life.folder, "GET", "gaps")[1], help=ask(life.folder, "GET", "help")[1] * (life.name not in self.old), written_elsewhere=self.conversations(life),
                       calls=[self.view(life, c) for c in ask(life.folder, "GET", "rollcalls")[1] if "caller" in c])
         self.watching = False
-        for path in WORK.glob("*.log"):
-            if bad := [line[:400] for line in path.read_text(errors="replace").splitlines() if "level=ERROR" in line or line.startswith(("panic", "fatal"))]:
-                self.note("log", who=path.stem, lines=bad[:5], count=len(bad))
+        self.note_logged_errors()
         return list(self.record)

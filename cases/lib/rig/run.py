@@ -203,6 +203,11 @@ class Run:
     def note(self, what, /, **fields):
         self.record.append(json.loads(json.dumps({"k": what, "t": self.t(), **fields})) if what == "roster" else {"k": what, "t": self.t(), **fields})
 
+    def note_logged_errors(self):
+        for path in WORK.glob("*.log"):
+            if bad := [line[:400] for line in path.read_text(errors="replace").splitlines() if "level=ERROR" in line or line.startswith(("panic", "fatal"))]:
+                self.note("log", who=path.stem, lines=bad[:5], count=len(bad))
+
     def guarded(self, work, *args):
         try:
             work(*args)
@@ -1144,7 +1149,5 @@ class Run:
         time.sleep(5)
         for life in living:
             self.note("emptied", life=life.folder, left=[len(ask(life.folder, "GET", box)[1]) for box in ("inbox", "outbox")], bulk=[f.stat().st_size for f in (WORK / life.folder).glob("mail.bulk/**/*") if f.is_file()])
-        for path in WORK.glob("*.log"):
-            if bad := [line[:400] for line in path.read_text(errors="replace").splitlines() if "level=ERROR" in line or line.startswith(("panic", "fatal"))]:
-                self.note("log", who=path.stem, lines=bad[:5], count=len(bad))
+        self.note_logged_errors()
         return list(self.record)
