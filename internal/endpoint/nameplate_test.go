@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/nameplate"
@@ -104,4 +105,18 @@ func TestHerLaptopLearnsTheNameOfSomeoneToWhomHerPhoneWrites(t *testing.T) {
 	w.Run(minute)
 	w.deliver(w.a, w.outsider, "hello")
 	w.Await("her laptop to have his name", sim.Soon, func() bool { return laptop.Endpoint.Conversation(w.outsider.Address()).DeskName == "Ali Hassan" })
+}
+
+func TestACancelledTextDoesNotTakeTheDesksNameWithIt(t *testing.T) {
+	w := startCrew(t)
+	w.name(w.a, "Amina Yusuf")
+	cut := w.Confine(w.a)
+	w.Run(minute)
+	first := w.write(w.a, w.outsider, "never mind", report.Terms{})
+	w.On(w.a, func() { w.a.Endpoint.Cancel(first.Pos, func(_ report.Outgoing, err error) { w.Must(err) }) })
+	cut.Heal()
+	w.write(w.a, w.outsider, "hello", report.Terms{})
+	if in := w.awaitPost("hello", w.outsider); in.DeskName != "Amina Yusuf" {
+		t.Errorf("it comes from %q", in.DeskName)
+	}
 }

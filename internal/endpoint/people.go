@@ -102,6 +102,9 @@ func (e *Endpoint) denied(name, reason string) (isAwaited bool) {
 }
 
 func (e *Endpoint) ended(pos uint64, m *rows.Message) {
+	if m.Cancelled && m.Fields.Has(label.Nameplate) {
+		e.cards.ShowAgain(m.Peer)
+	}
 	e.duty.Ended(m)
 	e.rollCalls.Ended(pos, m)
 }

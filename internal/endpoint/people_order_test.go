@@ -1,10 +1,13 @@
 package endpoint_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
 )
 
 func TestATextThatHerOtherDeviceHasOvertakenIsMarkedLate(t *testing.T) {
@@ -20,6 +23,80 @@ func TestATextThatHerOtherDeviceHasOvertakenIsMarkedLate(t *testing.T) {
 	w.write(w.a, w.outsider, "so stay", report.Terms{})
 	if next := w.awaitPost("so stay", w.outsider); !order.Late || correction.Late || next.Late || next.OrderUnknown {
 		t.Errorf("they come as %+v, %+v and %+v", correction, order, next)
+	}
+}
+
+func TestMailOfARevokedDeviceCountsInHerOrder(t *testing.T) {
+	for _, isOrdersDevice := range []bool{true, false} {
+		w := startCrew(t)
+		laptop := w.known(w.a, w.outsider)
+		w.outsider.Kill()
+		w.awaitState(w.a, w.write(w.a, w.outsider, "order", report.Terms{}).Pos, report.Saved)
+		w.Run(20 * second)
+		w.awaitState(laptop, w.write(laptop, w.outsider, "correction", report.Terms{}).Pos, report.Saved)
+		if isOrdersDevice {
+			w.PublishCards(w.a.Revoke())
+		} else {
+			w.PublishCards(laptop.Revoke())
+		}
+		w.Run(minute)
+
+		withheld := []string{nameOf(w.a), nameOf(laptop)}
+		w.eachRelaySpeaks(func(_ *sim.Relay, f wire.Frame) bool {
+			letter, is := f.(*wire.Deliver)
+			return !is || !slices.Contains(withheld, letter.Letter.From)
+		})
+		w.outsider.Start()
+		w.deliver(w.outsider, w.a, "this finds the revocation")
+		w.Run(sim.Soon)
+		letThrough := func(text string) report.Incoming {
+			withheld = withheld[:len(withheld)-1]
+			w.outsider.Kill()
+			w.outsider.Start()
+			return w.awaitPost(text, w.outsider)
+		}
+		letThrough("correction")
+		if order := letThrough("order"); !order.Late {
+			t.Errorf("with the order's device revoked: %v, it comes as %+v", isOrdersDevice, order)
+		}
+	}
+}
+
+func TestATextBehindOneThatNoRelayTimedIsOfUnknownOrder(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.a, w.outsider)
+	w.Run(minute)
+	cut := w.Confine(w.a)
+	w.write(w.a, w.outsider, "order", report.Terms{})
+	w.Run(20 * second)
+	offline := w.Confine(laptop)
+	laptop.CutPower()
+	laptop.Start()
+	w.write(laptop, w.outsider, "correction", report.Terms{})
+	w.ByCommand = true
+	laptop.Restore(laptop.Backup())
+	offline.Heal()
+	w.awaitPost("correction", w.outsider)
+	cut.Heal()
+	if order := w.awaitPost("order", w.outsider); !order.OrderUnknown {
+		t.Errorf("it comes as %+v", order)
+	}
+}
+
+func TestATextFromADeviceThatNobodyKnewOfIsMarkedBehindHerPhones(t *testing.T) {
+	w := startCrew(t)
+	w.deliver(w.a, w.outsider, "hello")
+	laptop := w.AddDevice(nameOf(w.a))
+	cut := w.Confine(laptop)
+	laptop.Start()
+	w.write(laptop, w.outsider, "order", report.Terms{})
+	w.Run(20 * second)
+	w.deliver(w.a, w.outsider, "correction")
+	cut.Heal()
+	order := w.awaitPost("order", w.outsider)
+	w.write(laptop, w.outsider, "next", report.Terms{})
+	if next := w.awaitPost("next", w.outsider); !order.OrderUnknown || next.Late || next.OrderUnknown {
+		t.Errorf("they come as %+v and %+v", order, next)
 	}
 }
 

@@ -345,7 +345,7 @@ class Run:
         _, lines = ask(life.folder, "GET", "outbox", **(query or {"state": "queued,saved"}))
         lines = [m for m in lines if "pos" in m]
         if lines:
-            self.note("listed", life=life.folder, t0=t0, rows=[{k: m.get(k) for k in ("pos", "id", "to", "state", "reason", "erased")} for m in lines])
+            self.note("listed", life=life.folder, t0=t0, rows=[{k: m.get(k) for k in ("pos", "id", "to", "state", "reason", "erased", "unsaved")} for m in lines])
         return lines
 
     def follow(self, life):

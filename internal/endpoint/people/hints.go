@@ -22,7 +22,7 @@ type correspondent struct {
 	toldMs    int64
 	protected bool // so was each copy of its last message, by its word
 
-	written wire.Date // the latest of its texts that has been shown; see order.go
+	shown shownTexts
 }
 
 func (v *correspondent) Code(c *wire.Coder) {
@@ -31,7 +31,8 @@ func (v *correspondent) Code(c *wire.Coder) {
 	c.Count(&v.toldMs)
 	c.Flags(&v.protected)
 	if c.More() {
-		v.written.Code(c)
+		v.shown.written.Code(c)
+		v.shown.atMost.Code(c)
 	}
 }
 
@@ -43,15 +44,18 @@ func (s *Set) correspondent(name string) (v correspondent) {
 // Take follows a new message, from a device with some key. One that is only for this device has left out none of its siblings.
 func (s *Set) Take(m *rows.Message, by wire.KeyID, onlyForThis bool) {
 	hint, hinted := m.Fields.Hint()
-	if (!hinted && !s.anyRow && m.Address == "") || m.Peer == s.self() || s.Cards.View(m.Peer).Excludes(by) {
+	if (!hinted && !s.anyRow && m.Address == "") || m.Peer == s.self() {
 		return
 	}
 	from := m.Person()
-	if m.Address != "" && s.find(from) == nil {
-		s.review(from) // an earlier release may have learnt its card
-	}
 	if m.Address != "" || hint.Own != 0 || s.find(from) != nil {
 		s.markOrder(m)
+	}
+	if s.Cards.View(m.Peer).Excludes(by) {
+		return
+	}
+	if m.Address != "" && s.find(from) == nil {
+		s.review(from) // an earlier release may have learnt its card
 	}
 	if hinted {
 		s.heed(from, hint.Own)

@@ -97,6 +97,14 @@ func (m *Message) timedBefore(other *Message) bool {
 	})
 }
 
+// isMarkedBehind reports whether a message is marked late or, if no relay timed a letter of the later one, as of unknown order.
+func (m *Message) isMarkedBehind(later *Message, in report.Incoming) bool {
+	return in.Late || (in.OrderUnknown && slices.ContainsFunc(later.Letters, func(l *Letter) bool {
+		_, timing := letter.Writing(&l.Sent)
+		return timing == letter.Untimed
+	}))
+}
+
 // checkLate fails if a message is shown as late though its sender has had one folder and one key, and its recipient
 // one key and nothing later.
 func (d *Device) checkLate(m *Message, in report.Incoming) {

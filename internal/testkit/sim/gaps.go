@@ -159,12 +159,12 @@ func (d *Device) reportsGapAt(m *Message) bool {
 // fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
 // A device must take it while it has no proof of its restore, or if its ack is lost: to drop it could lose it.
 // If it has come in a letter that no relay timed, nothing can show that it is late, and it must be marked as of unknown order.
-func (d *Device) fillsUnprovenGap(m *Message, in report.Incoming) bool {
+func (d *Device) fillsUnprovenGap(m, later *Message, in report.Incoming) bool {
 	untimed := slices.ContainsFunc(m.Letters, func(l *Letter) bool {
 		_, timing := letter.Writing(&l.Sent)
 		return l.To == d && l.arrived && timing == letter.Untimed
 	})
-	return d.Restored && m.Begun() && (in.Late || (untimed && in.OrderUnknown)) && (!d.Status().Restored || d.ackIsLost(m)) && d.reportsGapAt(m)
+	return d.Restored && m.Begun() && (m.isMarkedBehind(later, in) || (untimed && in.OrderUnknown)) && (!d.Status().Restored || d.ackIsLost(m)) && d.reportsGapAt(m)
 }
 
 // ackIsLost reports whether the device's ack of a message reached no honest disk, or only disks that faults have since taken.

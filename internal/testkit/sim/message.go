@@ -186,11 +186,12 @@ func (d *Device) read(in report.Incoming) {
 	}
 	for _, earlier := range d.Inbox {
 		// A recovery cannot wait for a sender that may be gone. Whether a message may come again at all is for checkOnceByName.
-		if earlier.recoveredBy == d && m.Begun() && in.Late && in.MayRepeat {
+		// The lost phone's backup may give no time for what was recovered, which is then of unknown order itself.
+		if earlier.recoveredBy == d && m.Begun() && in.MayRepeat && (m.isMarkedBehind(earlier, in) || (in.OrderUnknown && earlier.orderUnknown)) {
 			continue
 		}
 		// Unless the owners have its acks of a message and all its files, nobody knows that the phone before this one had it.
-		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.mayTakeLate(m)) {
+		if repeat := in.Late && m.Begun() && m.From.Restored && n.replaced(d) && (!m.wasAckedWhole() || n.mayBeLost(m)); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, earlier, in) && !(in.Late && d.mayTakeLate(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}

@@ -1,10 +1,11 @@
 """Deletions, timers and searches."""
 from collections import defaultdict
 
-from check.mixed.record import NEVER, Record, Row, instant, seconds
+from check.mixed.blocks import Blocks
+from check.mixed.record import NEVER, Row, instant, seconds
 
 
-class Erasing(Record):
+class Erasing(Blocks):
     def deletions(self) -> None:
         for e in [e for e in self.of["delete"] if e["code"] in (200, 204)]:
             life = self.lives[e["life"]]
@@ -94,6 +95,7 @@ class Erasing(Record):
         for pair, held in at_rest.items():
             if changes[pair] and (last := changes[pair][-1])["code"] == 200 and self.lives[last["life"]].working:
                 wrong = [self.lives[folder] for folder, timer in held.items() if timer != held[last["life"]]]
+                wrong = [o for o in wrong if not self.may_end_blocked(o, self.lives[last["life"]].person)]
                 if wrong and all(any(e["life"] == o.folder and e["other"] in pair for e in self.of["block"]) for o in wrong):
                     self.bad("a device that had blocked him lacks the conversation's timer", held, last)
                 elif wrong:

@@ -1,5 +1,4 @@
 """Applies every rule to a record. It excuses nothing: a violation that the project has listed is still one, but its kind starts with "known"."""
-from check.mixed.blocks import Blocks
 from check.mixed.calls import Calls
 from check.mixed.erasing import Erasing
 from check.mixed.mail import Mail
@@ -7,9 +6,10 @@ from check.mixed.network import Network
 from check.mixed.record import Row
 
 
-class Judge(Network, Mail, Erasing, Blocks, Calls):
+class Judge(Network, Mail, Erasing, Calls):
     def __init__(self, record: list[Row]) -> None:
         super().__init__(record)
+        self.find_released()
         for rule in (
             self.programs,
             self.rosters,

@@ -39,10 +39,10 @@ class Mail(Record):
                         self.bad("a revoked device got new mail", tag, life.folder, round(r["t"] - done))
                     if r["t"] > self.revocation(sender) + 5:
                         self.bad("a revoked device's new mail arrived", tag, life.folder)
-                    if a.marks and not life.changed and not sender.changed and self.heir(sender) is sender and life.joined < self.began:
+                    if self.needless_marks(a) and not life.changed and not sender.changed and self.heir(sender) is sender and life.joined < self.began:
                         self.bad(
                             "known K34: may_repeat on a device that never changed"
-                            if a.marks == ["may_repeat"]
+                            if self.needless_marks(a) == {"may_repeat"}
                             else "a mark of disorder between devices that never changed",
                             tag,
                             life.folder,
@@ -52,10 +52,23 @@ class Mail(Record):
                 if all(o.working and not o.changed for o in self.devices[person(gap["from"])]):
                     self.bad("a gap between devices that never changed", life.folder, gap)
 
+    def needless_marks(self, a: Arrival) -> set[str]:
+        """Those that neither an undone block nor a later text from her other device accounts for."""
+        return set(a.marks) - ({"order_unknown"} if a.released else set()) - ({"late"} if "late" in a.marks and self.is_overtaken(a) else set())
+
+    def is_overtaken(self, a: Arrival) -> bool:
+        asked = self.requests[a.tag]
+        sender = self.lives[asked["life"]]
+        for b in [b for arrivals in a.life.got.values() for b in arrivals if (b.came <= a.came if a.released or b.released else b.pos < a.pos)]:
+            other = self.lives[self.requests[b.tag]["life"]]
+            if other.person == sender.person and other.name != sender.name and all(m.stored > asked["t"] for m in self.messages.values() if m.tag == b.tag):
+                return True
+        return False
+
     def may_be_unread(self, m: Message, life: Life, conversation: str) -> bool:
         """The rig cannot see a message that came, and was deleted with its conversation, between two looks. Its events show it, unless it is kept out of the inbox."""
-        aside = life.person == m.sender.person or any(e["life"] == life.folder and e["other"] == m.sender.person for e in self.of["block"])
-        return aside and any(
+        aside = life.person == m.sender.person or self.choices(life, m.sender.person)
+        return bool(aside) and any(
             e["t"] > m.asked
             and not any(
                 a.row["from"] == m.sender.person and a.row.get("device", m.sender.person) == m.sender.name and a.first < e["t0"] and self.requests[a.tag]["t"] > m.stored
@@ -85,16 +98,11 @@ class Mail(Record):
                 continue
             if "cancelled" in m.seen:
                 self.bad("a message shows as cancelled, and nobody cancelled it", m.tag, m.to)
-            if m.saved == NEVER and not sender.working:
+            if not m.seen & {"saved", "delivered"} and not sender.working:
                 continue
             having = [life for life in others if m.tag in life.got and life is not sender or m.tag in life.got and m.to == sender.person]
             unread = [life for life in others if self.may_be_unread(m, life, sender.person)]
-            if (
-                "delivered" in m.seen
-                and not having
-                and not unread
-                and not any(life.ended < NEVER and (m.life or any(e["life"] == life.folder for e in self.of["block"])) for life in others)
-            ):
+            if "delivered" in m.seen and not having and not unread and not any(life.ended < NEVER and (m.life or self.choices(life, sender.person)) for life in others):
                 self.bad("delivered, and no device of hers has it", m.tag, m.to)
             for life in [life for life in others if life.working and m.tag not in life.got and life not in unread and (life.name != sender.name or len(others) == 1)]:
                 if life.joined < m.asked or not having and life is min((o for o in others if o.working), key=lambda o: o.joined):
@@ -109,6 +117,10 @@ class Mail(Record):
                 for life in self.devices[sender.person]:
                     if life.working and life.name != sender.name and life.joined < m.asked and m.tag not in life.got and not self.may_be_unread(m, life, m.to):
                         self.missing(m, life, having, "her own message does not show on her other device")
+
+    def was_promised(self, m: Message, life: Life) -> bool:
+        """A message that is delivered and `unsaved` is promised only to the devices whose copies are saved."""
+        return m.saved < NEVER or "delivered" in m.seen and m.copies.get(life.name, {}).get("state") not in ("queued", None)
 
     def missing(self, m: Message, life: Life, having: list[Life], kind: str | None = None) -> None:
         sender, own, copy_state = m.sender, kind is not None, m.copies.get(life.name, {}).get("state")
@@ -131,6 +143,8 @@ class Mail(Record):
             len(having),
         )
         gone = not sender.working
+        if gone and not self.was_promised(m, life):
+            return
         if life.kind == "restored" and (any(m.tag in old.got for old in self.line(life)[1:]) or own and m.asked < life.born):
             if (
                 any(a.came < life.backup[1] for a in self.lives[life.parent].got.get(m.tag, []))
@@ -173,12 +187,17 @@ class Mail(Record):
         a = life.got[tag][0]
         return "expires" in a.row or any(e["life"] == life.folder and (e.get("tag") == tag or e.get("other") == a.row.get("conversation")) for e in self.of["delete"])
 
+    def has_moved(self, a: Arrival, arrivals: list[Arrival]) -> bool:
+        """An undone block takes a message from a position that was never in the inbox. Its conversation must not keep both."""
+        held = {row["pos"] for row in a.life.final.get("shown", []) if row["box"] == "incoming"}
+        return a.released and all(b.came == a.came and not b.in_inbox and b.pos not in held for b in arrivals if b.pos < a.pos)
+
     def repeats(self) -> None:
         for life in self.lives.values():
             for key, arrivals in life.got.items():
                 tag = arrivals[0].tag
                 for a in arrivals[1:]:
-                    if not a.inherited:
+                    if not a.inherited and not self.has_moved(a, arrivals):
                         self.bad(
                             "known: a marked repeat"
                             if "may_repeat" in a.marks and (life.changed or self.heir(self.lives[self.requests[tag]["life"]]).changed)
@@ -221,7 +240,7 @@ class Mail(Record):
             for a in sorted((arrivals[0] for arrivals in life.got.values()), key=lambda a: a.pos):
                 if not (m := self.messages.get((a.tag, a.row.get("to", life.person))) or first.get(a.tag)):
                     continue
-                for name, (b, n) in latest.items() if not a.inherited else []:
+                for name, (b, n) in latest.items() if not a.inherited and not a.released else []:
                     if person(name) == m.sender.person and a.tag != b.tag and (m.pos < n.pos if m.sender is n.sender else m.stored < n.asked):
                         marked = {"late", "order_unknown"} & {*a.marks, *b.marks}
                         if name != m.sender.name:
@@ -311,7 +330,7 @@ class Mail(Record):
             for row in [row for row in life.final["shown"] if row["box"] == "incoming" and row["tag"] in self.requests]:
                 sender, m = self.lives[self.requests[row["tag"]]["life"]], self.messages.get((row["tag"], life.person))
                 for n, f in enumerate(row.get("attachments", [])):
-                    if f["state"] != "complete" and (row["tag"], n) not in whole and (sender.working or m and m.saved < NEVER):
+                    if f["state"] != "complete" and (row["tag"], n) not in whole and (sender.working or m and self.was_promised(m, life)):
                         unsaved = m and not sender.working and m.copies.get(life.name, {}).get("state") == "queued"
                         self.bad(
                             "a wait for saved ended with a known device's copy unsaved, and the sender was lost"

@@ -76,7 +76,32 @@ def plant(record: list[Row]) -> int:
         and instant(a.row["expires"]) - before.epoch < o.final["t0"] - 10
         and getattr(before.messages.get((a.tag, o.person)), "life", 0)
     )
-    hidden = next(a for o in before.lives.values() if steady(o) for got in o.got.values() for a in got if not a.in_inbox and "to" not in a.row)
+    hidden = next(
+        a
+        for o in before.lives.values()
+        if steady(o)
+        for got in o.got.values()
+        for a in got
+        if not a.in_inbox
+        and "to" not in a.row
+        and before.may_hold(o, a.row["from"], a.came) == {"block"}
+        and any(row["pos"] == a.pos and row["box"] == "incoming" for row in o.final["shown"])
+    )
+    unblocked = next(a for got in life.got.values() for a in got if "to" not in a.row and not a.marks and not before.choices(life, a.row["from"]))
+
+    def mark_late(r: list[Row]) -> None:
+        """Nothing can have overtaken a device's first message."""
+        a = next(a for o in before.lives.values() if steady(o) and o.got and (a := o.at[min(o.at)]).tag and steady(before.lives[before.requests[a.tag]["life"]]))
+        r.append({"k": "shown", "t": a.first, "life": a.life.folder, "it": a.row | {"late": True}})
+
+    def hide(r: list[Row]) -> None:
+        r.append({"k": "shown", "t": unblocked.first, "life": life.folder, "it": (row := unblocked.row | {"pos": 10**6, "box": "incoming"})})
+        first(r, "final", lambda e: e["life"] == life.folder)["shown"].append(row)
+
+    def undo(r: list[Row]) -> None:
+        t = before.of["end"][0]["t"] - 30
+        r.append({"k": "block", "t0": t, "t": t, "life": hidden.life.folder, "other": hidden.row["from"], "verb": "accept", "code": 200})
+
     faults: dict[str, Callable[[list[Row]], object]] = {
         "a device lacks a message that another of hers has": lambda r: drop(r, life.folder),
         "a message reached none of her devices": lambda r: drop(r, None),
@@ -96,6 +121,10 @@ def plant(record: list[Row]) -> int:
         "a timed message arrived with no timer": lambda r: [row.pop("expires", None) for row in rows(r, timed.life.folder) if row.get("pos") == timed.pos],
         "a message expired early": lambda r: r.append({"k": "expired", "t": timed.came + 5, "life": timed.life.folder, "it": {"box": "inbox", "pos": timed.pos}}),
         "blocked mail is in the inbox": lambda r: r.append({"k": "incoming", "t": hidden.came, "life": hidden.life.folder, "it": {"pos": hidden.pos, "id": hidden.id}}),
+        "mail that is not blocked stays out of the inbox": hide,
+        "mail stays out of the inbox after its block was undone": undo,
+        "a mark of disorder between devices that never changed": mark_late,
+        "known K27: her two devices' messages changed places": lambda r: [row.pop("late", None) for row in rows(r)],
         "a roster went back": lambda r: r.append({"k": "status", "t": before.of["end"][0]["t"], "life": life.folder, "version": 0}),
         "a roster took over 60 s": lambda r: r.append({"k": "roster", "t": before.of["end"][0]["t"] - 65, "version": 999}),
         "a revoked device got new mail": lambda r: r.append({"k": "revoked", "t": m.asked - 10, "life": life.folder, "code": 0}),

@@ -65,7 +65,7 @@ class Message:
     states: list[tuple[float, float, Row]] = field(default_factory=list)  # what its sender showed, and between which times
     seen: set[str | None] = field(default_factory=set)  # the states among those
     copies: dict[str, Row] = field(default_factory=dict)  # the last word on each device's
-    saved: float = NEVER
+    saved: float = NEVER  # when a wait for that could end
     erased: float = NEVER
     cancelled: str | None = None  # "yes" or "perhaps"
 
@@ -85,6 +85,7 @@ class Arrival:
     marks: list[str] = field(default_factory=list)
     came: float = 0
     inherited: bool = False  # from a backup
+    released: bool = False  # a block had kept it out, so it got this position when that ended
 
 
 class Record:
@@ -196,7 +197,7 @@ class Record:
         for m in self.messages.values():
             m.states.sort(key=lambda s: s[1])
             m.seen = {row.get("state") for _, _, row in m.states}
-            m.saved = next((t for _, t, row in m.states if row.get("state") in ("saved", "delivered")), NEVER)
+            m.saved = next((t for _, t, row in m.states if row.get("state") in ("saved", "delivered") and not row.get("unsaved")), NEVER)
             m.erased = min([m.erased] + [e["t0"] for e in self.wipes[m.sender.folder, m.to] if e["t"] > m.asked] + [t for _, t, row in m.states if row.get("erased")])
             m.copies = {c["device"]: c for _, _, row in m.states for c in row.get("copies", [])}
             m.cancelled = "yes" if m.cancelled == "perhaps" and "cancelled" in m.seen else m.cancelled
@@ -228,6 +229,10 @@ class Record:
                     key: Key = (a.tag, a.row["to"]) if "to" in a.row and self.requests[a.tag]["how"] == "alert" else a.tag  # her own list shows in each conversation
                     life.got.setdefault(key, []).append(a)
                     self.counts["arrivals"] += not a.inherited
+
+    def choices(self, life: Life, other: str) -> list[Row]:
+        """The blocks and acceptances of a person that its user may have made, on any of her devices."""
+        return [e for e in self.of["block"] if self.lives[e["life"]].person == life.person and e["other"] == other and e["code"] in (0, 200, 503)]
 
     def revocation(self, life: Life) -> float:
         """When the operator was told that it was done."""
