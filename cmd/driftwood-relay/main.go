@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
 	"net/netip"
 	"os"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/relay/daemon"
 	"tideline.example/driftwood/roster"
 )
@@ -121,7 +121,7 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 		}
 		config.Roster = bundle.Bytes()
 	}
-	if config.Listener, err = net.Listen("tcp", c.Listen); err != nil {
+	if config.Listener, err = live.Listen(c.Listen); err != nil {
 		return fmt.Errorf("%w: choose another address with --listen", err)
 	}
 	config.OwnsProcess = true

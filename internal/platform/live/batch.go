@@ -33,7 +33,7 @@ type writes struct {
 func (l *link) schedule(f wire.Frame) {
 	switch h := l.host; {
 	case l.dirty:
-	case h.config.Unhurried != nil && h.config.Unhurried(f):
+	case h.config.Unhurried != nil && (l.opening || h.config.Unhurried(f)):
 		l.hold(frameUnhurried)
 	case !h.inRound.Load() && h.writes.want():
 		l.hold(hostBusy)

@@ -42,7 +42,7 @@ func (s *socket) detach(watch func(fd int) error, onClose func()) *descriptor {
 	} else {
 		s.Conn.Close()
 	}
-	s.Conn, s.raw = d, rawDescriptor{d}
+	s.Conn, s.raw, s.options = d, rawDescriptor{d}, rawDescriptor{d}
 	return d
 }
 

@@ -38,7 +38,7 @@ func (p *puppet) Closed(l host.Link, err error)      { p.closed <- closure{l, er
 func echo(l host.Link, f wire.Frame) { l.Send(f) }
 
 func listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := Listen("127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener

@@ -48,6 +48,7 @@ type link struct {
 	served     bool // it counts in Host.served
 	ended      bool // for the machine
 	silenced   bool // the machine closed it, so Closed must not follow
+	opening    bool // what it is sent can go with the answer to the caller's first frames
 	dirty      bool
 	waits      [holdUps]bool
 	meter      meter
@@ -71,7 +72,9 @@ func (h *Host) open(l *link, s session) {
 	}
 	h.links[l] = struct{}{}
 	l.Allow(l.class)
+	l.opening = l.accepted
 	l.machine.Opened(l)
+	l.opening = false
 	if s.socket.corked.Load() {
 		l.touch()
 	}

@@ -54,15 +54,17 @@ type poller struct {
 	dirty                     []*link
 	outgoing                  outgoing
 	ahead                     readAhead
+	reminders                 ackReminders
 }
 
 // A polled is a link as the poller's goroutine knows it.
 type polled struct {
 	*link
-	descriptor *descriptor
-	taken      bool          // it is queued, paused, or no longer the poller's to read
-	queuedAt   time.Duration // to within a round
-	hungUp     bool          // so read until the end, since no further change will be reported
+	descriptor     *descriptor
+	taken          bool          // it is queued, paused, or no longer the poller's to read
+	queuedAt       time.Duration // to within a round
+	awaitsReminder bool
+	hungUp         bool // so read until the end, since no further change will be reported
 
 	// While links are read ahead, these and the link's reading side need the mutex.
 	reading    sync.Mutex
@@ -134,6 +136,7 @@ func (p *poller) run() {
 			p.serve(&p.visitors, devicesTime)
 		}
 		p.noteLag()
+		p.reminders.give(p.began)
 		quiet := p.load.within(gap) < busyChanges && !p.hasWork()
 		pausing, running := p.endRound(quiet)
 		if !running {
@@ -245,6 +248,7 @@ func (p *poller) turn(l *polled) {
 	defer l.reading.Unlock()
 	l.awaitsTurn = false
 	l.fetch()
+	p.reminders.add(l, p.began)
 	if l.tunnel.Load() != nil {
 		go l.read() // a tunnel waits for its far end
 		return

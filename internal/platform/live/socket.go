@@ -48,6 +48,7 @@ type Wrapper interface {
 type socket struct {
 	net.Conn
 	raw     syscall.RawConn // nil if the connection can only be used by waiting
+	options syscall.RawConn // nil if those of its TCP cannot be set
 	tcp     *net.TCPConn    // nil if the connection hides it
 	carrier *socket         // that it runs inside, if any
 	source  source          // of an accepted one
@@ -105,12 +106,15 @@ func newSocket(conn net.Conn, stats *counters, account *account) *socket {
 		direct = false
 	}
 	if s.tcp == nil {
+		if hidden, ok := conn.(syscall.Conn); ok {
+			s.options, _ = hidden.SyscallConn()
+		}
 		return s
 	}
 	// The protocol has its own keep-alive, and TCP's would wake a phone's radio.
 	s.tcp.SetKeepAlive(false)
-	if raw, err := s.tcp.SyscallConn(); err == nil && direct {
-		s.raw, s.tryRead, s.tryWrite = raw, s.readRaw, s.writeRaw
+	if s.options, _ = s.tcp.SyscallConn(); s.options != nil && direct {
+		s.raw, s.tryRead, s.tryWrite = s.options, s.readRaw, s.writeRaw
 	}
 	s.limitSilence(mostSilence)
 	return s
@@ -119,13 +123,10 @@ func newSocket(conn net.Conn, stats *counters, account *account) *socket {
 // control calls f with the system's socket, if that can be had.
 func (s *socket) control(f func(fd uintptr)) {
 	s.mu.Lock()
-	raw := s.raw // the poller may be putting its own in place
+	options := s.options // the poller may be putting its own in place
 	s.mu.Unlock()
-	if raw == nil && s.tcp != nil {
-		raw, _ = s.tcp.SyscallConn()
-	}
-	if raw != nil {
-		raw.Control(f)
+	if options != nil && s.tcp != nil {
+		options.Control(f)
 	}
 }
 
@@ -290,6 +291,9 @@ func (s *socket) uncork() {
 // send is called with s.mu held.
 func (s *socket) send(p []byte) {
 	s.stats.sent.Add(uint64(len(p)))
+	if s.options != nil && (s.arrived.Load() == 0 || s.mayHaveForgotten(shortestAckDelay)) {
+		s.options.Control(delayAcks)
+	}
 	if s.askedAt.Load() == 0 {
 		s.askedAt.Store(int64(elapsed()))
 	}

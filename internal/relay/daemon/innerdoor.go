@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/roster"
 )
 
@@ -50,7 +51,7 @@ func (d *daemon) followInnerDoor(in *instance, r *roster.Roster) {
 		trouble = "the roster gives its port to " + taker.Name
 	case port == 0:
 	case door.Listener == nil:
-		listener, err := net.Listen("tcp", (&net.TCPAddr{IP: outer.IP, Zone: outer.Zone, Port: int(port)}).String())
+		listener, err := live.Listen((&net.TCPAddr{IP: outer.IP, Zone: outer.Zone, Port: int(port)}).String())
 		if err != nil {
 			trouble = err.Error()
 			break

@@ -11,7 +11,7 @@ import (
 // A commit costs as much CPU as two messages. A letter is pushed to its recipient before it is synced,
 // so its pace delays only receipts. They wait longer at a busy relay whose devices are too far away to notice.
 func commitPace(h *live.Host) kv.Pace {
-	const roundsACommit = 6
+	const roundsACommit = 4
 	return kv.Pace{Gap: 8 * time.Millisecond, Longer: func() time.Duration { return roundsACommit * h.Gathering() }}
 }
 

@@ -5,7 +5,6 @@ package plan
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/lab/run/netns"
 	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/lab/workload"
+	"tideline.example/driftwood/internal/platform/live"
 )
 
 // Each host's listening ports count up from firstPort, and skip those of the inner doors.
@@ -143,7 +143,7 @@ func Listen(namespace *netns.Namespace, address string) (listener net.Listener, 
 		host = ""
 	}
 	err = namespace.Do(func() error {
-		listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", net.JoinHostPort(host, port))
+		listener, err = live.Listen(net.JoinHostPort(host, port))
 		return err
 	})
 	return listener, err

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package live
+
+// Other systems wait for an answer anyway.
+func delayAcks(uintptr) {}
