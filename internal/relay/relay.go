@@ -144,15 +144,15 @@ func New(config Config) (*Relay, error) {
 	})
 	r.adoptions = adoption.New(r.node, r.mesh)
 	r.replicator = replicate.New(r.node, r.mesh, r.cards, r.mail, r.stamps, config.Key, r.caughtUp)
+	r.roll = roll.New(r.node, r.mesh, config.Key, r.replicator.Ready)
 	r.owner = owner.New(owner.Config{
-		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Replicator: r.replicator, Key: config.Key,
+		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Replicator: r.replicator, Key: config.Key, Derived: r.roll.KeyOf,
 		Local:     func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
 		Stored:    func(entry host.Link, sender string) { r.gate.NoteStored(entry, sender) },
 		Claimed:   func(from node.Origin, device roster.Key, f *wire.OfferClaim) { r.claims.TakeOffer(from, device, f) },
 		Alarmed:   func(l *wire.Letter, sender *card.Card, forSeat bool) { r.ingress.TakeAlarm(l, sender, forSeat) },
 		PassAlarm: func(f *wire.Alarm) { r.ingress.PassAlarm(f) },
 	})
-	r.roll = roll.New(r.node, r.mesh, config.Key, r.replicator.Ready)
 	r.gate = admit.New(r.node, r.mesh)
 	r.wakes = wakes.Load(r.node, r.mesh, r.cards, r.mail, config.Wake)
 	r.ingress = ingress.New(ingress.Config{

@@ -32,7 +32,8 @@ type Pairs struct {
 	known     *recent.Map[roster.Key, *Pair]
 	keyed     []*Pair // those that keep their HMAC, the oldest first
 	mostKeyed int
-	text      [160]byte // what is being tagged
+	lender    func(roster.Key) (RollKey, bool) // may be nil
+	text      [160]byte                        // what is being tagged
 }
 
 // NewPairs remembers about the given number of pairs.
@@ -52,6 +53,9 @@ func DevicePairs(key ed25519.PrivateKey) *Pairs {
 	return p
 }
 
+// BorrowFrom names a source of keys that were derived under the same key already.
+func (p *Pairs) BorrowFrom(lender func(peer roster.Key) (RollKey, bool)) { p.lender = lender }
+
 // With returns nil for a key that is not sound.
 func (p *Pairs) With(peer roster.Key) *Pair {
 	pair, ok := p.known.Get(peer)
@@ -63,6 +67,11 @@ func (p *Pairs) With(peer roster.Key) *Pair {
 }
 
 func (p *Pairs) derive(peer roster.Key) *Pair {
+	if p.lender != nil {
+		if lent, ok := p.lender(peer); ok {
+			return &Pair{key: lent.Shared, pairs: p}
+		}
+	}
 	public, ok := curve.PublicOf(peer)
 	if !ok {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"hash/maphash"
+	"sync"
 
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -31,32 +32,33 @@ func (p *Pair) Current(nonce [12]byte, version uint64) wire.Tag {
 }
 
 // A RollSigner makes a relay's tags. A relay needs a key for every device of the network, so it keeps the bare keys, in
-// three fifths of the memory of Pairs. It is for one goroutine.
+// three fifths of the memory of Pairs. It is for one goroutine, but any may call Known.
 type RollSigner struct {
 	pairs *Pairs
 	// Devices are known by a hash with a secret seed. Two that shared one would get false tags, and visit this relay.
 	seed maphash.Seed
+
+	mu   sync.Mutex
 	keys *recent.Map[uint64, [sha256.Size]byte]
 }
 
 // NewRollSigner remembers about the given number of devices.
 func NewRollSigner(key ed25519.PrivateKey, remember int) *RollSigner {
-	return &RollSigner{NewPairs(key, 0), maphash.MakeSeed(), recent.New[uint64, [sha256.Size]byte](remember)}
+	return &RollSigner{pairs: NewPairs(key, 0), seed: maphash.MakeSeed(), keys: recent.New[uint64, [sha256.Size]byte](remember)}
 }
 
 // Tag is Pair.Current or Pair.Roll, or zero for a key that is not sound. It also reports whether it had to derive the pair, which is slow.
 func (s *RollSigner) Tag(asker wire.Asker, version uint64, current bool) (tag wire.Tag, derived bool) {
-	id := maphash.Bytes(s.seed, asker.Device[:])
-	key, known := s.keys.Get(id)
+	key, known := s.Known(asker.Device)
 	if !known {
 		pair := s.pairs.derive(asker.Device)
 		if pair == nil {
 			return wire.Tag{}, true
 		}
-		key = pair.key
-		s.keys.Put(id, key)
+		key.Shared = pair.key
+		s.Remember(key)
 	}
-	pair := &Pair{key: key, pairs: s.pairs}
+	pair := &Pair{key: key.Shared, pairs: s.pairs}
 	if current {
 		return pair.Current(asker.Nonce, version), !known
 	}
@@ -71,12 +73,16 @@ type RollKey struct {
 
 // Known returns the key of a device that the signer remembers.
 func (s *RollSigner) Known(device roster.Key) (RollKey, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	shared, known := s.keys.Get(maphash.Bytes(s.seed, device[:]))
 	return RollKey{device, shared}, known
 }
 
 // Remember takes a key that an earlier run of this relay derived.
 func (s *RollSigner) Remember(key RollKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.keys.Put(maphash.Bytes(s.seed, key.Device[:]), key.Shared)
 }
 

@@ -28,6 +28,8 @@ type Config struct {
 	Mail       *mailbox.Store
 	Replicator *replicate.Replicator
 	Key        ed25519.PrivateKey
+	// Derived, if set, has keys that this relay shares with devices, and need not derive again.
+	Derived func(device roster.Key) (proof.RollKey, bool)
 	// Local takes an answer for a device whose entry relay is this one.
 	Local func(ticket uint64, answer wire.Frame)
 	// Stored is told of each new letter, and of the link on which it came.
@@ -78,10 +80,12 @@ const rememberedSignings, rememberedSpared = 1 << 10, 1 << 13
 
 // New returns an Owner.
 func New(c Config) *Owner {
+	pairs := proof.NewPairs(c.Key, rememberedDevices)
+	pairs.BorrowFrom(c.Derived)
 	return &Owner{
 		node: c.Node, mesh: c.Mesh, cards: c.Cards, mail: c.Mail, replicator: c.Replicator, local: c.Local, stored: c.Stored, claimed: c.Claimed,
 		alarmed: c.Alarmed, passAlarm: c.PassAlarm,
-		pairs: proof.NewPairs(c.Key, rememberedDevices), shared: recent.New[sharedSigning, struct{}](rememberedSignings),
+		pairs: pairs, shared: recent.New[sharedSigning, struct{}](rememberedSignings),
 		spared: recent.New[wire.ID, struct{}](rememberedSpared),
 	}
 }

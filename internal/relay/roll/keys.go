@@ -36,6 +36,7 @@ type cellKeys struct {
 	name   string
 	cipher cipher.AEAD
 	loaded *proof.RollSigner // nil until a job needs it
+	lent   *proof.RollSigner // the same, once that job has ended. This the loop may read at any time
 	last   keyRow            // the one that is being filled
 }
 
@@ -91,6 +92,7 @@ func (k *cellKeys) signer() *proof.RollSigner {
 // keep stores keys that a job has derived, if the disk has room.
 func (k *cellKeys) keep(derived []proof.RollKey) {
 	const rowBytes = keysInRow*64 + 256
+	k.lent = k.loaded
 	for len(derived) > 0 && hasCell(k.node.Roster(), k.name) && k.node.Store.Take(rowBytes) {
 		if len(k.last.keys) == keysInRow {
 			k.last = keyRow{number: k.last.number + 1}
@@ -101,6 +103,19 @@ func (k *cellKeys) keep(derived []proof.RollKey) {
 		k.node.Host.Random(nonce)
 		k.node.Store.Put(slot, k.cipher.Seal(nonce, nonce, wire.Marshal(nil, &k.last), slot))
 	}
+}
+
+// KeyOf lends the key of a device that has been on the roll, as nearly all have that send anything.
+// Finding it among all cells takes a thirtieth of the time of deriving it again.
+func (c *Caller) KeyOf(device roster.Key) (proof.RollKey, bool) {
+	for _, cell := range c.node.Roster().Cells {
+		if keys := c.witness.cells[cell.Name]; keys != nil && keys.lent != nil {
+			if key, known := keys.lent.Known(device); known {
+				return key, true
+			}
+		}
+	}
+	return proof.RollKey{}, false
 }
 
 func hasCell(r *roster.Roster, name string) bool {

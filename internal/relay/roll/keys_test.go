@@ -65,6 +65,21 @@ func TestARelayThatRestartsDerivesOnlyTheKeysOfNewDevices(t *testing.T) {
 	r.Expect(derived <= 2 && len(storedRows(r)) == 3, "it derived %d keys, and has %d rows", derived, len(storedRows(r)))
 }
 
+func TestTheRollLendsTheKeysThatItHasDerived(t *testing.T) {
+	r := envtest.New(t, 2)
+	first := startRun(r, numberedKey(-1))
+	first.derives(0, 0, 1)
+	first.derives(1, 1, 2)
+	// These pairs have the wrong key, so only one that is lent makes a true tag.
+	borrower := proof.NewPairs(numberedKey(-2), 4)
+	borrower.BorrowFrom((&Caller{node: first.node, witness: first.witness}).KeyOf)
+	for device, wasAsked := range []bool{true, true, false} {
+		want := proof.NewPairs(numberedKey(device), 1).With(roster.KeyOf(first.key)).Roll([12]byte{}, 1)
+		lent := borrower.With(roster.KeyOf(numberedKey(device))).Roll([12]byte{}, 1) == want
+		r.Expect(lent == wasAsked, "device %d: lent is %v", device, lent)
+	}
+}
+
 func TestStoredKeysAreOfNoUseWithoutTheRelaysOwn(t *testing.T) {
 	r := envtest.New(t, 2)
 	first := startRun(r, numberedKey(-1))
