@@ -243,7 +243,7 @@ func (x *Downloader) open(d *download, path *links.Path, chunks int) {
 		p.askedAt = x.env.Now()
 	}
 	p.answered, p.got, p.until = false, d.Have, min(d.Have+chunks, d.Blob.Chunks())
-	path.Send(&wire.Fetch{Handle: p.handle, Blob: &d.Blob, From: d.Have, Until: p.until, Run: x.window.Run()})
+	path.Send(&wire.Fetch{Handle: p.handle, Blob: &d.Blob, From: d.Have, Until: p.until, Run: x.window.Run(), Body: d.urgent})
 }
 
 // pump grants what the window allows. A dry blob's grant takes nothing from the others, and nor does the

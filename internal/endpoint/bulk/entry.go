@@ -43,7 +43,7 @@ func (x *Uploader) open(u *upload, path, entry *links.Path) *port {
 	x.lastHandle++
 	p.handle, p.askedAt = x.lastHandle, x.env.Now()
 	key := entry.Relay().Key
-	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:])})
+	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:]), Body: u.body})
 	return p
 }
 

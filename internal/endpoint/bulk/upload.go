@@ -17,6 +17,7 @@ import (
 // UploadHooks connect an Uploader to the outbox.
 type UploadHooks struct {
 	MayUpload func() bool
+	IsBody    func(wire.Blob) bool          // it is a text, and goes before any attachment
 	Began     func(wire.Blob)               // its claims should be offered now, through Entry
 	Moved     func(wire.Blob)               // more of it is staged, or all
 	Stuck     func(b wire.Blob, why string) // or with an empty reason, no longer
@@ -42,6 +43,7 @@ type Uploader struct {
 type upload struct {
 	transfer
 	blob        wire.Blob
+	body        bool
 	entry       *port // nil until it has begun, and after its path is lost
 	next, acked int
 	sent        int  // how far chunks have gone to any entry, since the last rewind
@@ -73,7 +75,7 @@ func (u *upload) whole() bool { return u.acked == u.blob.Chunks() }
 func (x *Uploader) Want(b wire.Blob) {
 	u := x.uploads[b]
 	if u == nil {
-		u = &upload{blob: b}
+		u = &upload{blob: b, body: x.hooks.IsBody(b)}
 		x.uploads[b] = u
 	}
 	if !u.whole() && !u.damaged && !slices.Contains(x.waiting, u) {

@@ -134,7 +134,8 @@ func (c *claim) isPolled() bool {
 func newClaimer(o *Outbox) *claimer {
 	x := &claimer{env: o.env, links: o.parts.Links, outbox: o, byID: make(map[wire.ID]*claim), shipments: make(map[wire.Blob]*shipment)}
 	x.uploads = bulk.NewUploader(x.env, x.links, o.parts.Shelf, bulk.UploadHooks{
-		MayUpload: o.transmitter.mayUpload, Began: x.began, Moved: x.staged, Stuck: x.stuck, Damaged: x.damaged,
+		MayUpload: o.transmitter.mayUpload, IsBody: x.isBody,
+		Began: x.began, Moved: x.staged, Stuck: x.stuck, Damaged: x.damaged,
 	})
 	return x
 }

@@ -62,6 +62,11 @@ func (x *claimer) setNeed(c *claim, next need) {
 	}
 }
 
+func (x *claimer) isBody(b wire.Blob) bool {
+	c := x.shipments[b].claims[0]
+	return c == c.message.body()
+}
+
 // began follows the start of an upload through some relay.
 func (x *claimer) began(b wire.Blob) {
 	for _, c := range x.shipments[b].claims {

@@ -43,18 +43,29 @@ type Stage struct {
 	Handle uint64 // the device's name for the transfer on this link
 	Blob   Blob
 	Entry  [8]byte // the start of the entry relay's key
+	Body   bool    // the blob is a text, and no attachment
+	// Optional lets a relay that is overloaded, and is not the entry, keep no copy.
+	Optional bool
 }
 
-func (f *Stage) Code(c *Coder) { c.Uint(&f.Handle); f.Blob.Code(c); c.Fixed(f.Entry[:]) }
+func (f *Stage) Code(c *Coder) {
+	c.Uint(&f.Handle)
+	f.Blob.Code(c)
+	c.Fixed(f.Entry[:])
+	if c.More() && (c.reading || f.Body || f.Optional) {
+		c.Flags(&f.Body, &f.Optional)
+	}
+}
 
 // Staged says how many chunks a relay has checked and written. It answers Stage, and at the entry each
 // Chunks. The other relays send one for every StagedEvery chunks, and for the last.
 type Staged struct {
-	Handle  uint64
-	Have    int
-	Rewind  bool // the relay cannot use what is being sent, and needs the chunk after those that it has
-	Refused Reason
-	Wait    time.Duration // the relay is overloaded, and asks for no more chunks for this long
+	Handle   uint64
+	Have     int
+	Rewind   bool // the relay cannot use what is being sent, and needs the chunk after those that it has
+	Abstains bool // it keeps no copy, as Stage.Optional allows
+	Refused  Reason
+	Wait     time.Duration // the relay is overloaded, and asks for no more chunks for this long
 }
 
 // StagedEvery is how many chunks a relay that is not the entry may have without saying so.
@@ -63,7 +74,7 @@ const StagedEvery = 8
 func (f *Staged) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	Int(c, &f.Have, maxChunks)
-	c.Flags(&f.Rewind)
+	c.Flags(&f.Rewind, &f.Abstains)
 	f.Refused.code(c)
 	c.wait(&f.Wait)
 }
@@ -83,14 +94,17 @@ type Fetch struct {
 	Handle      uint64 // the fetcher's name for the transfer on this link
 	Blob        *Blob
 	From, Until int
-	Run         int  // chunks in each frame
-	Stop        bool // the transfer is over
+	Run         int    // chunks in each frame
+	Stop        bool   // the transfer is over
+	Body        bool   // the blob that it names is a text, and no attachment
+	Marks       bool   // the fetcher, a relay, returns marks
+	Mark        uint64 // that of a Chunks, which has come with all before it on the link; the frame then says nothing else
 }
 
 func (f *Fetch) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	opens := f.Blob != nil
-	c.Flags(&opens, &f.Stop)
+	c.Flags(&opens, &f.Stop, &f.Body, &f.Marks)
 	if opens && c.reading {
 		f.Blob = new(Blob)
 	}
@@ -100,6 +114,9 @@ func (f *Fetch) Code(c *Coder) {
 	Int(c, &f.From, maxChunks)
 	Int(c, &f.Until, maxChunks)
 	Int(c, &f.Run, MaxRun)
+	if c.More() && (c.reading || f.Mark != 0) {
+		c.Uint(&f.Mark)
+	}
 }
 
 // Chunks carries a run of whole chunks, with the link that follows them. Without data it only says
@@ -115,6 +132,7 @@ type Chunks struct {
 	Claimed bool          // its sender has admitted a claim on the blob, whose writer may yet upload the rest
 	Sure    bool          // its sender has lost nothing that it was given, and no burned cellmate can have more
 	Wait    time.Duration // the relay is overloaded, and asks for no more grants for this long
+	Mark    uint64        // if set, the fetcher returns it at once, so that few chunks are on their way between two relays
 }
 
 func (f *Chunks) Code(c *Coder) {
@@ -128,4 +146,7 @@ func (f *Chunks) Code(c *Coder) {
 		c.Fixed(f.Next[:])
 	}
 	c.wait(&f.Wait)
+	if c.More() && (c.reading || f.Mark != 0) {
+		c.Uint(&f.Mark)
+	}
 }

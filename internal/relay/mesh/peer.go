@@ -22,9 +22,10 @@ type Peer struct {
 	contact        *Contact
 	direct, detour *Contact
 	echoes         []echo // that are unanswered, the oldest first
-	unechoed       int    // rounds of housekeeping since the last was sent
-	quiet          int    // or since the peer was last heard
-	apart          int    // or since it was last heard directly
+	echoTimes      echoTimes
+	unechoed       int // rounds of housekeeping since the last was sent
+	quiet          int // or since the peer was last heard
+	apart          int // or since it was last heard directly
 
 	aliveAt     time.Duration // when it last showed in any way that it runs
 	openedAt    time.Duration
@@ -196,7 +197,7 @@ func (m *Mesh) ReviewVersion(p *Peer) {
 
 func (m *Mesh) peerLost(p *Peer, c *Contact) {
 	if c == p.contact {
-		p.contact, p.version, p.echoes = nil, 0, nil
+		p.contact, p.version, p.echoes, p.echoTimes = nil, 0, nil, echoTimes{}
 		m.observer.PeerLost(p)
 	}
 	if c == p.detour {

@@ -43,6 +43,7 @@ func (m *Mesh) TakeEcho(c *Contact) {
 		c.link.Send(&wire.Echo{})
 	case p != nil && len(p.echoes) > 0:
 		done := p.echoes[0].done
+		p.echoTimes.note(p.lag())
 		p.echoes = pace.Shift(p.echoes)
 		done()
 	}
