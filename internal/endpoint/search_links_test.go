@@ -76,8 +76,8 @@ func (p plight) playOn(s *stage, cells int, l link) {
 	s.t.Log("it took", (s.Elapsed() - published).Round(second))
 }
 
-// begin ends as the burn is published.
-func (p plight) begin(s *stage, cells int, l link) {
+// begin ends as the burn is published, and returns the one relay that has it.
+func (p plight) begin(s *stage, cells int, l link) *sim.Relay {
 	var falseUpdate []byte
 	d, toLose := s.from, 0
 	honest := s.growAround(d, cells, p.liarsInCell, &falseUpdate)
@@ -110,6 +110,7 @@ func (p plight) begin(s *stage, cells int, l link) {
 	}
 	s.Publish(honest)
 	falseUpdate, toLose = make([]byte, len(s.Bundle.Difference(old))-1), p.lost
+	return honest
 }
 
 // growAround leaves a device alone in a network of so many cells, and returns a relay of another cell that does not lie.

@@ -48,7 +48,7 @@ func (s *sweep) lastChance() (left time.Duration, dials int) {
 
 // spareFor keeps knocks and dials off the link while a datagram is about to leave, unless one has just been answered.
 func (s *sweep) spareFor(ask visit) {
-	if now := s.env.Now(); ask.target != nil && ask.by < now+2*timers.ThinTurn && s.spares() && s.answeredAt < now-timers.LongestTrip {
+	if now := s.env.Now(); ask.target != nil && ask.by < now+2*timers.ThinTurn && s.spares() && s.answeredAt < now-timers.LongestTrip && !s.returning() {
 		s.links.Spare(ask.by + timers.QuietLink/2)
 	}
 }
@@ -57,10 +57,10 @@ func (s *sweep) cautiousAsk() visit {
 	if !s.mayHaveSlowed() {
 		return visit{}
 	}
-	visits, tries, wait := make(agenda, 0, usualRelays), s.tries(), s.repeatWait()
+	visits, tries, wait, spares, onReturn := make(agenda, 0, usualRelays), s.tries(), s.repeatWait(), s.spares(), s.asksOnReturn()
 	for _, t := range s.targets {
-		if t.repeats(tries) && !(t.home && s.spares()) && !s.probes.Pending(t.relay.Key) {
-			visits = visits.with(visit{t, max(t.clearAt+timers.KeepAlive, t.askedAt+wait)})
+		if t.repeats(tries) && !(t.home && spares) && !s.probes.Pending(t.relay.Key) {
+			visits = visits.with(visit{t, onReturn(t, max(t.clearAt+timers.KeepAlive, t.askedAt+wait))})
 		}
 	}
 	next := firstOf(visits, 0)
@@ -68,12 +68,22 @@ func (s *sweep) cautiousAsk() visit {
 	return next
 }
 
-// rushDue leaves time for a relay's other visits, and for the roster.
-func (s *sweep) rushDue(t *target) time.Duration {
+// A rush is the last moment for a relay's next visit. It leaves time for its other visits, and for the roster.
+type rush struct{ afterClear, perAsk time.Duration }
+
+func (r rush) due(t *target) time.Duration {
+	return t.clearAt + r.afterClear - time.Duration(quickAsks-t.asks)*r.perAsk
+}
+
+func (s *sweep) rush() rush {
 	if s.spares() {
 		asMeasured := timers.RushEnd - 4*s.links.Budget().RoundTrip() - time.Duration(3*len(s.targets))*s.askGap()
-		return t.clearAt + min(asMeasured, timers.LatestRush)
+		return rush{afterClear: min(asMeasured, timers.LatestRush)}
 	}
-	pass := max(time.Duration(scale.Factor*len(s.targets))*s.askGap(), s.repeatWait())
-	return t.clearAt + timers.DialDue - 2*s.answerWait() - time.Duration(quickAsks-t.asks)*pass
+	return rush{timers.DialDue - 2*s.answerWait(), s.askPass()}
+}
+
+// askPass is the time between two datagrams to a relay, if all relays are asked.
+func (s *sweep) askPass() time.Duration {
+	return max(time.Duration(scale.Factor*len(s.targets))*s.askGap(), s.repeatWait())
 }

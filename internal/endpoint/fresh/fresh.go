@@ -9,7 +9,7 @@
 //	sweep.go    times the datagrams and dials to the relays that the roll has missed
 //	caution.go  slows those datagrams on a link that has fallen silent
 //	rush.go     rushes the dials that one relay's late answers have held back
-//	return.go   holds the visits back for a moment when a blackout ends
+//	return.go   lets one roll stand in for the visits when a blackout ends
 //	guests.go   judges those dials, and finds another way in for a device without a proof
 //	mirrors.go  polls the mirrors
 //	linger.go   says how long a short command stays for the search
@@ -23,6 +23,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -95,9 +96,14 @@ func (m *Monitor) Searching() bool { return m.search.lingering() }
 
 // ConsiderSweep moves the search on, after a change to the links or the roster.
 func (m *Monitor) ConsiderSweep() {
-	if s := m.search; s.sweep.gathering() > 0 && s.sweep.version == m.env.Roster().Version {
+	switch s := m.search; {
+	case s.sweep.version != m.env.Roster().Version:
+		s.step()
+	case s.sweep.stillDark(): // a dial has failed, as they all do
+		s.stepBy(m.env.Now() + timers.QuietLink)
+	case s.sweep.gathering() > 0:
 		s.stepBy(m.env.Now() + s.sweep.gathering())
-	} else {
+	default:
 		s.step()
 	}
 }

@@ -31,13 +31,16 @@ const usualInVain = 8
 func (g *guests) wanted() bool {
 	short, _ := g.links.Short()
 	short = short && !(g.links.Budget().Thin() && g.links.HomeUntried()) // the next home relay only awaits its turn
+	if g.sweep.returning() && g.links.HomeComing() {
+		return false
+	}
 	return g.monitor.adrift() || (short && !slices.ContainsFunc(g.links.Guests(), (*links.Path).Welcomed))
 }
 
 // review judges each guest, and closes all that are of no more use.
 func (g *guests) review() {
 	g.takeBackRush()
-	wanted, keep := g.wanted(), g.needed()
+	wanted, keep, dark := g.wanted(), g.needed(), g.sweep.stillDark()
 	chance := 4*time.Second + timers.SweepYield + 4*g.links.Budget().RetryTimeout() + linkTime(g.links, 4*handshakeBytes)
 	var done []*links.Path
 	for _, t := range g.sweep.targets {
@@ -46,6 +49,9 @@ func (g *guests) review() {
 		}
 	}
 	for _, p := range g.links.Guests() {
+		if dark && p.Dialling() { // the host ends it, or a sign of the network brings a step
+			continue
+		}
 		t := g.sweep.byKey[p.Relay().Key]
 		visiting := t != nil && t.guest == p && t.state != unvisited
 		switch {
@@ -137,24 +143,32 @@ func (g *guests) seek() {
 		at = max(at, since+2*time.Second+g.links.DialGrace())
 	}
 	at = max(at, g.links.RestUntil())
+	if g.sweep.returning() {
+		at = max(at, g.sweep.returnedAt+g.links.DialGrace())
+	}
 	if g.sweep.spares() && g.sweep.answeredAt < now-timers.KeepAlive/2 { // until a relay has shown that it is in reach
 		at = max(at, g.links.Budget().FreeAt()+timers.ThinTurn)
 	}
 	if g.links.Budget().Thin() {
 		at = max(at, g.sweep.dialledAt+g.sweep.dialGap())
 	}
-	if at <= now && !g.sweep.holdsDial(g.sweep.nextAsk()) {
+	if at <= now && g.mayDial() && !g.sweep.holdsDial(g.sweep.nextAsk()) {
 		g.dialNext()
 	}
 	g.sweep.stepBy(max(at, now+time.Second))
 }
+
+// mayDial is false once the sweep is dialling every relay anyway.
+func (g *guests) mayDial() bool { return slices.ContainsFunc(g.sweep.targets, (*target).mayBeSought) }
+
+func (t *target) mayBeSought() bool { return !t.home && t.guest == nil && t.state != silent }
 
 // dialNext takes the relay that was dialled longest ago. One that answers datagrams comes sooner.
 func (g *guests) dialNext() {
 	var visits agenda
 	for _, t := range g.sweep.targets {
 		switch {
-		case t.home || t.guest != nil || t.state == silent: // the sweep is dialling it anyway
+		case !t.mayBeSought():
 		case t.answered:
 			visits = visits.with(visit{t, t.dialledAt - timers.LaterPass})
 		default:

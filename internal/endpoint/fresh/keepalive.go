@@ -26,12 +26,32 @@ const failedPickBytes = 600
 
 // AskThrough uses a new path at once if the device needs a proof.
 func (m *Monitor) AskThrough(p *links.Path) {
-	if m.failures > 0 && !m.behindAsOf(m.env.Now()) || !m.keeping.IsSet() {
+	m.search.sweep.lookForReturn()
+	switch {
+	case m.rollWillProve():
+		if !m.asking.IsSet() {
+			m.awaitProof(p)
+		}
+	case m.failures > 0 && !m.behindAsOf(m.env.Now()) || !m.keeping.IsSet():
 		m.ask(p)
 	}
 	if !m.keeping.IsSet() {
 		m.keptAt = m.env.Now()
 		m.keepAliveAfter(m.period())
+	}
+}
+
+// rollWillProve reports whether the device is returning from a blackout, and so needs no proof but the roll that it then calls.
+func (m *Monitor) rollWillProve() bool {
+	return m.search.sweep.returning() && !m.rollFails && !m.doubtsClock() && !m.env.Keeper.Gate().Rebooted
+}
+
+// awaitReturnsRoll takes that call for a keep-alive. What failed in the dark says nothing of the relays.
+func (m *Monitor) awaitReturnsRoll(p *links.Path) {
+	if m.rollWillProve() {
+		m.failures, m.keptAt = 0, m.env.Now()
+		m.keepAliveAfter(m.period())
+		m.awaitProof(p)
 	}
 }
 
@@ -117,6 +137,8 @@ func (m *Monitor) awaitFrom(p *links.Path, askedAt, allowed time.Duration) {
 			m.awaitFrom(p, askedAt, inCrowd)
 		case m.links.Behind() && allowed < timers.KeepAlive && !m.links.Passed(askedAt, nil):
 			m.awaitFrom(p, askedAt, allowed+timers.SlowProof)
+		case m.rollWillProve():
+			m.awaitFrom(p, askedAt, m.env.Now()-askedAt+timers.SlowProof)
 		case wait > 0:
 			m.awaitFrom(p, askedAt, m.env.Now()-askedAt+wait)
 		default:

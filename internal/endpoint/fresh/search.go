@@ -171,10 +171,10 @@ func (s *search) step() {
 	s.alarm.Stop()
 	s.stepAt = 0
 	s.followRoster()
+	s.sweep.lookForReturn()
+	s.callOnReturn()
 	s.followLink()
 	s.sweep.hearLinks()
-	s.sweep.lookForReturn()
-	s.callAfterReturn()
 	s.guests.review()
 	s.guests.seek()
 	s.sweep.visit()
@@ -217,7 +217,7 @@ func (s *search) followLink() {
 		s.finish()
 	case !s.monitor.welcomed() || s.monitor.lapsed():
 		s.enter(awaitingLink)
-	case s.phase == awaitingLink:
+	case s.phase == awaitingLink && !s.sweep.returning():
 		if !s.brief { // a command counts from its start, so as to end within its usual minute
 			s.wokeAt = s.env.Now()
 		}
@@ -229,7 +229,11 @@ func (s *search) beginTries() {
 	s.triedAt = s.env.Now()
 	s.since = max(s.since, s.triedAt-timers.SearchLife)
 	s.try(firstTry)
-	if !s.sweep.heardAll() { // the roll that ended a gap in the proofs may have had everybody's word
+	switch w := s.sweep; {
+	case w.heardAll(): // the roll that ended a gap in the proofs may have had everybody's word
+	case w.rolledAt >= w.returnedAt && s.triedAt <= w.calmUntil+timers.QuietLink: // a return has just called it
+		w.calledAt, w.rolled, w.pausedUntil = w.rolledAt, true, min(w.pausedUntil, s.triedAt)
+	default:
 		s.callRoll()
 	}
 }

@@ -64,14 +64,16 @@ func (s *sweep) visit() {
 		}
 	}
 	if ask.target != nil && s.roomAt(ask) <= now {
-		volley := s.volley(ask.target, !s.links.Budget().Thin())
+		volley, first := s.volley(ask.target, !s.links.Budget().Thin()), ask.state == unvisited
 		for _, t := range volley {
 			s.ask(t)
 			scale.Asked(s.env.Identity.Name, t.relay, s.env.Keeper.NewestRank())
 		}
 		s.askedAt += time.Duration(scale.Factor*len(volley)-1) * s.askGap()
 		ask = s.nextAsk()
-		s.stepBy(s.askedAt + s.askGap()) // that relay's dial is yet to be timed
+		if first {
+			s.stepBy(s.askedAt + s.askGap()) // that relay's dial is yet to be timed
+		}
 	}
 	s.spareFor(ask)
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
@@ -144,17 +146,19 @@ func (s *sweep) timeLink() {
 	}
 }
 
+// Planning looks at every relay several times a second while the link is dark. So whatever holds for them all is worked out before the loop.
 func (s *sweep) nextAsk() visit {
 	first, quick, later := make(agenda, 0, usualRelays), make(agenda, 0, usualRelays), make(agenda, 0, usualRelays)
 	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
 	// no time for so many dials, and so allows only for the datagrams.
 	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.handshakeGap()
+	now, alive, onReturn := s.env.Now(), s.links.Alive(), s.asksOnReturn()
 	if s.links.Budget().Thin() {
 		due, gap = timers.ThinSweepDue, s.askGap()
-	} else if s.links.Alive() {
+	} else if alive && !s.returning() {
 		again = timers.KeepAlive // or a short break at one visit would cost most of a minute
 	}
-	queued, repeatWait, tries, cautious := s.links.Queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed()
+	queued, repeatWait, tries, cautious, rush := s.links.Queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed(), s.rush()
 	for _, t := range s.targets {
 		switch {
 		case s.probes.Pending(t.relay.Key):
@@ -164,24 +168,25 @@ func (s *sweep) nextAsk() visit {
 				quick = quick.with(visit{t, at})
 			}
 		case t.repeats(tries) && queued:
-			quick = quick.with(visit{t, s.env.Now() + time.Second})
+			quick = quick.with(visit{t, onReturn(t, now+time.Second)})
 		case t.repeats(tries) && cautious:
-			quick = quick.with(visit{t, max(t.askedAt+repeatWait, s.rushDue(t))})
+			quick = quick.with(visit{t, onReturn(t, max(t.askedAt+repeatWait, rush.due(t)))})
 		case t.repeats(tries):
-			quick = quick.with(visit{t, t.askedAt + repeatWait})
+			quick = quick.with(visit{t, onReturn(t, t.askedAt+repeatWait)})
 		default:
-			later = later.with(s.routine(t, t.askedAt+again, t.askAfter))
+			later = later.with(laterVisit(t, onReturn(t, t.askedAt+again), t.askAfter, alive))
 		}
 	}
 	next := firstOf(first, gap)
 	if next.target != nil {
 		next.by = max(next.by, s.rollDue(next.target))
 		if s.spares() {
-			next.by = max(next.by, s.rushDue(next.target))
+			next.by = max(next.by, rush.due(next.target))
 		}
+		next.by = onReturn(next.target, next.by)
 	}
 	next = s.soonest(next, firstOf(quick, 0), s.cautiousAsk(), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
-	next.by = max(next.by, s.askedAt+s.askGap(), s.heldUntil())
+	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil)
 	return next
 }
 
@@ -242,34 +247,40 @@ func (s *sweep) asked(relay roster.Relay, bytes int) {
 	}
 }
 
+// dialPeriod is the time between two dials to a silent relay.
+func (s *sweep) dialPeriod() time.Duration {
+	switch {
+	case s.links.Revoked():
+		return timers.IdlePass
+	case s.dialsBlind():
+		return timers.BlindPass
+	}
+	return timers.DialDue - min(s.links.DialGrace(), timers.DialDue-timers.SweepDue)
+}
+
 func (s *sweep) nextDial() visit {
 	var claimants agenda
 	first, later := make(agenda, 0, usualRelays), make(agenda, 0, usualRelays)
-	period := timers.DialDue - min(s.links.DialGrace(), timers.DialDue-timers.SweepDue)
-	if s.links.Revoked() {
-		period = timers.IdlePass
-	} else if s.dialsBlind() {
-		period = timers.BlindPass
-	}
-	grace, cautious, claimantsAt := s.datagramsGrace(), s.mayHaveSlowed(), s.claimantsTurn()
+	period, claimantsAt := s.dialPeriod(), s.claimantsTurn()
+	alive, onReturn, firstDial := s.links.Alive(), s.dialsOnReturn(), s.firstDials()
 	for _, t := range s.targets {
 		switch {
 		case t.state == unvisited || t.guest != nil || s.probes.Pending(t.relay.Key):
 		case t.home && !s.links.Awaits(t.relay.Key):
 		case t.state == asked:
-			first = first.with(visit{t, s.firstDial(t, grace, cautious)})
+			first = first.with(visit{t, onReturn(t, firstDial(t))})
 		case t.state == claiming:
-			claimants = claimants.with(visit{t, max(s.firstDial(t, grace, cautious), claimantsAt)})
+			claimants = claimants.with(visit{t, max(firstDial(t), claimantsAt)})
 		default:
-			later = later.with(s.routine(t, t.dialledAt+period, t.dialAfter))
+			later = later.with(laterVisit(t, onReturn(t, t.dialledAt+period), t.dialAfter, alive))
 		}
 	}
 	due := firstOf(first, 0)
 	if due.target != nil && s.spares() {
-		due.by = max(due.by, min(s.rushDue(due.target), s.links.Budget().FreeAt()+timers.LongestTrip))
+		due.by = max(due.by, min(s.rush().due(due.target), s.links.Budget().FreeAt()+timers.LongestTrip))
 	}
 	next := s.soonest(due, s.spread(s.ahead(firstOf(later, s.dialGap()), s.answerWait()), s.dialledAt, period), firstOf(claimants, 0))
-	next.by = max(next.by, s.dialledAt+s.dialGap(), s.heldUntil())
+	next.by = max(next.by, s.dialledAt+s.dialGap(), s.pausedUntil)
 	return next
 }
 
@@ -297,15 +308,23 @@ func (s *sweep) datagramsGrace() time.Duration {
 	return s.answerWait()
 }
 
-func (s *sweep) firstDial(t *target, grace time.Duration, cautious bool) time.Duration {
-	at := t.firstAskedAt + grace
-	if cautious || (!s.progress.hurried() && t.clearAt <= s.progress.since) {
-		at = max(at, s.rollDue(t)) // it was asked early, and its dial keeps the usual time
+// firstDials says when each relay's first dial is due.
+func (s *sweep) firstDials() func(*target) time.Duration {
+	grace, cautious, late := s.datagramsGrace(), s.mayHaveSlowed(), s.dialsLate()
+	clearAt, rollDue := time.Duration(-1), time.Duration(0) // most relays were last heard together
+	return func(t *target) time.Duration {
+		at := t.firstAskedAt + grace
+		if cautious || (!s.progress.hurried() && t.clearAt <= s.progress.since) {
+			if t.clearAt != clearAt {
+				clearAt, rollDue = t.clearAt, s.rollDue(t)
+			}
+			at = max(at, rollDue) // it was asked early, and its dial keeps the usual time
+		}
+		if late {
+			at = max(at, t.clearAt+timers.LatestRush-timers.FirstPass-timers.SweepYield)
+		}
+		return at
 	}
-	if s.dialsLate() {
-		at = max(at, t.clearAt+timers.LatestRush-timers.FirstPass-timers.SweepYield)
-	}
-	return at
 }
 
 // dialsLate reports whether the first dials wait until their pass only just ends in time. A large network's relays cannot
@@ -314,10 +333,10 @@ func (s *sweep) dialsLate() bool {
 	return scale.Factor*len(s.targets) > thinAsks && !s.progress.hurried() && !s.slow() && !s.blocksDatagrams() && !s.links.Dialer().HasChoice()
 }
 
-// routine times a later visit. A device with no link shuns nobody: the roster may have been lost on its way, and that
+// laterVisit times a visit to a silent relay. A device with no link shuns nobody: the roster may have been lost on its way, and that
 // relay may be the only one in reach.
-func (s *sweep) routine(t *target, at, shunnedUntil time.Duration) visit {
-	if s.links.Alive() {
+func laterVisit(t *target, at, shunnedUntil time.Duration, alive bool) visit {
+	if alive {
 		at = max(at, shunnedUntil)
 	}
 	return visit{t, at}
@@ -326,7 +345,7 @@ func (s *sweep) routine(t *target, at, shunnedUntil time.Duration) visit {
 // ahead brings a later visit forward to the latest keep-alive, if it would fall before the next. It still lets that
 // keep-alive's roll answer first, and then waits some more. So a relay that has come back is not met by a whole network.
 func (s *sweep) ahead(v visit, wait time.Duration) visit {
-	if v.by < s.aheadUntil {
+	if v.by < s.aheadUntil && !s.returning() {
 		v.by = min(v.by, s.aheadUntil-timers.KeepAlive+s.rollTime()+wait)
 	}
 	return v
@@ -334,7 +353,7 @@ func (s *sweep) ahead(v visit, wait time.Duration) visit {
 
 // spread has a device with no link make its routine visits evenly, to notice soon that the network is back.
 func (s *sweep) spread(v visit, lastAt, period time.Duration) visit {
-	if v.target != nil && !s.links.Alive() && v.falseClaims == 0 {
+	if v.target != nil && !s.links.Alive() && v.falseClaims == 0 && !s.returning() {
 		v.by = min(v.by, lastAt+period/time.Duration(len(s.targets)))
 	}
 	return v
@@ -383,8 +402,8 @@ func (s *sweep) dial(t *target) {
 	} else {
 		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, atLeast), !s.links.Budget().Thin()
 		scale.Dialled(s.env.Identity.Name, t.relay)
-		if t.blind && t.guest != nil {
-			t.guest.LetHomeGoFirst()
+		if t.guest != nil {
+			t.guest.LetHomeGoFirst(s.homeFirstUntil(t))
 		}
 	}
 	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()

@@ -21,7 +21,7 @@ func (l *Set) connected(p *Path, proceed func()) {
 	l.Cleared(p.since, connectBytes)
 	// The first answer of a run may well take as long as any link's round trip.
 	mayBeTrue := l.budget.Thin() || !l.answered && trip <= timers.LongestTrip
-	l.answered = true
+	l.answered, l.signAt = true, l.env.Now()
 	if p.AtHome() && p.direct() {
 		p.seat.connectTime = connecting
 	}
@@ -36,8 +36,11 @@ func (l *Set) connected(p *Path, proceed func()) {
 	if !mayBeTrue && l.budget.Thin() && trip > time.Second && !l.Connected() {
 		defer l.timeAfresh()
 	}
-	if p.polite {
-		l.joinAfterHome(p, l.env.Now()+timers.LongestTurnWait-timers.QuietLink)
+	if l.Silent() {
+		defer l.hooks.Tended() // a blackout may be over
+	}
+	if l.env.Now() < p.politeUntil {
+		l.joinAfterHome(p, min(p.politeUntil, l.env.Now()+timers.LongestTurnWait-timers.QuietLink))
 		return
 	}
 	l.turns.join(p)
@@ -51,14 +54,13 @@ func (l *Set) connected(p *Path, proceed func()) {
 	l.turns.give()
 }
 
-// LetHomeGoFirst has a guest that connects wait for a knock at home, and for that handshake. When a blackout ends, a fleet's
+// LetHomeGoFirst has a guest that connects wait for a knock at home, and for that handshake, until some time at most. When a blackout ends, a fleet's
 // open dials all connect at once, and their handshakes would hold up everybody's first link.
-func (p *Path) LetHomeGoFirst() { p.polite = true }
+func (p *Path) LetHomeGoFirst(until time.Duration) { p.politeUntil = until }
 
 func (l *Set) joinAfterHome(p *Path, latest time.Duration) {
-	l.env.After(&p.silence, min(2*timers.KnockGap, latest-l.env.Now()), func() {
-		shaking := func(s *seat) bool { return s.direct.path != nil && !s.direct.path.Dialling() }
-		if l.env.Now() < latest && slices.ContainsFunc(l.seats, shaking) {
+	l.env.After(&p.silence, min(max(2*timers.KnockGap, timers.KnockGap+l.budget.RoundTrip()*3/2), latest-l.env.Now()), func() {
+		if l.env.Now() < latest && l.HomeComing() {
 			l.joinAfterHome(p, latest)
 			return
 		}

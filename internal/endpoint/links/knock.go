@@ -39,6 +39,7 @@ const (
 // noteLinkWorks follows any frame from a relay. One from a guest leaves the home paths as far from their next try as they were.
 func (l *Set) noteLinkWorks(heard *Path) {
 	k := &l.knocker
+	l.signAt = l.env.Now()
 	if heard.AtHome() && k.stage == knocking {
 		l.env.Host.After(k.timeout, l.knockUnlessAnswered)
 	}

@@ -63,6 +63,7 @@ type Set struct {
 	knocker    knocker
 	witnesses  witnesses
 	newest     struct{ dialledAt, trip time.Duration } // of the dials that have connected
+	signAt     time.Duration                           // when one last did, or a frame came
 
 	lateAt          time.Duration // when a relay last spoke after its heartbeat was due
 	proofAskedAt    time.Duration // for the last good proof, or when the device started

@@ -23,7 +23,7 @@ type Path struct {
 	patient      bool          // the relay may put its dial off
 	queued       time.Duration // how long the relay says that its handshake stood in line
 	openedIn     time.Duration // the time of its handshake's first round trip
-	polite       bool          // see LetHomeGoFirst
+	politeUntil  time.Duration // see LetHomeGoFirst
 	brief        bool          // see dialLimit
 	beside       *Path         // whose handshake shares the link with its own, unless its own has ended first; see pairedAt
 	saysHomeDown bool

@@ -140,6 +140,8 @@ const (
 
 	// AfterBlackout is what a knock, a handshake and the roll need on a quick link.
 	AfterBlackout = 3 * time.Second
+	// CalmReturn is how long a fleet that returns together may keep the roll late.
+	CalmReturn = 20 * time.Second
 
 	ProbeGap  = 20 * time.Millisecond  // between datagrams
 	RushGap   = 100 * time.Millisecond // between dials; less, if they would not all fit into FirstPass

@@ -106,6 +106,8 @@ func (c *doorCall) run(ctx context.Context, memory *doorMemory, unhurried bool) 
 			if first == inner {
 				h.restInner()
 			}
+		} else if !c.tries[outer].connected() && !c.tries[inner].connected() {
+			h.outerLate = false // the link is down, which says nothing of either door
 		} else if first == outer || won == nil {
 			h.outerLate, h.outerCrowded = true, c.tries[outer].connected() || h.outerCrowded
 		}
