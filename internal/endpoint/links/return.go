@@ -32,7 +32,7 @@ func (l *Set) KnockNow() {
 	k.sparedUntil = 0
 	switch {
 	case l.HomeComing():
-	case k.stage == knocking && k.hasRoom && !slices.ContainsFunc(l.seats, func(s *seat) bool { return s.direct.path == nil }):
+	case k.stage == knocking && k.hasRoom && l.Connected():
 		l.env.After(&k.alarm, 0, l.knock)
 	default:
 		l.redial(func(p *Path) bool { return p.Dialling() && l.env.Now() > p.since+2*l.budget.RetryTimeout() })
