@@ -142,7 +142,7 @@ func (g *guests) seek() {
 	if _, since := g.links.Short(); g.monitor.failures < 2 && g.links.HomeUntried() {
 		at = max(at, since+2*time.Second+g.links.DialGrace())
 	}
-	at = max(at, g.links.RestUntil(), g.sweep.pausedUntil-timers.SweepPause) // a sleep has ended paths that a dial will replace
+	at = max(at, g.links.RestUntil())
 	if g.sweep.returning() {
 		at = max(at, g.sweep.returnedAt+g.links.DialGrace())
 	}

@@ -29,6 +29,7 @@ func (s *sweep) stillDark() bool { return s.darkAt > max(s.answeredAt, s.links.S
 func (s *sweep) lookForReturn() {
 	now, signAt := s.env.Now(), max(s.answeredAt, s.links.SignAt())
 	switch {
+	case now < s.pausedUntil+timers.SweepPause: // a phone that has just woken is in no crowd, and may have no time for one thing after another
 	case s.darkAt == 0:
 		quiet := s.links.Silent() && now > signAt+timers.QuietLink && !s.returning()
 		if quiet && s.rolledAt != 0 && now > s.rolledAt+s.links.KeepAlive() {
@@ -36,9 +37,7 @@ func (s *sweep) lookForReturn() {
 		}
 	case signAt >= s.darkAt:
 		s.darkAt = 0
-		// A phone that has just woken is in no crowd, and on a slow link may have no time for one thing after another.
-		woke := s.pausedUntil != 0 && now < s.pausedUntil+timers.Unbroken && s.slow()
-		if !woke && (s.returnedAt == 0 || now >= s.returnedAt+timers.Unbroken) {
+		if s.returnedAt == 0 || now >= s.returnedAt+timers.Unbroken {
 			s.returnedAt, s.lastRollAt = now, s.rolledAt
 			s.calmUntil = now + timers.CalmReturn + 2*s.links.Budget().TurnLength()
 			s.links.KnockNow()
