@@ -2,7 +2,7 @@
 // and a Downloader fetches them. Each uses one relay at a time, keeps to a pace.Bulk window, and after a
 // fault goes on through another relay from the chunk that it has reached.
 //
-// The blob with the least left goes first, so a photo does not wait behind a film.
+// The bodies of texts go first, and then the blob with the least left, so a photo does not wait behind a film.
 package bulk
 
 import (

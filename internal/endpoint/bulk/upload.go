@@ -71,6 +71,12 @@ func NewUploader(env *env.Env, links *links.Set, shelf *shelf.Shelf, hooks Uploa
 
 func (u *upload) whole() bool { return u.acked == u.blob.Chunks() }
 
+func (u *upload) left() int { return u.blob.Chunks() - u.next }
+
+func (u *upload) goesBefore(other *upload) bool {
+	return u.body && !other.body || u.body == other.body && u.left() < other.left()
+}
+
 // Want stages a blob, unless that has been done.
 func (x *Uploader) Want(b wire.Blob) {
 	u := x.uploads[b]
@@ -215,8 +221,7 @@ func (x *Uploader) mostUrgent() (first *upload) {
 			x.pause(until, x.Resume)
 			continue
 		}
-		left := u.blob.Chunks() - u.next
-		if !u.resting && !u.draining() && (left > 0 || u.entry == nil) && (first == nil || left < first.blob.Chunks()-first.next) {
+		if !u.resting && !u.draining() && (u.left() > 0 || u.entry == nil) && (first == nil || u.goesBefore(first)) {
 			first = u
 		}
 	}

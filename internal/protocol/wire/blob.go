@@ -44,16 +44,14 @@ type Stage struct {
 	Blob   Blob
 	Entry  [8]byte // the start of the entry relay's key
 	Body   bool    // the blob is a text, and no attachment
-	// Optional lets a relay that is overloaded, and is not the entry, keep no copy.
-	Optional bool
 }
 
 func (f *Stage) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	f.Blob.Code(c)
 	c.Fixed(f.Entry[:])
-	if c.More() && (c.reading || f.Body || f.Optional) {
-		c.Flags(&f.Body, &f.Optional)
+	if c.More() && (c.reading || f.Body) {
+		c.Flags(&f.Body)
 	}
 }
 
@@ -94,17 +92,15 @@ type Fetch struct {
 	Handle      uint64 // the fetcher's name for the transfer on this link
 	Blob        *Blob
 	From, Until int
-	Run         int    // chunks in each frame
-	Stop        bool   // the transfer is over
-	Body        bool   // the blob that it names is a text, and no attachment
-	Marks       bool   // the fetcher, a relay, returns marks
-	Mark        uint64 // that of a Chunks, which has come with all before it on the link; the frame then says nothing else
+	Run         int  // chunks in each frame
+	Stop        bool // the transfer is over
+	Body        bool // the blob that it names is a text, and no attachment
 }
 
 func (f *Fetch) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	opens := f.Blob != nil
-	c.Flags(&opens, &f.Stop, &f.Body, &f.Marks)
+	c.Flags(&opens, &f.Stop, &f.Body)
 	if opens && c.reading {
 		f.Blob = new(Blob)
 	}

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/lists"
@@ -57,7 +58,8 @@ type Store struct {
 	lastHandle uint64
 	lastLink   uint64
 	stages     lists.Map[roster.Key, *stage] // by sender, the oldest first
-	ration     pace.Account                  // see shed.go
+	ration     ration
+	spare      spare
 	started    bool
 
 	// The same copies, stages and readers again, for sweeps.
@@ -101,6 +103,7 @@ func Open(n *node.Node, links *mesh.Mesh, files host.Files, reserve int64, obser
 	s.unswept = slices.SortedFunc(maps.Keys(found), compareBlobs)
 	s.scrubAt = n.Host.Now() + timers.ScrubRest/12
 	s.unlisted = err != nil
+	s.ration.allowances = recent.New[roster.Key, pace.Account](allowancesKept)
 	return s
 }
 
@@ -218,6 +221,7 @@ func (s *Store) Housekeep() {
 			s.forget(l)
 		}
 	}
+	s.timeNewLinks()
 	s.retell()
 	s.expireStages()
 	s.endIdleBookings()

@@ -45,7 +45,7 @@ func (s *Store) prospectsOf(b wire.Blob, outlook prospects) prospects {
 func (s *Store) retell() {
 	outlook := s.outlook()
 	s.readerSweeps.Start(sweep.Sweep[*reader]{Job: "retell", Line: s.allReaders.Now, Visit: func(r *reader) {
-		if r.link.contact.Session() != nil && r.answered && r.next < r.blob.Chunks() && r.told != s.prospectsOf(r.blob, outlook) {
+		if r.contact.Session() != nil && r.answered && r.next < r.blob.Chunks() && r.told != s.prospectsOf(r.blob, outlook) {
 			r.answered = false
 			s.serve(r)
 		}

@@ -24,6 +24,7 @@ const (
 // A reader is one transfer from this relay.
 type reader struct {
 	arrival
+	user
 	link        *link
 	handle      uint64
 	blob        wire.Blob
@@ -59,7 +60,7 @@ func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 				s.stopReader(l.readers[oldest])
 			}
 		}
-		r = &reader{arrival: s.arrive(), link: l, handle: f.Handle, blob: *f.Blob}
+		r = &reader{arrival: s.arrive(), user: user{from, f.Body}, link: l, handle: f.Handle, blob: *f.Blob}
 		l.readers[f.Handle], s.allReaders = r, append(s.allReaders, r)
 		s.readers.Add(r.blob, r)
 		if s.readers.Total() > mostReaders {
@@ -92,7 +93,7 @@ func (s *Store) stopReader(r *reader) {
 // count: the link of a phone that has gone can stay open for minutes.
 func (s *Store) AskedOn(b wire.Blob, link *mesh.Contact) bool {
 	return slices.ContainsFunc(s.readers.Of(b), func(r *reader) bool {
-		return r.link.contact == link && (r.dueAt == 0 || s.node.Host.Now() < r.dueAt)
+		return r.contact == link && (r.dueAt == 0 || s.node.Host.Now() < r.dueAt)
 	})
 }
 
@@ -106,7 +107,7 @@ func (s *Store) readable(b wire.Blob) int {
 
 // serve puts a reader in line for what it has granted, or tells it why not.
 func (s *Store) serve(r *reader) {
-	if r.busy || r.stopped || r.link.contact.Closed() {
+	if r.busy || r.stopped || r.contact.Closed() {
 		return
 	}
 	have := s.readable(r.blob)
@@ -115,10 +116,7 @@ func (s *Store) serve(r *reader) {
 	} else if r.dueAt == 0 {
 		r.dueAt = s.node.Host.Now() + timers.LentLife
 	}
-	var wait time.Duration
-	if r.link.contact.Session() != nil {
-		wait = s.wait()
-	}
+	wait := s.wait(r.user)
 	if wait > mostDebt && r.until > r.next {
 		s.node.Counters.Refused[wire.Busy]++
 		r.until, r.answered = r.next, false
@@ -127,7 +125,7 @@ func (s *Store) serve(r *reader) {
 		s.joinLine(r)
 	} else if !r.answered || have > r.next && r.toldOf <= r.next {
 		r.answered, r.toldOf, r.told = true, have, s.prospectsOf(r.blob, s.outlook())
-		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Mending: r.told.mending, Claimed: r.told.claimed, Sure: r.told.sure, Wait: wait})
+		r.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Mending: r.told.mending, Claimed: r.told.claimed, Sure: r.told.sure, Wait: wait})
 	}
 }
 
@@ -149,10 +147,8 @@ func (s *Store) read(r *reader, done func()) {
 			f.Have, f.Waited = max(c.written, until), r.next < r.waitedUntil
 			f.Mending, f.Claimed, f.Sure, r.told = ahead.mending, ahead.claimed, ahead.sure, ahead
 			r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
-			if r.link.contact.Session() != nil {
-				f.Wait = s.charge(blob.Count(f.Data))
-			}
-			r.link.contact.Send(f)
+			f.Wait = s.charge(r.user, blob.Count(f.Data))
+			r.contact.Send(f)
 		}
 		s.serve(r)
 		done()

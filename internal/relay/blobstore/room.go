@@ -70,8 +70,10 @@ func (s *Store) Trouble() error {
 	return nil
 }
 
-// spare is the room that is left if the store's disk keeps so much.
-func (s *Store) spare(kept int64) int64 { return min(s.node.Store.Room()-kept, s.Room()-folderSlack) }
+// roomLeft is the room that is left if the store's disk keeps so much.
+func (s *Store) roomLeft(kept int64) int64 {
+	return min(s.node.Store.Room()-kept, s.Room()-folderSlack)
+}
 
 // floor is the room on the store's disk at which a copy stops growing. It needs a quarter of the
 // reserve above that to begin, and a new one half.
@@ -102,14 +104,14 @@ func (c *Copy) rest() int64 { return c.cursor.Blob.Size - c.cursor.Blob.Bytes(c.
 func (c *Copy) mayWrite() bool {
 	s, b := c.store, c.cursor.Blob
 	if c.booked > 0 {
-		return c.cursor.Whole() || s.spare(s.floor(b)) >= 0
+		return c.cursor.Whole() || s.roomLeft(s.floor(b)) >= 0
 	}
 	return c.cursor.Whole() || s.fits(b, c.rest(), s.reserve/4)
 }
 
 // fits also starts to clear room that would be lacking even without the bookings.
 func (s *Store) fits(b wire.Blob, bytes, margin int64) bool {
-	lack := bytes - s.spare(s.floor(b)+margin)
+	lack := bytes - s.roomLeft(s.floor(b)+margin)
 	if h := s.node.Host; lack > 0 && s.failure == nil {
 		s.crampedTo = h.Now() + timers.Cramped
 		s.clearing.NoLater(h, max(h.Now(), s.clearedAt+timers.Clearing), func() { s.clear(lack, b) })

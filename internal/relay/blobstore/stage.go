@@ -52,7 +52,7 @@ func (st *stage) key() []byte {
 
 // An upload is a device's link to one of its stages.
 type upload struct {
-	contact  *mesh.Contact
+	user
 	handle   uint64
 	stage    *stage
 	entry    bool // the device sends this relay the chunks
@@ -74,8 +74,9 @@ func (s *Store) enterStage(st *stage) {
 
 // Stage takes a request from a device that may upload.
 func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
-	if s.shedding() || !s.mayStage(from.Link().Peer(), f.Blob) {
-		from.Send(s.busy(f.Handle))
+	by := user{from, f.Body}
+	if s.shedding(by) || !s.mayStage(from.Link().Peer(), f.Blob) {
+		from.Send(s.busy(by, f.Handle))
 		return
 	}
 	if refused := s.RoomFor(f.Blob); refused != wire.None || f.Blob.Size == 0 {
@@ -89,9 +90,9 @@ func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
 		}
 	}
 	c := st.copy
-	u := &upload{contact: from, handle: f.Handle, stage: st, entry: bytes.HasPrefix(s.node.Key[:], f.Entry[:]), reported: c.written}
+	u := &upload{user: by, handle: f.Handle, stage: st, entry: bytes.HasPrefix(s.node.Key[:], f.Entry[:]), reported: c.written}
 	l.uploads[f.Handle], c.uploads = u, append(c.uploads, u)
-	from.Send(&wire.Staged{Handle: f.Handle, Have: c.written, Wait: s.wait()})
+	from.Send(&wire.Staged{Handle: f.Handle, Have: c.written, Wait: s.wait(by)})
 	for _, p := range s.mesh.Peers() {
 		if key := s.node.Roster().Cells[p.Cell()].Relays[p.Seat()].Key; bytes.HasPrefix(key[:], f.Entry[:]) {
 			c.FetchNow(key)
@@ -160,7 +161,7 @@ func (s *Store) Unstage(from *mesh.Contact, f *wire.Unstage) {
 }
 
 func (s *Store) expireStages() {
-	cramped := s.spare(s.reserve*3/2) < 0
+	cramped := s.roomLeft(s.reserve*3/2) < 0
 	s.stageSweeps.Start(sweep.Sweep[*stage]{Job: "expire", Line: s.allStages.Now, Visit: func(st *stage) {
 		life := timers.StagedPart
 		if st.copy.cursor.Whole() || cramped {
@@ -189,9 +190,9 @@ func (s *Store) takeUpload(from *mesh.Contact, f *wire.Chunks) {
 	if u == nil {
 		return
 	}
-	if s.shedding() {
+	if s.shedding(u.user) {
 		u.end()
-		from.Send(s.busy(u.handle))
+		from.Send(s.busy(u.user, u.handle))
 		return
 	}
 	c := u.stage.copy
@@ -210,7 +211,7 @@ func (s *Store) takeUpload(from *mesh.Contact, f *wire.Chunks) {
 func (u *upload) report() {
 	c := u.stage.copy
 	if c.written != u.reported && (u.entry || c.written >= u.reported+wire.StagedEvery || c.written == c.cursor.Blob.Chunks()) {
-		wait := c.store.charge(max(c.written-u.reported, 0))
+		wait := c.store.charge(u.user, max(c.written-u.reported, 0))
 		u.reported = c.written
 		u.contact.Send(&wire.Staged{Handle: u.handle, Have: c.written, Wait: wait})
 	}

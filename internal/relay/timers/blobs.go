@@ -12,6 +12,9 @@ const (
 	SilentSource = 10 * time.Second
 	// SourcesIdle is how long all may bring nothing. After that the blob waits to be offered again.
 	SourcesIdle = 2 * time.Minute
+	// SpareReview is how often a relay that rations chunks looks at what mail leaves, and SpareQueue is the delay at
+	// which that is nothing. It is below the one at which mail's windows stop growing.
+	SpareReview, SpareQueue = 50 * time.Millisecond, OwnerQueue / 3
 	// CrowdedLink is the wait for a link that has no room for more chunks.
 	CrowdedLink = 2 * time.Millisecond
 	// StagedWhole and StagedPart are how long a staged copy that nobody adds to is kept.
