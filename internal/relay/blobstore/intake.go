@@ -62,18 +62,10 @@ func (c *Copy) resume() {
 func (c *Copy) regrant() {
 	for _, src := range c.sources {
 		if src.open() {
-			src.until, src.heardAt = c.grantEnd(), c.store.node.Host.Now()
-			src.asked.Send(c.grant(src, nil))
+			src.heardAt = c.store.node.Host.Now()
+			src.regrant()
 		}
 	}
-}
-
-// grantEnd is the chunk before which a new grant ends.
-func (c *Copy) grantEnd() int {
-	if c.paused {
-		return c.cursor.Have
-	}
-	return c.cursor.Have + sourceWindow
 }
 
 // resumeCopies follows each write.

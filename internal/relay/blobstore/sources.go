@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -12,9 +11,7 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A copy is fetched from one relay at first. While that brings too little, the others that may have
-// the blob are asked as well, one after another. So a liar can cost time, and some chunks that come
-// twice, but can hold nothing back.
+// A copy's sources are the relays that may have its blob. One brings it, and rivals.go decides which.
 //
 // In a refill a transfer may wait for hours for its turn at the source, which says nothing meanwhile. So silence ends no
 // transfer. Its request is only repeated, which costs it neither its place in line nor the chunks that are on their way.
@@ -22,8 +19,6 @@ import (
 const (
 	sourceWindow = 1024 // chunks
 	sourceRun    = 32
-	// briskGain is what a relay that has the whole blob brings between two reviews, at least.
-	briskGain = 128
 )
 
 // supply is where a copy's chunks may come from.
@@ -31,9 +26,9 @@ type supply struct {
 	sources  []*source
 	gained   int           // chunks since the last review
 	activeAt time.Duration // of the last gain or offer
-	review   host.Alarm
-	urgent   bool // somebody waits for the blob
-	paused   bool // its sources are granted nothing until the disk has caught up
+	urgent   bool          // somebody waits for the blob
+	paused   bool          // its sources are granted nothing until the disk has caught up
+	rivalry
 }
 
 type source struct {
@@ -45,13 +40,13 @@ type source struct {
 	asked       *mesh.Contact // nil unless a transfer is open
 	handle      uint64
 	from, until int // of the last grant
+	rival
 
 	heardAt      time.Duration // when the transfer was last requested, or last brought a frame
 	excusedUntil time.Duration // see awaitsTurn
 }
 
-// FetchNow fetches what the copy lacks from a relay, besides any other. Somebody waits for the blob, so it
-// does not stand in line behind a refill.
+// FetchNow asks a relay for what the copy lacks. Somebody waits for the blob, so it does not stand in line behind a refill.
 func (c *Copy) FetchNow(relay roster.Key) {
 	if src := c.sourceFor(relay); src != nil {
 		c.urgent = true
@@ -60,6 +55,14 @@ func (c *Copy) FetchNow(relay roster.Key) {
 		if c.paused && c.store.unwritten+c.store.expected < pauseAbove {
 			c.resume()
 		}
+	}
+}
+
+// followEntry is FetchNow from the relay to which the blob is now being uploaded, which no other can be ahead of for long.
+func (c *Copy) followEntry(relay roster.Key) {
+	c.FetchNow(relay)
+	if src := c.sourceFor(relay); src != nil && src.open() {
+		c.promote(src)
 	}
 }
 
@@ -74,8 +77,8 @@ func (c *Copy) Offered(by *mesh.Contact) {
 	}
 	src.caller, src.whole = by, true
 	src.repeatIfSilent()
-	if !slices.ContainsFunc(c.sources, (*source).open) {
-		c.ask(src)
+	if !slices.ContainsFunc(c.sources, (*source).brings) && !c.ask(src) && src.open() {
+		c.promote(src)
 	}
 }
 
@@ -122,7 +125,11 @@ func (c *Copy) ask(src *source) bool {
 		c.pause()
 	}
 	s.lastHandle++
-	src.asked, src.handle, src.until = contact, s.lastHandle, c.grantEnd()
+	src.role, src.has, src.answered = bringing, 0, false
+	if slices.ContainsFunc(c.sources, (*source).brings) {
+		src.role = watching
+	}
+	src.asked, src.handle, src.until = contact, s.lastHandle, src.grantEnd()
 	s.sources[src.handle], src.heardAt = src, s.node.Host.Now()
 	// The lot gives a second source its blobs in another order. Otherwise both would send the same chunks at the same time.
 	src.excusedUntil = src.heardAt + timers.BusySource + time.Duration(s.node.Chance.Int64N(int64(2*timers.BusySource)))
@@ -135,10 +142,28 @@ func (c *Copy) grant(src *source, opens *wire.Blob) *wire.Fetch {
 	return &wire.Fetch{Handle: src.handle, Blob: opens, From: src.from, Until: min(src.until, c.cursor.Blob.Chunks()), Run: sourceRun}
 }
 
+// grantEnd is the chunk before which a new grant ends.
+func (src *source) grantEnd() int {
+	switch c := src.copy; {
+	case c.paused || src.role == watching:
+		return c.cursor.Have
+	case src.role == onTrial:
+		return c.cursor.Have + sourceRun
+	default:
+		return c.cursor.Have + sourceWindow
+	}
+}
+
+// regrant needs a transfer that is open.
+func (src *source) regrant() {
+	src.until = src.grantEnd()
+	src.asked.Send(src.copy.grant(src, nil))
+}
+
 // grantSources follows the disk, so that a slow one holds its sources back.
 func (c *Copy) grantSources() {
 	for _, src := range c.sources {
-		if src.open() && !c.paused && src.until < min(c.written+sourceWindow*3/4, c.cursor.Blob.Chunks()) {
+		if src.brings() && !c.paused && src.until < min(c.written+sourceWindow*3/4, c.cursor.Blob.Chunks()) {
 			src.until = c.written + sourceWindow
 			src.asked.Send(c.grant(src, nil))
 		}
@@ -169,23 +194,30 @@ func (src *source) stop() {
 
 func (c *Copy) takeFrom(src *source, f *wire.Chunks) {
 	src.whole, src.heardAt = f.Have >= c.cursor.Blob.Chunks(), c.store.node.Host.Now()
-	before := c.gained
-	follows := len(f.Data) == 0 || c.add(f)
-	if c.gained > before {
-		c.store.lastGains[src.key] = gain{c.cursor.Blob, src.heardAt}
-		c.spareAllBut(src)
-	}
-	if !follows {
+	first, before := !src.answered, c.gained
+	src.answered, src.has = true, f.Have
+	switch {
+	case len(f.Data) == 0:
+		c.takeNews(src, first)
+	case !c.add(f):
 		src.stop()
-		// It is asked again after the others.
-		c.sources = append(lists.Without(c.sources, src), src)
+		c.putLast(src)
+	case c.gained > before:
+		c.store.lastGains[src.key] = gain{c.cursor.Blob, src.heardAt}
+		c.takeGain(src)
+		c.spareAllBut(src)
+	default:
+		c.takeRepeat(src)
 	}
 }
+
+// putLast has a source asked again only after the others.
+func (c *Copy) putLast(src *source) { c.sources = append(lists.Without(c.sources, src), src) }
 
 // spareAllBut tells the other sources how much one has brought, so that they do not send it again in their turns.
 func (c *Copy) spareAllBut(bringer *source) {
 	for _, src := range c.sources {
-		if src != bringer && src.open() && c.cursor.Have >= src.from+sourceRun {
+		if src != bringer && src.brings() && c.cursor.Have >= src.from+sourceRun {
 			src.asked.Send(c.grant(src, nil))
 		}
 	}
@@ -193,6 +225,7 @@ func (c *Copy) spareAllBut(bringer *source) {
 
 func (c *Copy) stopSources() {
 	c.review.Stop()
+	c.trial.Stop()
 	for _, src := range c.sources {
 		src.stop()
 	}
@@ -201,50 +234,4 @@ func (c *Copy) stopSources() {
 func (c *Copy) forgetSources() {
 	c.stopSources()
 	c.sources = nil
-}
-
-func (c *Copy) reviewLater() {
-	c.activeAt = c.store.node.Host.Now()
-	c.review.NoLater(c.store.node.Host, c.activeAt+timers.SourceReview, c.reviewSources)
-}
-
-// A gain is a frame that brought new chunks.
-type gain struct {
-	blob wire.Blob
-	at   time.Duration
-}
-
-// awaitsTurn reports whether the copy's source is only busy with this relay's other blobs, as in a refill. A second
-// source would then bring the same chunks again. That excuse soon ends, since a liar could keep itself busy.
-func (c *Copy) awaitsTurn() bool {
-	now := c.store.node.Host.Now()
-	return !c.urgent && slices.ContainsFunc(c.sources, func(src *source) bool {
-		last := c.store.lastGains[src.key]
-		return src.open() && last.blob != c.cursor.Blob && now < last.at+timers.BusySource && now < src.excusedUntil
-	})
-}
-
-// mayBeInLine reports whether a source has offered the blob, and is bringing others.
-func (src *source) mayBeInLine() bool {
-	s := src.copy.store
-	return src.open() && src.whole && s.node.Host.Now() < s.lastGains[src.key].at+timers.SourcesIdle
-}
-
-func (c *Copy) reviewSources() {
-	h, gained := c.store.node.Host, c.gained
-	c.gained = 0
-	if gained > 0 || c.paused {
-		c.activeAt = h.Now()
-	}
-	if h.Now()-c.activeAt > timers.SourcesIdle && !slices.ContainsFunc(c.sources, (*source).mayBeInLine) {
-		c.stopSources()
-		return
-	}
-	for _, src := range c.sources {
-		tooLittle := gained == 0 || (gained < briskGain && src.whole)
-		if tooLittle && !c.paused && !c.awaitsTurn() && !src.open() && c.mayWrite() && c.ask(src) {
-			break
-		}
-	}
-	c.review.Set(h, h.Now()+timers.SourceReview, c.reviewSources)
 }

@@ -95,7 +95,7 @@ func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
 	from.Send(&wire.Staged{Handle: f.Handle, Have: c.written, Wait: s.wait(by)})
 	for _, p := range s.mesh.Peers() {
 		if key := s.node.Roster().Cells[p.Cell()].Relays[p.Seat()].Key; bytes.HasPrefix(key[:], f.Entry[:]) {
-			c.FetchNow(key)
+			c.followEntry(key)
 		}
 	}
 }

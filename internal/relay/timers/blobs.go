@@ -6,7 +6,14 @@ import "time"
 const (
 	// SourceReview is how long a blob may get nothing, or too little, before one more relay is asked for it.
 	SourceReview = 200 * time.Millisecond
-	// BusySource is the least for which that is put off for a relay which is bringing other blobs. The most is three times as long.
+	// SourceLead is how long another relay may be ahead of a slow source before it is tried.
+	SourceLead = 50 * time.Millisecond
+	// SlowestWatch is the longest wait before a relay is asked again whether it has more, and SlowestTrial before one that
+	// has lost a trial gets another.
+	SlowestWatch, SlowestTrial = 4 * SourceReview, 16 * SourceReview
+	// SourceChange is the average gap between the times that a source loses its grant to another.
+	SourceChange = 5 * time.Second
+	// BusySource is the least for which others are not asked beside a relay which is bringing other blobs. The most is three times as long.
 	BusySource = 5 * time.Second
 	// SilentSource is how long a relay may send nothing of a blob before a new offer has the request repeated.
 	SilentSource = 10 * time.Second
