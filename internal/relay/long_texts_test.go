@@ -43,17 +43,21 @@ func TestLongTextsPassAttachmentsInAFloodedCell(t *testing.T) {
 
 func TestOnePhoneGainsLittleByCallingItsFloodTexts(t *testing.T) {
 	const allowance = 2 << 20
-	n, devices := floodedCell(t, 2)
-	thief := devices[0]
-	thief.Radio = nil
-	devices[1].Kill()
-	moved := sim.ChunkBytes(n, thief)
-	for range 40 {
-		thief.Send(devices[1], longText)
+	flood := func(send func(from, to *sim.Device, size int) *sim.Message) int {
+		n, devices := floodedCell(t, 2)
+		devices[0].Radio = nil
+		devices[1].Kill()
+		for range 6 {
+			send(devices[0], devices[1], 8_000_000)
+		}
+		n.Run(10 * second)
+		_, kept := n.Relays[0].Core.Blobs()
+		return int(kept)
 	}
-	n.Run(watched * second)
-	if *moved < allowance || *moved > mostPassed+allowance {
-		t.Errorf("%d bytes passed in %d s", *moved, watched)
+	texts, files := flood((*sim.Device).Send), flood((*sim.Device).SendFile)
+	t.Logf("a relay took %d bytes as texts, and %d as attachments", texts, files)
+	if files == 0 || texts > files+2*allowance {
+		t.Error("the thief gained more than its allowance")
 	}
 }
 

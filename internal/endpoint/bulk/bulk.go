@@ -58,6 +58,7 @@ type port struct {
 	most     int           // of an upload: the most that it has said, since the last rewind
 	rewinds  int           // of an upload
 	refused  bool          // it will not stage the blob
+	abstains bool          // it will not copy it from the entry
 
 	busyUntil time.Duration // it has said that it is overloaded
 }

@@ -23,6 +23,7 @@ func (x *Uploader) firstChoice() *links.Path {
 // enter makes a relay the entry. It does not wait to hear what that has: the relay asks for a rewind if
 // it has less than the last entry.
 func (x *Uploader) enter(u *upload, entry *links.Path) {
+	u.troubled = u.ports != nil
 	u.beganAt = cmp.Or(u.beganAt, x.env.Now())
 	u.former, u.ports, u.flights, u.next = u.entry, nil, nil, u.acked
 	u.doubled, u.verdict = u.sent, fastEnough
@@ -30,7 +31,7 @@ func (x *Uploader) enter(u *upload, entry *links.Path) {
 	u.audit.at, u.audit.chunks = x.env.Now(), u.acked
 	u.clearAt = min(x.window.ClearAt(x.sentAt), x.sentAt+mostStallWait)
 	u.entry = x.open(u, entry, entry)
-	x.openHome(u)
+	x.callWitnesses(u)
 }
 
 // open asks a relay to stage the blob, which it always answers. Asked again, it keeps its port under a new handle.
@@ -43,18 +44,8 @@ func (x *Uploader) open(u *upload, path, entry *links.Path) *port {
 	x.lastHandle++
 	p.handle, p.askedAt = x.lastHandle, x.env.Now()
 	key := entry.Relay().Key
-	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:]), Body: u.body})
+	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:]), Body: u.body, Optional: path != entry && x.mayAbstain(u)})
 	return p
-}
-
-// openHome asks the home relays that have not been asked yet to copy from the entry.
-func (x *Uploader) openHome(u *upload) {
-	const mostPorts = 8 // however often links come and go
-	for _, path := range x.links.Ranked() {
-		if path.AtHome() && len(u.ports) < mostPorts && u.portOn(path) == nil {
-			x.open(u, path, u.entry.path)
-		}
-	}
 }
 
 // watch asks another relay if the entry owes an answer for too long.

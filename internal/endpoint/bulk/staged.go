@@ -12,25 +12,6 @@ import (
 
 // Relays answer an upload with how much of it they have. That moves it forward or back, or makes it wait.
 
-// witnessed is how much of what the entry says that it has can be believed.
-func (x *Uploader) witnessed(u *upload) int {
-	const mostMisers = 2 // or else the cellmates are cut apart
-	witnesses, have := 0, 0
-	for _, p := range u.ports {
-		if p != u.entry && p.answered && !p.refused && !p.path.Closed() {
-			witnesses, have = witnesses+1, max(have, p.have)
-		}
-	}
-	if witnesses < 2 || u.misers >= mostMisers || have == u.blob.Chunks() {
-		return u.entry.have
-	}
-	ahead := wire.StagedEvery
-	if x.window.Crowded() {
-		ahead *= 6 // their reports get lost for seconds too
-	}
-	return min(u.entry.have, have+ahead, u.blob.Chunks()-1)
-}
-
 // TakeStaged takes a relay's word of how much it has.
 func (x *Uploader) TakeStaged(from *links.Path, f *wire.Staged) {
 	for _, u := range x.uploads {
@@ -47,15 +28,16 @@ func (x *Uploader) TakeStaged(from *links.Path, f *wire.Staged) {
 }
 
 func (x *Uploader) takeStaged(u *upload, p *port, f *wire.Staged) {
-	from, first, now := p.path, !p.answered, x.env.Now()
+	from, first, abstained, now := p.path, !p.answered, p.abstains, x.env.Now()
 	if first || p == u.stall.probe || f.Have > p.most {
 		from.Earned()
 	}
 	p.most = max(p.most, f.Have)
 	p.answered, p.have, p.refused, p.busyUntil = true, f.Have, f.Refused != wire.None, now+f.Wait
+	p.abstains = f.Abstains
 	// The entry said that it had more, before this relay was asked, than this relay has now. So it is keeping
 	// chunks to itself, however the link behaves.
-	kept := p == u.stall.probe && f.Have+wire.StagedEvery < u.saidAtProbe
+	kept := p == u.stall.probe && !first && !abstained && !p.abstains && f.Have+wire.StagedEvery < u.saidAtProbe
 	blamed := (u.stall.blamesRelay(p, &x.window, now) || kept) && !p.refused && x.hooks.MayUpload()
 	switch {
 	case u.entry == nil || !slices.Contains(x.waiting, u):
@@ -146,7 +128,7 @@ func (x *Uploader) advance(u *upload, have int, timed bool) {
 		u.audit.turns++
 		x.turn(u)
 	case x.hooks.MayUpload():
-		x.openHome(u)
+		x.callWitnesses(u)
 		x.watch(u)
 	}
 	x.hooks.Moved(u.blob)

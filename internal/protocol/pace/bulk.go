@@ -117,21 +117,21 @@ func (w *Bulk) Launch(size, flying int, now time.Duration) BulkFlight {
 	}
 	// Until there is a base the rate is a guess. On a shared link TCP's own window does the pacing.
 	if w.base > 0 && !w.shared() {
-		w.queuedUntil = max(w.queuedUntil, now) + Transfer(size, max(w.fullRate(), int(float64(w.size)/w.round().Seconds()))*9/8)
+		w.queuedUntil = max(w.queuedUntil, now) + Transfer(size, max(w.FullRate(), int(float64(w.size)/w.round().Seconds()))*9/8)
 	}
 	return BulkFlight{At: now, Size: size, ahead: flying, landed: w.landed, landedAt: w.landedAt, leftAt: w.leftAt}
 }
 
 func (w *Bulk) rate() int { return max(w.rates[0], w.rates[1]) }
 
-// fullRate is the best guess at the link's own.
-func (w *Bulk) fullRate() int { return max(w.bestRate, w.firstRate, w.rate()) }
+// FullRate is the best guess at the link's own.
+func (w *Bulk) FullRate() int { return max(w.bestRate, w.firstRate, w.rate()) }
 
 func (w *Bulk) frame() int { return w.Run() * wire.ChunkSize }
 
 // baseFor is the base for frames of another size.
 func (w *Bulk) baseFor(size int) time.Duration {
-	return max(w.base+Transfer(size-w.baseSize, w.fullRate()), w.base/2)
+	return max(w.base+Transfer(size-w.baseSize, w.FullRate()), w.base/2)
 }
 
 func (w *Bulk) rough() bool { return w.landedAt < w.roughUntil }
@@ -194,7 +194,7 @@ func (w *Bulk) Land(f BulkFlight, now time.Duration) {
 	// Late frames put the base in doubt, and the link is then drained to measure it again. One lost packet
 	// makes a whole window late, so that waits until a frame sent after the doubt began is late too.
 	switch {
-	case !w.late && !w.queueInBase(w.baseSize, w.fullRate()):
+	case !w.late && !w.queueInBase(w.baseSize, w.FullRate()):
 		w.doubtedAt = 0
 	case w.doubtedAt == 0:
 		w.doubtedAt = now

@@ -38,20 +38,22 @@ func (b Blob) Chunks() int { return int((b.Size + ChunkSize - 1) / ChunkSize) }
 func (b Blob) Bytes(chunks int) int64 { return min(int64(chunks)*ChunkSize, b.Size) }
 
 // Stage asks a relay to keep a copy of a blob for a while, from which owners can fetch it. A device
-// sends the chunks to one relay, its entry, and has its other home relays fetch them from there.
+// sends the chunks to one relay, its entry, and may have its other home relays fetch them from there.
 type Stage struct {
 	Handle uint64 // the device's name for the transfer on this link
 	Blob   Blob
 	Entry  [8]byte // the start of the entry relay's key
 	Body   bool    // the blob is a text, and no attachment
+	// Optional lets a relay that is overloaded, and is not the entry, keep no copy.
+	Optional bool
 }
 
 func (f *Stage) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	f.Blob.Code(c)
 	c.Fixed(f.Entry[:])
-	if c.More() && (c.reading || f.Body) {
-		c.Flags(&f.Body)
+	if c.More() && (c.reading || f.Body || f.Optional) {
+		c.Flags(&f.Body, &f.Optional)
 	}
 }
 
@@ -92,15 +94,17 @@ type Fetch struct {
 	Handle      uint64 // the fetcher's name for the transfer on this link
 	Blob        *Blob
 	From, Until int
-	Run         int  // chunks in each frame
-	Stop        bool // the transfer is over
-	Body        bool // the blob that it names is a text, and no attachment
+	Run         int    // chunks in each frame
+	Stop        bool   // the transfer is over
+	Body        bool   // the blob that it names is a text, and no attachment
+	Marks       bool   // the fetcher, a relay, returns marks
+	Mark        uint64 // that of a Chunks, which has come with all before it on the link; the frame then says nothing else
 }
 
 func (f *Fetch) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	opens := f.Blob != nil
-	c.Flags(&opens, &f.Stop, &f.Body)
+	c.Flags(&opens, &f.Stop, &f.Body, &f.Marks)
 	if opens && c.reading {
 		f.Blob = new(Blob)
 	}

@@ -85,6 +85,7 @@ type link struct {
 	uploads map[uint64]*upload
 	queue   list.List // the readers that wait for the disk; see turns.go
 	active  bool      // it waits for its turn at the disk, has it, or rests
+	flow    flow
 }
 
 // Open lists the files. The caller must Use every copy that it needs, and then call Start. A folder that
@@ -209,19 +210,30 @@ func (s *Store) forget(l *link) {
 func (s *Store) TakeChunks(from *mesh.Contact, f *wire.Chunks) {
 	if from.Session() != nil {
 		s.takeUpload(from, f)
-	} else if src := s.sources[f.Handle]; src != nil && src.asked == from {
+		return
+	}
+	if f.Mark != 0 {
+		from.Send(&wire.Fetch{Mark: f.Mark})
+	}
+	if src := s.sources[f.Handle]; src != nil && src.asked == from {
 		src.copy.takeFrom(src, f)
 	}
 }
 
 // Housekeep forgets closed links and old stages, and looks for files that are gone or damaged.
 func (s *Store) Housekeep() {
+	var blocked []*link
 	for c, l := range s.links {
 		if c.Closed() {
 			s.forget(l)
+		} else if l.flow.blocked {
+			blocked = append(blocked, l)
 		}
 	}
-	s.timeNewLinks()
+	slices.SortFunc(blocked, func(a, b *link) int { return cmp.Compare(a.number, b.number) })
+	for _, l := range blocked {
+		l.repeatMark()
+	}
 	s.retell()
 	s.expireStages()
 	s.endIdleBookings()

@@ -43,6 +43,13 @@ type reader struct {
 // Fetch opens, extends or ends a transfer to a device or a relay.
 func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 	l := s.linkOf(from)
+	if f.Mark != 0 {
+		s.takeMark(l, f.Mark)
+		return
+	}
+	if f.Marks && from.MayHandIn() {
+		l.flow.begin()
+	}
 	r := l.readers[f.Handle]
 	// A device opens a transfer again to go back to an earlier chunk. A relay only repeats a request that may be waiting in line.
 	opens := f.Blob != nil && (r == nil || r.blob != *f.Blob || from.Session() != nil)
@@ -134,7 +141,7 @@ func (s *Store) read(r *reader, done func()) {
 	var run blob.Run
 	var err error
 	c := s.copies[r.blob]
-	from, until, era := r.next, min(r.until, c.written, r.next+readChunks), c.era
+	from, until, era := r.next, min(r.until, c.written, r.next+r.link.flow.chunks()), c.era
 	r.busy = true
 	s.offLoop(func() { run, err = readRun(s.files, r.blob, from, until) }, func() {
 		r.busy = false
@@ -148,6 +155,7 @@ func (s *Store) read(r *reader, done func()) {
 			f.Mending, f.Claimed, f.Sure, r.told = ahead.mending, ahead.claimed, ahead.sure, ahead
 			r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
 			f.Wait = s.charge(r.user, blob.Count(f.Data))
+			r.link.flow.count(f, s.node.Host.Now())
 			r.contact.Send(f)
 		}
 		s.serve(r)

@@ -139,7 +139,7 @@ func (c *Copy) ask(src *source) bool {
 
 func (c *Copy) grant(src *source, opens *wire.Blob) *wire.Fetch {
 	src.from = c.cursor.Have
-	return &wire.Fetch{Handle: src.handle, Blob: opens, From: src.from, Until: min(src.until, c.cursor.Blob.Chunks()), Run: sourceRun}
+	return &wire.Fetch{Handle: src.handle, Blob: opens, From: src.from, Until: min(src.until, c.cursor.Blob.Chunks()), Run: sourceRun, Marks: true}
 }
 
 // grantEnd is the chunk before which a new grant ends.

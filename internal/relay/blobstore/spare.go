@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -14,28 +15,23 @@ import (
 //
 // A cellmate that lies can keep the ration at its least, and cannot raise it while the other answers.
 
-const (
-	firstSpare, mostSpare = 1 << 20, 1 << 30 // bytes a second
-	// calmEchoes is how many are timed on a new link, to learn how quick it can be.
-	calmEchoes = 3
-)
+const firstSpare, mostSpare = 1 << 20, 1 << 30 // bytes a second
 
 // spare is what mail leaves for chunks.
 type spare struct {
-	rate   int // bytes a second
-	mates  [3]*echoTimes
-	review host.Alarm
+	rate         int // bytes a second
+	mates        [3]*echoTimes
+	review       host.Alarm
+	pressedUntil time.Duration
 }
 
 // echoTimes are those of one link to a cellmate.
 type echoTimes struct {
-	peer     *mesh.Peer
-	link     *mesh.Contact
-	answers  int
-	quickest time.Duration
-	last     time.Duration
-	awaited  bool
-	sentAt   time.Duration
+	peer    *mesh.Peer
+	link    *mesh.Contact
+	last    time.Duration
+	awaited bool
+	sentAt  time.Duration
 }
 
 // cellmates lists those to which there is a link.
@@ -56,24 +52,23 @@ func (s *Store) cellmates() (mates []*echoTimes) {
 }
 
 func (e *echoTimes) ask(h host.Host) {
-	if e.awaited {
-		return
+	if !e.awaited {
+		e.awaited, e.sentAt = true, h.Now()
+		e.peer.Echo(func() { e.awaited, e.last = false, h.Now()-e.sentAt })
 	}
-	e.awaited, e.sentAt = true, h.Now()
-	e.peer.Echo(func() {
-		e.awaited, e.last = false, h.Now()-e.sentAt
-		if e.answers++; e.answers == 1 || e.last < e.quickest {
-			e.quickest = e.last
-		}
-	})
 }
 
-func (s *Store) timeNewLinks() {
-	for _, e := range s.cellmates() {
-		if e.answers < calmEchoes {
-			e.ask(s.node.Host)
-		}
+// took is the time of the last echo, or so far of the one that is on its way.
+func (e *echoTimes) took(now time.Duration) time.Duration {
+	if e.awaited {
+		return now - e.sentAt
 	}
+	return e.last
+}
+
+// pressed reports whether the relay is overloaded by its own measure, which no one other relay can bring about.
+func (s *Store) pressed() bool {
+	return s.node.Overloaded() || s.node.Host.Now() < s.spare.pressedUntil
 }
 
 // seekSpare starts the reviews, which last for as long as chunks are rationed.
@@ -88,11 +83,18 @@ func (s *Store) seekSpare() {
 
 func (s *Store) reviewSpare() {
 	s.payRation()
+	now, mates := s.node.Host.Now(), s.cellmates()
+	isLate := func(e *echoTimes) bool { return e.took(now) > e.peer.QuickestEcho()+timers.SpareQueue }
+	if len(mates) == 2 && isLate(mates[0]) && isLate(mates[1]) {
+		s.spare.pressedUntil = now + timers.Pressed
+	}
+	// A cellmate that has stalled has no say, as in admission.
+	mates = slices.DeleteFunc(mates, func(e *echoTimes) bool { return e.took(now) > timers.StalledOwner })
 	owed := s.ration.bodies+s.ration.files > 0
-	switch prompt, late := s.judgeEchoes(); {
-	case late || !owed:
+	switch {
+	case !owed || len(mates) == 0 || slices.ContainsFunc(mates, isLate):
 		s.spare.rate /= 2
-	case prompt:
+	case !slices.ContainsFunc(mates, func(e *echoTimes) bool { return e.awaited }):
 		s.spare.rate = min(max(2*s.spare.rate, firstSpare), mostSpare)
 	}
 	if s.spare.rate < firstSpare || !s.rationing() {
@@ -101,19 +103,4 @@ func (s *Store) reviewSpare() {
 	if s.rationing() && (owed || s.spare.rate > 0) {
 		s.seekSpare()
 	}
-}
-
-// judgeEchoes says neither while one is still on its way, and in time. A cellmate that has stalled has no say, as in admission.
-func (s *Store) judgeEchoes() (prompt, late bool) {
-	heard, awaited := false, false
-	for _, e := range s.cellmates() {
-		took := e.last
-		if e.awaited {
-			took = s.node.Host.Now() - e.sentAt
-		}
-		if took < timers.StalledOwner {
-			heard, awaited, late = true, awaited || e.awaited, late || took > e.quickest+timers.SpareQueue
-		}
-	}
-	return !awaited, late || !heard
 }

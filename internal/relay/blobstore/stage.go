@@ -16,7 +16,7 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A sender uploads a blob once, to one relay, and its other home relays copy it from there as it
+// A sender uploads a blob once, to one relay, and may have its other home relays copy it from there as it
 // comes. Owners fetch it from any of the three, each at its own pace. So a slow owner holds up nobody,
 // a recipient whose card is found late costs no second upload, and the sender can change relays in
 // mid-blob.
@@ -74,7 +74,11 @@ func (s *Store) enterStage(st *stage) {
 
 // Stage takes a request from a device that may upload.
 func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
-	by := user{from, f.Body}
+	by, isEntry := user{from, f.Body}, bytes.HasPrefix(s.node.Key[:], f.Entry[:])
+	if f.Optional && !isEntry && s.pressed() && s.findStage(from.Link().Peer(), f.Blob) == nil {
+		from.Send(&wire.Staged{Handle: f.Handle, Have: s.readable(f.Blob), Abstains: true, Wait: s.wait(by)})
+		return
+	}
 	if s.shedding(by) || !s.mayStage(from.Link().Peer(), f.Blob) {
 		from.Send(s.busy(by, f.Handle))
 		return
@@ -90,7 +94,7 @@ func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
 		}
 	}
 	c := st.copy
-	u := &upload{user: by, handle: f.Handle, stage: st, entry: bytes.HasPrefix(s.node.Key[:], f.Entry[:]), reported: c.written}
+	u := &upload{user: by, handle: f.Handle, stage: st, entry: isEntry, reported: c.written}
 	l.uploads[f.Handle], c.uploads = u, append(c.uploads, u)
 	from.Send(&wire.Staged{Handle: f.Handle, Have: c.written, Wait: s.wait(by)})
 	for _, p := range s.mesh.Peers() {

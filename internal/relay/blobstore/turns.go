@@ -52,6 +52,9 @@ func (s *Store) giveTurns() {
 
 func (s *Store) takeTurn(l *link) {
 	for l.queue.Len() > 0 && !l.contact.Closed() {
+		if l.flow.blocked = l.flow.full(); l.flow.blocked {
+			return
+		}
 		if l.contact.Link().Backlog() > mostBacklog {
 			s.node.Host.After(timers.CrowdedLink, func() { s.awaitTurn(l) })
 			return

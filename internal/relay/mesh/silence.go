@@ -43,7 +43,9 @@ func (m *Mesh) TakeEcho(c *Contact) {
 		c.link.Send(&wire.Echo{})
 	case p != nil && len(p.echoes) > 0:
 		done := p.echoes[0].done
-		p.echoTimes.note(p.lag())
+		if p.quickest == 0 || p.lag() < p.quickest {
+			p.quickest = p.lag()
+		}
 		p.echoes = pace.Shift(p.echoes)
 		done()
 	}
