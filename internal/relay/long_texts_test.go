@@ -43,7 +43,7 @@ func TestLongTextsPassAttachmentsInAFloodedCell(t *testing.T) {
 
 func TestOnePhoneGainsLittleByCallingItsFloodTexts(t *testing.T) {
 	const allowance = 2 << 20
-	flood := func(send func(from, to *sim.Device, size int) *sim.Message) int {
+	flood := func(send func(from, to *sim.Device, size int) *sim.Message) (kept int) {
 		n, devices := floodedCell(t, 2)
 		devices[0].Radio = nil
 		devices[1].Kill()
@@ -51,8 +51,11 @@ func TestOnePhoneGainsLittleByCallingItsFloodTexts(t *testing.T) {
 			send(devices[0], devices[1], 8_000_000)
 		}
 		n.Run(10 * second)
-		_, kept := n.Relays[0].Core.Blobs()
-		return int(kept)
+		sizes, _ := n.Relays[0].Disk.Files().Sizes()
+		for _, size := range sizes {
+			kept += int(size)
+		}
+		return kept
 	}
 	texts, files := flood((*sim.Device).Send), flood((*sim.Device).SendFile)
 	t.Logf("a relay took %d bytes as texts, and %d as attachments", texts, files)

@@ -58,7 +58,8 @@ type port struct {
 	most     int           // of an upload: the most that it has said, since the last rewind
 	rewinds  int           // of an upload
 	refused  bool          // it will not stage the blob
-	abstains bool          // it will not copy it from the entry
+	optional bool          // it has been told that it need not copy the blob from the entry
+	abstains bool          // and does not
 
 	busyUntil time.Duration // it has said that it is overloaded
 }

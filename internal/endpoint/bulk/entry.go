@@ -23,7 +23,6 @@ func (x *Uploader) firstChoice() *links.Path {
 // enter makes a relay the entry. It does not wait to hear what that has: the relay asks for a rewind if
 // it has less than the last entry.
 func (x *Uploader) enter(u *upload, entry *links.Path) {
-	u.troubled = u.ports != nil
 	u.beganAt = cmp.Or(u.beganAt, x.env.Now())
 	u.former, u.ports, u.flights, u.next = u.entry, nil, nil, u.acked
 	u.doubled, u.verdict = u.sent, fastEnough
@@ -42,9 +41,9 @@ func (x *Uploader) open(u *upload, path, entry *links.Path) *port {
 		u.ports = append(u.ports, p)
 	}
 	x.lastHandle++
-	p.handle, p.askedAt = x.lastHandle, x.env.Now()
+	p.handle, p.askedAt, p.optional = x.lastHandle, x.env.Now(), path != entry && x.mayAbstain(u)
 	key := entry.Relay().Key
-	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:]), Body: u.body, Optional: path != entry && x.mayAbstain(u)})
+	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:]), Body: u.body, Optional: p.optional})
 	return p
 }
 

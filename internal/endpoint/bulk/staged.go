@@ -34,10 +34,10 @@ func (x *Uploader) takeStaged(u *upload, p *port, f *wire.Staged) {
 	}
 	p.most = max(p.most, f.Have)
 	p.answered, p.have, p.refused, p.busyUntil = true, f.Have, f.Refused != wire.None, now+f.Wait
-	p.abstains = f.Abstains
+	p.abstains = f.Abstains && p.optional
 	// The entry said that it had more, before this relay was asked, than this relay has now. So it is keeping
 	// chunks to itself, however the link behaves.
-	kept := p == u.stall.probe && !first && !abstained && !p.abstains && f.Have+wire.StagedEvery < u.saidAtProbe
+	kept := p == u.stall.probe && !abstained && !p.abstains && f.Have+wire.StagedEvery < u.saidAtProbe
 	blamed := (u.stall.blamesRelay(p, &x.window, now) || kept) && !p.refused && x.hooks.MayUpload()
 	switch {
 	case u.entry == nil || !slices.Contains(x.waiting, u):

@@ -24,8 +24,8 @@ type UploadHooks struct {
 	Damaged   func(wire.Blob)               // this device cannot read it
 }
 
-// An Uploader sends each blob to one relay, its entry. The other home relays may copy it from there and say
-// how far they have got (witnesses.go). The entry's word then counts only a little beyond theirs, so one that keeps the blob to
+// An Uploader sends each blob to one relay, its entry. The other home relays copy it from there and say
+// how far they have got (witnesses.go). The entry's word counts only a little beyond theirs, so one that keeps the blob to
 // itself stalls the upload, as one that has failed does.
 type Uploader struct {
 	mover
@@ -49,7 +49,6 @@ type upload struct {
 	sent        int  // how far chunks have gone to any entry, since the last rewind
 	doubled     int  // the same, when this entry was entered
 	trial       bool // the entry is new, and gets part of the window until it has answered
-	troubled    bool // this is not its first entry
 	resting     bool
 	stuck       bool
 	damaged     bool // this device cannot read it

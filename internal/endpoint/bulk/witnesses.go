@@ -8,38 +8,22 @@ import (
 )
 
 // The other home relays copy a blob from its entry, and are its witnesses. They expose an entry that keeps it to itself, and
-// let the upload go on from where it was after a fault. But they add two copies to the three of the owners, which is a poor
-// price for a blob that the link can soon send again. So they are called only once that has ceased to be true, or anything
-// has gone wrong. If they are overloaded they may even then abstain, unless the link needs long for the blob.
+// let the upload go on from where it was after a fault. But they add two copies to the owners' three, on the two links that
+// their cell needs most. So one that is overloaded may abstain, for as long as the upload could soon be done again.
 
-const (
-	mostUnwitnessed = 1 << 20 // bytes
-
-	// These are times that the link would need: for what it has sent, and for the whole blob.
-	mostAlone    = time.Second
-	mostOptional = 20 * time.Second
-)
-
-func (x *Uploader) linkTime(bytes int64) time.Duration {
-	return pace.Transfer(int(bytes), max(x.links.Budget().Rate(), x.window.FullRate()))
-}
-
-func (x *Uploader) goesAlone(u *upload) bool {
-	return !u.troubled && u.blob.Size <= mostUnwitnessed && x.linkTime(u.blob.Bytes(u.acked)) <= mostAlone
-}
+// mostAtRisk is how long the link may need for what only the entry has.
+const mostAtRisk = 10 * time.Second
 
 func (x *Uploader) mayAbstain(u *upload) bool {
-	return u.blob.Size <= mostUnwitnessed && x.linkTime(u.blob.Size) <= mostOptional
+	return pace.Transfer(int(u.blob.Bytes(u.acked)), max(x.links.Budget().Rate(), x.window.FullRate())) <= mostAtRisk
 }
 
-// callWitnesses asks the home relays that have not been asked yet to copy from the entry.
+// callWitnesses asks the home relays that have not been asked yet to copy from the entry, and those that may no longer abstain.
 func (x *Uploader) callWitnesses(u *upload) {
 	const mostPorts = 8 // however often links come and go
-	if x.goesAlone(u) {
-		return
-	}
 	for _, path := range x.links.Ranked() {
-		if path.AtHome() && len(u.ports) < mostPorts && u.portOn(path) == nil {
+		p := u.portOn(path)
+		if p == nil && path.AtHome() && len(u.ports) < mostPorts || p != nil && p.abstains && p.optional && !x.mayAbstain(u) {
 			x.open(u, path, u.entry.path)
 		}
 	}

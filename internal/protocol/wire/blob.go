@@ -38,7 +38,7 @@ func (b Blob) Chunks() int { return int((b.Size + ChunkSize - 1) / ChunkSize) }
 func (b Blob) Bytes(chunks int) int64 { return min(int64(chunks)*ChunkSize, b.Size) }
 
 // Stage asks a relay to keep a copy of a blob for a while, from which owners can fetch it. A device
-// sends the chunks to one relay, its entry, and may have its other home relays fetch them from there.
+// sends the chunks to one relay, its entry, and has its other home relays fetch them from there.
 type Stage struct {
 	Handle uint64 // the device's name for the transfer on this link
 	Blob   Blob

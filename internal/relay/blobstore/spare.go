@@ -2,7 +2,6 @@ package blobstore
 
 import (
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -19,63 +18,38 @@ const firstSpare, mostSpare = 1 << 20, 1 << 30 // bytes a second
 
 // spare is what mail leaves for chunks.
 type spare struct {
-	rate         int // bytes a second
-	mates        [3]*echoTimes
-	review       host.Alarm
-	pressedUntil time.Duration
-}
-
-// echoTimes are those of one link to a cellmate.
-type echoTimes struct {
-	peer    *mesh.Peer
-	link    *mesh.Contact
-	last    time.Duration
-	awaited bool
-	sentAt  time.Duration
+	rate   int // bytes a second
+	review host.Alarm
 }
 
 // cellmates lists those to which there is a link.
-func (s *Store) cellmates() (mates []*echoTimes) {
+func (s *Store) cellmates() []*mesh.Peer {
 	if !s.node.Seated() {
 		return nil
 	}
-	for seat, p := range s.mesh.Cell(s.node.Cell()) {
-		if p == nil || !p.Open() {
-			continue
-		}
-		if known := s.spare.mates[seat]; known == nil || known.link != p.Contact() {
-			s.spare.mates[seat] = &echoTimes{peer: p, link: p.Contact()}
-		}
-		mates = append(mates, s.spare.mates[seat])
-	}
-	return mates
+	cell := s.mesh.Cell(s.node.Cell())
+	return slices.DeleteFunc(cell[:], func(p *mesh.Peer) bool { return p == nil || !p.Open() })
 }
 
-func (e *echoTimes) ask(h host.Host) {
-	if !e.awaited {
-		e.awaited, e.sentAt = true, h.Now()
-		e.peer.Echo(func() { e.awaited, e.last = false, h.Now()-e.sentAt })
-	}
-}
-
-// took is the time of the last echo, or so far of the one that is on its way.
-func (e *echoTimes) took(now time.Duration) time.Duration {
-	if e.awaited {
-		return now - e.sentAt
-	}
-	return e.last
-}
-
-// pressed reports whether the relay is overloaded by its own measure, which no one other relay can bring about.
+// pressed reports whether the relay is overloaded by its own measure, for which no one other relay's word is enough.
 func (s *Store) pressed() bool {
-	return s.node.Overloaded() || s.node.Host.Now() < s.spare.pressedUntil
+	late := 0
+	for _, p := range s.cellmates() {
+		if p.Queue() > timers.OwnerQueue {
+			late++
+		}
+		if s.rationing() {
+			p.TimeQueue()
+		}
+	}
+	return s.node.Overloaded() || s.rationing() && late == 2
 }
 
 // seekSpare starts the reviews, which last for as long as chunks are rationed.
 func (s *Store) seekSpare() {
 	if !s.spare.review.IsSet() {
-		for _, e := range s.cellmates() {
-			e.ask(s.node.Host)
+		for _, p := range s.cellmates() {
+			p.TimeQueue()
 		}
 		s.node.After(&s.spare.review, timers.SpareReview, s.reviewSpare)
 	}
@@ -83,19 +57,13 @@ func (s *Store) seekSpare() {
 
 func (s *Store) reviewSpare() {
 	s.payRation()
-	now, mates := s.node.Host.Now(), s.cellmates()
-	isLate := func(e *echoTimes) bool { return e.took(now) > e.peer.QuickestEcho()+timers.SpareQueue }
-	if len(mates) == 2 && isLate(mates[0]) && isLate(mates[1]) {
-		s.spare.pressedUntil = now + timers.Pressed
-	}
-	// A cellmate that has stalled has no say, as in admission.
-	mates = slices.DeleteFunc(mates, func(e *echoTimes) bool { return e.took(now) > timers.StalledOwner })
 	owed := s.ration.bodies+s.ration.files > 0
-	switch {
-	case !owed || len(mates) == 0 || slices.ContainsFunc(mates, isLate):
-		s.spare.rate /= 2
-	case !slices.ContainsFunc(mates, func(e *echoTimes) bool { return e.awaited }):
+	// A cellmate that has stalled has no say, as in admission.
+	mates := slices.DeleteFunc(s.cellmates(), func(p *mesh.Peer) bool { return p.Queue() > timers.StalledOwner })
+	if owed && len(mates) > 0 && !slices.ContainsFunc(mates, func(p *mesh.Peer) bool { return p.Queue() > timers.SpareQueue }) {
 		s.spare.rate = min(max(2*s.spare.rate, firstSpare), mostSpare)
+	} else {
+		s.spare.rate /= 2
 	}
 	if s.spare.rate < firstSpare || !s.rationing() {
 		s.spare.rate = 0

@@ -16,7 +16,7 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A sender uploads a blob once, to one relay, and may have its other home relays copy it from there as it
+// A sender uploads a blob once, to one relay, and its other home relays copy it from there as it
 // comes. Owners fetch it from any of the three, each at its own pace. So a slow owner holds up nobody,
 // a recipient whose card is found late costs no second upload, and the sender can change relays in
 // mid-blob.

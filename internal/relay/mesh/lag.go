@@ -19,8 +19,22 @@ func (p *Peer) lag() time.Duration {
 	return p.host.Now() - p.echoes[0].sentAt
 }
 
-// QuickestEcho is the least that an Echo has taken on the link, or zero.
-func (p *Peer) QuickestEcho() time.Duration { return p.quickest }
+// echoTimes are those of the link in use.
+type echoTimes struct{ quickest, last time.Duration }
+
+func (e *echoTimes) note(took time.Duration) {
+	e.quickest, e.last = min(cmp.Or(e.quickest, took), took), took
+}
+
+// Queue is how much longer than the quickest the last Echo took, or one that is on its way has taken.
+func (p *Peer) Queue() time.Duration { return max(p.lag(), p.echoTimes.last) - p.echoTimes.quickest }
+
+// TimeQueue sends an Echo, unless one is on its way. The link must be open.
+func (p *Peer) TimeQueue() {
+	if len(p.echoes) == 0 {
+		p.Echo(func() {})
+	}
+}
 
 // timely reports whether the link to the peer is up, and not known to be behind.
 func (p *Peer) timely() bool { return p.Open() && p.lag() <= timers.StalledOwner }

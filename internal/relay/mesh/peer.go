@@ -21,11 +21,11 @@ type Peer struct {
 	// nil between dials.
 	contact        *Contact
 	direct, detour *Contact
-	echoes         []echo        // that are unanswered, the oldest first
-	quickest       time.Duration // of those that were answered on the link in use
-	unechoed       int           // rounds of housekeeping since the last was sent
-	quiet          int           // or since the peer was last heard
-	apart          int           // or since it was last heard directly
+	echoes         []echo // that are unanswered, the oldest first
+	echoTimes      echoTimes
+	unechoed       int // rounds of housekeeping since the last was sent
+	quiet          int // or since the peer was last heard
+	apart          int // or since it was last heard directly
 
 	aliveAt     time.Duration // when it last showed in any way that it runs
 	openedAt    time.Duration
@@ -197,7 +197,7 @@ func (m *Mesh) ReviewVersion(p *Peer) {
 
 func (m *Mesh) peerLost(p *Peer, c *Contact) {
 	if c == p.contact {
-		p.contact, p.version, p.echoes, p.quickest = nil, 0, nil, 0
+		p.contact, p.version, p.echoes, p.echoTimes = nil, 0, nil, echoTimes{}
 		m.observer.PeerLost(p)
 	}
 	if c == p.detour {

@@ -43,9 +43,7 @@ func (m *Mesh) TakeEcho(c *Contact) {
 		c.link.Send(&wire.Echo{})
 	case p != nil && len(p.echoes) > 0:
 		done := p.echoes[0].done
-		if p.quickest == 0 || p.lag() < p.quickest {
-			p.quickest = p.lag()
-		}
+		p.echoTimes.note(p.lag())
 		p.echoes = pace.Shift(p.echoes)
 		done()
 	}

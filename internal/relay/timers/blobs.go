@@ -22,8 +22,6 @@ const (
 	// SpareReview is how often a relay that rations chunks looks at what mail leaves, and SpareQueue is the delay at
 	// which that is nothing. It is below the one at which mail's windows stop growing.
 	SpareReview, SpareQueue = 50 * time.Millisecond, OwnerQueue / 3
-	// Pressed is how long it counts that echoes to both cellmates were late.
-	Pressed = time.Second
 	// ChunkQueue is how long chunks may wait on a link between relays before fewer are sent at a time.
 	ChunkQueue = OwnerQueue
 	// CrowdedLink is the wait for a link that has no room for more chunks.
