@@ -73,11 +73,17 @@ func (t *transfer) addressee(from *links.Path, handle uint64) *port {
 	return lists.Find(t.ports, func(p *port) bool { return p.path == from && p.handle == handle })
 }
 
-// postponed is the time until which two relays have asked for a transfer to wait. One may be lying.
+// postponed is the time until which two relays have asked for a transfer to wait. One may be lying. One that abstains
+// says no more, so for a while it bears out another.
 func (t *transfer) postponed() time.Duration {
 	var latest, second time.Duration
 	for _, p := range t.ports {
 		latest, second = max(latest, p.busyUntil), max(second, min(latest, p.busyUntil))
+	}
+	for _, p := range t.ports {
+		if p.abstains && p.busyUntil < latest {
+			second = max(second, min(latest, p.askedAt+wire.MaxSlowDown))
+		}
 	}
 	return second
 }

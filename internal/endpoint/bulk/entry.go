@@ -123,6 +123,7 @@ const (
 const mostUnheeded = time.Second / 2
 
 // judge renews the verdict on the entry, at the end of each audit's period or when it is the busiest relay.
+// An upload that would leave it first has the witnesses copy what it has.
 func (x *Uploader) judge(u *upload) {
 	share := x.links.Budget().Rate() / sharers(x.waiting, u)
 	period, moved := x.env.Now()-u.audit.at, (u.acked-u.audit.chunks+1)*wire.ChunkSize
@@ -137,8 +138,11 @@ func (x *Uploader) judge(u *upload) {
 		u.verdict = tooSlow
 	// Handshakes show the link's rate only roughly, and a fast one's may be a hundred times that. So an entry
 	// that falls short of it is compared with another now and then.
-	case !x.window.Crowded() && pace.Transfer(moved, share) < period*2/3 && x.comparisons.Take(x.env.Now(), slowestAudit, 2):
+	case !u.unwitnessed() && !x.window.Crowded() && pace.Transfer(moved, share) < period*2/3 && x.comparisons.Take(x.env.Now(), slowestAudit, 2):
 		u.verdict = doubtful
+	}
+	if u.verdict != fastEnough && u.unwitnessed() {
+		u.verdict, u.insists = fastEnough, true
 	}
 }
 

@@ -49,6 +49,7 @@ type upload struct {
 	sent        int  // how far chunks have gone to any entry, since the last rewind
 	doubled     int  // the same, when this entry was entered
 	trial       bool // the entry is new, and gets part of the window until it has answered
+	insists     bool // its witnesses may not abstain
 	resting     bool
 	stuck       bool
 	damaged     bool // this device cannot read it

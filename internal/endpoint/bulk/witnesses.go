@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/pace"
@@ -11,11 +12,17 @@ import (
 // let the upload go on from where it was after a fault. But they add two copies to the owners' three, on the two links that
 // their cell needs most. So one that is overloaded may abstain, for as long as the upload could soon be done again.
 
-// mostAtRisk is how long the link may need for what only the entry has.
-const mostAtRisk = 10 * time.Second
+// These bound what only the entry has: its bytes, and the time that the link would need for them.
+const mostUnwitnessed, mostAtRisk = 2 << 20, 10 * time.Second
 
 func (x *Uploader) mayAbstain(u *upload) bool {
-	return pace.Transfer(int(u.blob.Bytes(u.acked)), max(x.links.Budget().Rate(), x.window.FullRate())) <= mostAtRisk
+	atRisk := pace.Transfer(int(u.blob.Bytes(u.acked)), max(x.links.Budget().Rate(), x.window.FullRate()))
+	return !u.insists && u.blob.Size <= mostUnwitnessed && atRisk <= mostAtRisk
+}
+
+// unwitnessed reports whether another entry might have to begin again.
+func (u *upload) unwitnessed() bool {
+	return slices.ContainsFunc(u.ports, func(p *port) bool { return p.abstains })
 }
 
 // callWitnesses asks the home relays that have not been asked yet to copy from the entry, and those that may no longer abstain.
