@@ -19,24 +19,28 @@ type holdUp int
 const (
 	hostBusy holdUp = iota
 	frameUnhurried
+	convoyForms
 	holdUps
 )
 
-var holdTimes = [holdUps]time.Duration{hostBusy: tick, frameUnhurried: 8 * time.Millisecond}
+const unhurriedWait = 8 * time.Millisecond
 
 type writes struct {
-	waiting [holdUps][]*link
-	wanted  gauge
+	waiting  [holdUps][]*link
+	wanted   gauge
+	toRelays gauge // see convoyLinks
 }
 
-// schedule decides when the frame just queued is written.
-func (l *link) schedule(f wire.Frame) {
+// schedule decides when the frame just queued is written. So many bytes wait with it.
+func (l *link) schedule(f wire.Frame, queued int) {
 	switch h := l.host; {
 	case l.dirty:
+	case l.joinsConvoy(f, queued, elapsed()):
+		l.hold(convoyForms, h.convoyGap())
 	case h.config.Unhurried != nil && (l.opening || h.config.Unhurried(f)):
-		l.hold(frameUnhurried)
+		l.hold(frameUnhurried, unhurriedWait)
 	case !h.inRound.Load() && h.writes.want():
-		l.hold(hostBusy)
+		l.hold(hostBusy, tick)
 	default:
 		l.touch()
 	}
@@ -45,7 +49,7 @@ func (l *link) schedule(f wire.Frame) {
 // want counts a write, and reports whether the host is busy.
 func (w *writes) want() bool {
 	w.wanted.count++
-	return w.wanted.within(tick) >= busyWrites
+	return w.wanted.within(tick, elapsed()) >= busyWrites
 }
 
 // A gauge measures how often something has happened lately.
@@ -57,20 +61,20 @@ type gauge struct {
 }
 
 // within is the average number in a span, rounded down. The longer the span, the longer the average takes.
-func (g *gauge) within(span time.Duration) int {
-	if passed := elapsed() - g.since; passed >= 20*span {
+func (g *gauge) within(span, now time.Duration) int {
+	if passed := now - g.since; passed >= 20*span {
 		*g = gauge{since: g.since + passed, last: g.count, lastTook: passed}
 	}
 	return int(time.Duration(g.last) * span / max(g.lastTook, 1))
 }
 
-func (l *link) hold(why holdUp) {
+func (l *link) hold(why holdUp, longest time.Duration) {
 	if l.waits[why] {
 		return
 	}
 	waiting := &l.host.writes.waiting[why]
 	if len(*waiting) == 0 {
-		l.host.After(holdTimes[why], func() {
+		l.host.After(longest, func() {
 			for _, l := range *waiting {
 				l.waits[why] = false
 				if !l.ended {

@@ -51,6 +51,7 @@ type link struct {
 	opening    bool // what it is sent can go with the answer to the caller's first frames
 	dirty      bool
 	waits      [holdUps]bool
+	convoy     convoyPlace
 	meter      meter
 	spares     int           // see distances; 0 unless it is a device's
 	place      *place[*link] // in its crowd

@@ -137,7 +137,7 @@ func (p *poller) run() {
 		}
 		p.noteLag()
 		p.reminders.give(p.began)
-		quiet := p.load.within(gap) < busyChanges && !p.hasWork()
+		quiet := p.load.within(gap, p.began) < busyChanges && !p.hasWork()
 		pausing, running := p.endRound(quiet)
 		if !running {
 			return

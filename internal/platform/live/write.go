@@ -22,9 +22,10 @@ func (l *link) Send(f wire.Frame) {
 	}
 	before := len(l.out.bytes)
 	l.out.bytes = l.decoder.shorthand.Append(l.out.bytes, f)
-	backlog := l.account.queue(len(l.out.bytes) - before)
+	queued := len(l.out.bytes)
+	backlog := l.account.queue(queued - before)
 	l.mu.Unlock()
-	l.schedule(f)
+	l.schedule(f, queued)
 	if backlog > allowances[l.class].backlog {
 		l.host.stats.shed.Add(1)
 		l.fail(errNotReading)
@@ -34,7 +35,7 @@ func (l *link) Send(f wire.Frame) {
 // touch has flush called after this turn.
 func (l *link) touch() {
 	if !l.dirty {
-		l.dirty = true
+		l.dirty, l.convoy.leftAt = true, elapsed()
 		l.host.dirty = append(l.host.dirty, l)
 	}
 }
