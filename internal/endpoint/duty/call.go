@@ -15,7 +15,8 @@ import (
 type call struct {
 	version // zero while only words have come, or only the times are kept
 	earlier []id
-	opener  id     // the first version of this trouble, or one before all the earlier ones
+	at      moment // of that version
+	over    moment // of the last that her device knows to be of a trouble which is over
 	from    string // her address
 	key     wire.KeyID
 	story
@@ -43,8 +44,8 @@ type call struct {
 	prior   prior
 
 	// Elsewhere:
-	heardMs   int64 // when that device last spoke of it
-	writtenMs int64 // when it wrote the last of those notes, by the relays' time
+	heardMs int64   // when that device last spoke of it
+	written writing // of its latest note
 
 	device string
 }
@@ -98,13 +99,16 @@ func (v *call) Code(c *wire.Coder) {
 	if !c.More() {
 		return
 	}
-	v.opener.Code(c)
+	v.at.Code(c)
+	v.over.Code(c)
+	v.codeMoments(c)
+	v.written.Code(c)
 	v.prior.Code(c)
 	c.Name(&v.from)
 	for _, names := range []*[]string{&v.others, &v.withheld, &v.owed} {
 		codeNames(c, names, 2*mostAddresses)
 	}
-	for _, ms := range []*int64{&v.addedMs, &v.heardMs, &v.writtenMs} {
+	for _, ms := range []*int64{&v.addedMs, &v.heardMs} {
 		c.Count(ms)
 	}
 	for i := range v.words {
@@ -170,16 +174,19 @@ func (s *Set) isOpen(c *call) bool {
 // advance moves a call on to a new version. It keeps what she has said, unless that was about a trouble which is over.
 func (v *call) advance(next version, isAfresh bool, beganMs int64) {
 	if isAfresh {
-		v.opener = next.last
 		v.story, v.prior, v.desks, v.others, v.withheld, v.owed = story{sinceMs: beganMs}, prior{}, nil, nil, nil, nil
 	}
 	if v.earlier = slices.DeleteFunc(v.earlier, func(i id) bool { return i == next.last }); v.last != (id{}) {
-		v.earlier = append(v.earlier[max(len(v.earlier)-mostEarlier+1, 0):], v.last)
+		v.remember(v.last)
 	}
 	if next.press != v.press { // a caller that is restored may go back to that press, and nobody attends to it then
 		v.words = slices.DeleteFunc(v.words, func(w word) bool { return w.press == v.press })
 	}
 	v.version, v.alerts, v.delivered, v.putAway, v.ended = next, v.alerts+1, false, false, false
+}
+
+func (v *call) remember(earlier id) {
+	v.earlier = append(v.earlier[max(len(v.earlier)-2*mostEarlier+1, 0):], earlier)
 }
 
 // followOrder puts the earlier versions in the order that her device gives. Those that it does not name come last, so that a word
@@ -251,7 +258,7 @@ func (s *Set) describe(c *call) report.HelpCall {
 	shown := report.HelpCall{
 		ID: c.last.String(), From: c.from, Device: c.device, Mine: !s.IsSeat(), To: c.addresses(), Withheld: slices.Clone(c.withheld),
 		DeskName: cmp.Or(s.cards.Nameplate(c.from).Text, s.cards.Nameplate(c.device).Text),
-		Text:     c.text, Location: c.place.Location(), Since: time.UnixMilli(c.sinceMs), Updated: time.UnixMilli(max(c.addedMs, c.sinceMs)),
+		Text:     c.shown(), Location: c.place.Location(), Since: time.UnixMilli(c.sinceMs), Updated: time.UnixMilli(max(c.addedMs, c.sinceMs)),
 		Alerts: int(c.alerts), Revoked: s.cards.View(c.device).Excludes(c.key), PutAway: c.putAway && !s.isOpen(c),
 	}
 	if c.device == s.self() && s.isOpen(c) {

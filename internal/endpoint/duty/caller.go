@@ -43,16 +43,20 @@ func (s *Set) Call(text string, place *label.Location) (report.HelpCall, error) 
 	} else {
 		next.press, c.overdue, c.repeatedMs = next.last, isOpen, s.nowMs()
 		if isOpen {
-			s.setAside(c, next)
+			s.setAside(c)
 		}
 	}
-	c.advance(next, !isOpen, s.nowMs())
+	if c.advance(next, !isOpen, s.nowMs()); !isOpen {
+		c.over = c.at
+	}
+	c.at = max(c.at.next(), moment(s.relaysMs()))
 	c.from, c.key, c.sent, c.calledMs, c.addedMs, c.spokeMs = s.persons.Own(), s.env.Identity.KeyID(), nil, s.nowMs(), s.nowMs(), 0
 	if agreed, isTimed := s.env.Keeper.Agreed(); isTimed {
 		c.spokeMs = agreed.UnixMilli()
 	}
-	if c.add(text, placeField(place)); c.prior.version != (version{}) {
-		c.prior.recent.add(text, placeField(place))
+	said := saidAt(c.at, text, placeField(place))
+	if c.merge(said, mostOwnParts); c.prior.version != (version{}) {
+		c.prior.recent.merge(said, mostOwnParts)
 	}
 	if len(c.desks) == 0 {
 		c.desks = given
@@ -155,7 +159,7 @@ func (s *Set) repeatTo(c *call, names ...string) {
 		isSame := func(f label.Fields) bool {
 			held, found := noteOf(f)
 			return found && held.version == c.version && held.withheld == n.withheld && slices.Equal(held.others, n.others) &&
-				(f.Automatic() || held.text == n.text || len(c.earlier) == 0) && (held.delivered == n.delivered || of != c.from)
+				held.over == n.over && (held.text == n.text || !f.Automatic() && len(c.earlier) == 0) && (held.delivered == n.delivered || of != c.from)
 		}
 		if !s.outbox.Holds(name, isSame) && s.outbox.MayKeep(len(c.text), 1) == nil {
 			s.cards.ShowAgain(name)

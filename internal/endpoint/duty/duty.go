@@ -2,11 +2,12 @@
 //
 // A call is an ordinary text to both addresses, with a note beside it (note.go). Each device that has the call keeps a row for it,
 // with each seat's last word on it, and works out from those how it stands (call.go). So no device depends on another to ring.
-// People call (caller.go), and their calls follow their addresses (reach.go). Dispatchers take and close (seat.go), and pass calls
-// among themselves (handover.go). A timer repeats what may have been lost (tend.go).
+// People call (caller.go), and their calls follow their addresses (reach.go). Dispatchers put her notes together (telling.go, story.go),
+// take and close (seat.go), and pass calls among themselves (handover.go). A timer repeats what may have been lost (tend.go).
 package duty
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -94,6 +95,8 @@ func (s *Set) convert(c *call) {
 	if c.from != "" || c.sinceMs == 0 && !slices.ContainsFunc(c.words, func(w word) bool { return w.of == "" }) {
 		return
 	}
+	c.at = moment(cmp.Or(c.spokeMs, c.calledMs, 1))
+	c.date(c.at)
 	c.from, c.heardMs = s.cards.AddressOf(c.device), s.nowMs()
 	if s.cards.Usable(c.device) == nil && s.cards.Exists(c.device) && c.from == c.device { // its card is void
 		c.from, _ = address.Split(c.device)

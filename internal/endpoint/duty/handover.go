@@ -18,7 +18,8 @@ import (
 type handover struct {
 	caller, from string
 	key          wire.KeyID
-	plate        []byte // her nameplate, which proves itself
+	plate        []byte  // her nameplate, which proves itself
+	written      writing // of her latest note
 	call         note
 }
 
@@ -31,6 +32,7 @@ func (h *handover) Code(c *wire.Coder) {
 	c.Name(&h.from)
 	c.Fixed(h.key[:])
 	c.Bytes(&h.plate)
+	h.written.Code(c)
 	h.call.Code(c)
 }
 
@@ -49,16 +51,17 @@ func (s *Set) handOver(c *call, seats ...string) {
 	}
 	isSame := func(f label.Fields) bool {
 		held, found := handoverOf(f)
-		return found && held.call.version == c.version
+		return found && held.call.version == c.version && held.call.over == c.over && (held.call.text == c.text || held.call.withheld)
 	}
 	plate := s.cards.Nameplate(c.device)
 	for _, name := range seats {
 		of := s.cards.AddressOf(name)
-		h, place := handover{c.device, c.from, c.key, wire.Marshal(nil, &plate), *s.noteFor(c, of)}, c.place
-		if name == c.device { // a stolen enroller may have made this phone, so it is told only whether this address had her words
-			h.call.text, h.call.withheld, place = "", len(c.withheld) > 0, nil
-		} else if !slices.Contains(c.desks, of) || len(c.withheld) > 0 {
-			h.call.text, h.call.withheld, place = "", true, nil
+		h, place := handover{c.device, c.from, c.key, wire.Marshal(nil, &plate), c.written, *s.noteFor(c, of)}, c.place
+		if h.call.withheld = len(c.withheld) > 0; name == c.device { // a stolen enroller may have made this phone, so it is told only whether this address had her words
+			h.call.story, place = story{}, nil
+		} else if !slices.Contains(c.desks, of) {
+			h.call.withhold()
+			place = nil
 		}
 		if !s.outbox.Holds(name, isSame) && s.outbox.MayKeep(len(c.text), 1) == nil {
 			s.outbox.SendNotice(name, append(label.Fields{{Kind: label.Duty, Value: wire.Marshal(nil, &h)}}, place...)...)
@@ -73,15 +76,17 @@ func (s *Set) handBack(c *call) {
 }
 
 // takeBack makes a call that this device has lost its own again. Only a seat of some address that she has been given can do that.
-func (s *Set) takeBack(m *rows.Message, n *note) {
+func (s *Set) takeBack(m *rows.Message, n *note, beganMs int64) {
 	c, given := s.callOf(s.self()), s.Addresses()
 	isHers := len(given) > 0 && slices.Contains(slices.Concat(s.cards.EveryDuty()...), m.Person()) && slices.Contains(n.desks, m.Person())
 	if !isHers || s.isOpen(c) || c.has(n.last) || c.calledMs > n.calledMs {
 		return
 	}
-	c.advance(n.version, true, s.beganMs(m, n))
+	c.advance(n.version, true, beganMs)
 	c.followOrder(n.earlier)
-	c.from, c.key, c.opener, c.desks, c.others = s.persons.Own(), s.env.Identity.KeyID(), n.opener(), n.desks, n.others
+	c.from, c.key, c.desks, c.others = s.persons.Own(), s.env.Identity.KeyID(), n.desks, n.others
+	c.at = min(n.moment(), moment(s.relaysMs()))
+	c.over = min(n.over, c.at-1)
 	c.calledMs, c.spokeMs, c.addedMs, c.sent, c.overdue, c.repeatedMs = n.calledMs, n.spokeMs, 0, nil, false, 0
 	if c.withheld = without(c.others, given...); n.withheld {
 		c.withheld = without(c.addresses(), given...)
@@ -115,32 +120,49 @@ func (s *Set) repeatForHer(c *call) {
 	}
 }
 
-// takeHandover never overrules what her own device has lately said.
+// mayBeSpokenFor reports whether a seat may overrule what her own device has said, which it may not if that was lately.
+func (s *Set) mayBeSpokenFor(c *call) bool {
+	return !s.isOpen(c) || s.since(c.heardMs) >= repeatUntaken
+}
+
 func (s *Set) takeHandover(m *rows.Message, h *handover, by wire.KeyID) {
 	n := &h.call
-	if h.caller == s.self() && !s.IsSeat() && s.speaksAsSeat(m, by) {
-		s.takeBack(m, n)
+	if !s.speaksAsSeat(m, by) {
+		return
 	}
-	if !s.IsSeat() || !s.speaksAsSeat(m, by) || !slices.Contains(n.addresses(), m.Person()) || !slices.Contains(n.desks, s.persons.Own()) {
+	told := s.tellingOf(m, n, h.key)
+	if h.caller == s.self() && !s.IsSeat() {
+		s.takeBack(m, n, told.said.sinceMs)
+	}
+	if !s.IsSeat() || !slices.Contains(n.addresses(), m.Person()) || !slices.Contains(n.desks, s.persons.Own()) {
 		return
 	}
 	s.cards.TakeNameplate(h.caller, h.plate)
 	c := s.callOf(h.caller)
-	told := telling{note: n, from: h.from, key: h.key, place: m.Fields.Location(), whole: true, writtenMs: c.writtenMs, began: s.beganMs(m, n)}
+	told.from, told.handed, told.written = h.from, true, writing{min(h.written.ms, s.relaysMs()), h.written.isTimed}
 	saidMs := max(min(c.repeatedMs, s.nowMs()), s.nowMs()-s.waited(m).Milliseconds()) // it may have waited for this name's next device
-	switch isNewer := c.press == (id{}) || slices.Contains(n.earlier, c.last) || n.calledMs > c.calledMs; {
+	switch {
 	case n.last == c.last:
-		c.repeatedMs = saidMs
 		s.takeAgain(c, told)
 		s.tell(c, s.seats(c.addresses())...)
-	case c.has(n.last) && c.calledMs > n.calledMs && slices.Contains(c.addresses(), m.Person()):
-		s.tell(c, m.Peer)
-		s.handOver(c, m.Peer)
-	case isNewer && (!s.isOpen(c) || s.since(c.heardMs) >= repeatUntaken):
+	case !s.replaces(told, c):
+		isAhead := h.written.isBefore(c.written) || !c.written.isBefore(h.written) && c.at > told.moment() // never true of both seats
+		if isAhead && slices.Contains(c.addresses(), m.Person()) {
+			s.takeOlder(c, told)
+			s.tell(c, m.Peer)
+			s.handOver(c, m.Peer)
+		}
+		return
+	case s.mayBeSpokenFor(c):
 		wasBehind := s.isOpen(c)
-		c.repeatedMs = saidMs
 		if s.takeVersion(c, told); wasBehind { // others may have had the older version from here
 			s.handOver(c, without(s.seats(c.addresses()), m.Peer)...)
 		}
+	default:
+		return
+	}
+	if c.text == told.said.text && c.placed == told.said.placed && c.over == told.over { // or else this seat has more to say in its turn
+		c.repeatedMs = saidMs
+		s.save(c)
 	}
 }

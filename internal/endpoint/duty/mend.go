@@ -9,13 +9,16 @@ func (s *Set) WentBack() {
 		return
 	}
 	for _, c := range s.all() {
-		if c.device != s.self() || !s.isOpen(c) {
+		switch {
+		case c.device != s.self() || c.at == 0:
 			s.erase(c)
-			continue
+		case !s.isOpen(c): // her next call must still say that this one is over
+			s.save(&call{device: c.device, at: c.at, addedMs: c.addedMs})
+		default:
+			c.words, c.repeatedMs = nil, 0
+			s.save(c)
+			s.tendWithin(0)
 		}
-		c.words, c.repeatedMs = nil, 0
-		s.save(c)
-		s.tendWithin(0)
 	}
 }
 

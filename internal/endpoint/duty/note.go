@@ -1,6 +1,7 @@
 package duty
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 	"unicode/utf8"
@@ -31,12 +32,13 @@ func (v *version) Code(c *wire.Coder) { v.press.Code(c); v.last.Code(c) }
 type note struct {
 	isWord bool
 	version
-	text string // of a word, or all that she has said in a call whose body lacks it
+	story // the text of a word, or all that she has said in a call whose body lacks it; her place has a field of its own
 
 	desks     []string // the pair that its reader's address belongs to
 	others    []string // the call's further addresses
 	earlier   []id     // the versions that she gave before this one
-	ongoing   int      // how many of the last of those are about this trouble; the others were closed
+	at        moment   // of this version; zero from release 5.0.0
+	over      moment   // of the last version that her device knows to be of a trouble which is over
 	overdue   bool     // it rings everywhere at once; in a word, it is over a day old
 	withheld  bool     // its reader's address is given neither her words nor her place
 	delivered bool     // a seat has this version
@@ -69,7 +71,9 @@ func (n *note) Code(c *wire.Coder) {
 		wire.Int(c, &n.ageMs, oldestMs)
 		codeNames(c, &n.others, mostAddresses)
 		wire.List(c, &n.earlier, mostEarlier, (*id).Code)
-		wire.Int(c, &n.ongoing, len(n.earlier))
+		n.at.Code(c)
+		n.over.Code(c)
+		n.codeMoments(c)
 	}
 }
 
@@ -83,19 +87,10 @@ func codeNames(c *wire.Coder, names *[]string, most int) {
 	wire.List(c, names, most, func(name *string, c *wire.Coder) { c.Name(name) })
 }
 
-// isAbout reports whether an earlier version is known to be about the same trouble, and whether its caller remembers it at all.
-func (n *note) isAbout(i id) (isSame, isNamed bool) {
-	at := slices.Index(n.earlier, i)
-	return at >= len(n.earlier)-n.ongoing, at >= 0
-}
+func (n *note) moment() moment { return cmp.Or(n.at, moment(n.spokeMs), moment(n.calledMs), 1) }
 
-// opener is the first version that the note names of this trouble.
-func (n *note) opener() id {
-	if n.ongoing == 0 {
-		return n.last
-	}
-	return n.earlier[len(n.earlier)-n.ongoing]
-}
+// withhold takes her words out.
+func (n *note) withhold() { n.story, n.withheld = story{}, true }
 
 func (n *note) addresses() []string { return slices.Concat(n.desks, n.others) }
 

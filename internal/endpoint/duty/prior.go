@@ -3,35 +3,19 @@ package duty
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A dispatcher mostly closes a call while her device is off, so she may call again before it has read that. What she said earlier
 // must not then pass for news. Her device leaves it out until a seat has the new call, and for good once that close has come.
 
-// A story is what she has said since some moment.
-type story struct {
-	text    string
-	place   label.Fields
-	sinceMs int64
-}
-
-func (t *story) Code(c *wire.Coder) { c.String(&t.text, MaxText); t.place.Code(c); c.Count(&t.sinceMs) }
-
-func (t *story) add(text string, place label.Fields) {
-	if t.text = joined(t.text, text); place != nil {
-		t.place = place
-	}
-}
-
 // A prior is the part of this device's call that came before her last press. It is zero if there is none.
 type prior struct {
-	version // its last
+	version        // its last
+	at      moment // of that
 	story
 	counts bool  // the call's own story includes it
 	recent story // the rest
-	opener id    // of the rest
 }
 
 func (p *prior) Code(c *wire.Coder) {
@@ -39,17 +23,17 @@ func (p *prior) Code(c *wire.Coder) {
 	p.story.Code(c)
 	c.Flags(&p.counts)
 	p.recent.Code(c)
-	p.opener.Code(c)
+	p.at.Code(c)
 }
 
 // setAside comes before a new press while the call is open.
-func (s *Set) setAside(c *call, next version) {
+func (s *Set) setAside(c *call) {
 	isInDoubt := c.prior.version != version{} && !c.prior.counts
 	if len(without(s.Addresses(), c.informed()...)) > 0 || len(c.desks) == 0 || len(c.owed) > 0 || isInDoubt && s.since(c.calledMs) < addsFor {
 		return // some address has yet to be told, or she is only pressing again
 	}
 	c.includePrior()
-	c.prior = prior{version: c.version, story: c.story, recent: story{sinceMs: s.nowMs()}, opener: next.last}
+	c.prior = prior{version: c.version, at: c.at, story: c.story, recent: story{sinceMs: s.nowMs()}}
 	c.story = c.prior.recent
 }
 
@@ -57,7 +41,7 @@ func (s *Set) setAside(c *call, next version) {
 func (v *call) includePrior() {
 	if v.prior.version != (version{}) && !v.prior.counts {
 		v.story, v.prior.counts, v.repeatedMs = v.prior.story, true, 0 // a new seat may lack it
-		v.story.add(v.prior.recent.text, v.prior.recent.place)
+		v.merge(v.prior.recent, mostOwnParts)
 	}
 }
 
@@ -69,5 +53,5 @@ func (v *call) dropClosedPrior() {
 	if !slices.ContainsFunc(v.words, closes) {
 		return
 	}
-	v.story, v.opener, v.repeatedMs, v.prior = v.prior.recent, v.prior.opener, 0, prior{}
+	v.story, v.over, v.repeatedMs, v.prior = v.prior.recent, v.prior.at, 0, prior{}
 }

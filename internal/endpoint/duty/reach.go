@@ -83,7 +83,7 @@ func (s *Set) awaitsMail(newcomers []string) bool {
 // sendOwed writes all that she has said to each address that has yet to be sent this version, if it may.
 func (s *Set) sendOwed(c *call) (hasSent bool) {
 	owed := len(c.owed)
-	c.owed = slices.DeleteFunc(slices.Clone(c.owed), func(of string) bool { return s.write(c, of, c.text, c.place.Location()) })
+	c.owed = slices.DeleteFunc(slices.Clone(c.owed), func(of string) bool { return s.write(c, of, c.shown(), c.place.Location()) })
 	return len(c.owed) < owed
 }
 
@@ -97,7 +97,7 @@ func (s *Set) write(c *call, of, text string, place *label.Location) bool {
 		body += ": " + text
 	}
 	if text != "" && !slices.Contains(c.owed, of) {
-		n.text = "" // a message that she deletes must not live on in the next
+		n.text, n.spans = "", nil // a message that she deletes must not live on in the next
 	}
 	if !s.mayWriteTo(of) || s.outbox.MayKeep(len(body), s.copiesFor(of)) != nil {
 		return false
@@ -123,12 +123,9 @@ func (s *Set) mayWriteTo(of string) bool {
 // noteFor says all of a call that an address may know.
 func (s *Set) noteFor(c *call, of string) *note {
 	n := &note{
-		version: c.version, text: c.text, desks: c.desks, earlier: c.earlier[max(len(c.earlier)-mostEarlier, 0):], delivered: c.delivered,
+		version: c.version, story: c.story, at: c.at, over: c.over, desks: c.desks, earlier: c.earlier[max(len(c.earlier)-mostEarlier, 0):], delivered: c.delivered,
 		overdue:  c.overdue || s.standing(c) == nil && s.since(c.sinceMs) >= secondRings || s.areUnstaffed(c.desks[:1]),
 		calledMs: c.calledMs, spokeMs: c.spokeMs, ageMs: min(max(s.nowMs()-c.sinceMs, 0), oldestMs),
-	}
-	if c.opener != c.last {
-		n.ongoing = len(n.earlier) - max(slices.Index(n.earlier, c.opener), 0)
 	}
 	if slices.Contains(c.others, of) {
 		n.desks = []string{of}
@@ -136,8 +133,8 @@ func (s *Set) noteFor(c *call, of string) *note {
 	if n.others = without(c.addresses(), n.desks...); len(n.others) > mostAddresses {
 		n.others = n.others[:mostAddresses]
 	}
-	if slices.Contains(c.withheld, of) {
-		n.text, n.withheld = "", true
+	if c.device == s.self() && slices.Contains(c.withheld, of) {
+		n.withhold()
 	}
 	return n
 }

@@ -54,7 +54,7 @@ func (s *Set) tend() {
 	for _, c := range s.all() {
 		s.askForEnd(c)
 		s.repeatForHer(c)
-		isRecent, isOpen := false, s.isOpen(c)
+		isRecent, isOpen := c.press == id{} && s.since(c.addedMs) < keepClosed, s.isOpen(c)
 		for _, w := range c.words {
 			isRecent = isRecent || s.since(w.atMs) < keepClosed
 			if (isOpen || s.since(w.atMs) < suspectFor) && w.seat != s.self() {
