@@ -9,6 +9,7 @@ import { untilKept } from "./installing.js";
 import { dropInvitation, heldInvitation, holdInvitation, leadsElsewhere } from "./invitations.js";
 import { hadDevice, untilVolumeIsDurable } from "./keeping.js";
 import * as life from "./life.js";
+import { LockedHelp } from "./lockhelp.js";
 import { Mistake, explainStep, phrases } from "./phrases.js";
 import { form, passphraseInput, say, show } from "./screen.js";
 import { field } from "./sheet.js";
@@ -98,18 +99,20 @@ async function restore() {
 /** It may be shown before the device has said whether it is there. Another screen then takes its place. */
 export function unlock() {
   hasAsked = true;
-  const passphrase = passphraseInput("passphrase");
+  const [passphrase, help] = [passphraseInput("passphrase"), new LockedHelp()];
   const work = async (/** @type {(doing: string) => void} */ report) => {
     report(phrases.opening);
     stretchAhead(passphrase.value);
     await foundLocked.promise;
     await life.open(passphrase.value).finally(() => (passphrase.value = ""));
+    await help.callIfAsked();
     opened.resolve();
   };
   const cannotOpen = () => show("stuck", { title: phrases.cannotOpen }, say(phrases.cannotOpenNote), button(words.back, unlock, "solid"),
     button(phrases.restore, restore), button(phrases.erase, () => askToErase(phrases.eraseNote), "plain danger"));
   show("unlocking", { title: words.locked }, say(phrases.lockedNote), !!heldInvitation() && say(phrases.hasDevice),
-    form(words.unlock, work, field(words.passphrase, passphrase)), button(phrases.cannotOpen, cannotOpen));
+    form(words.unlock, work, field(words.passphrase, passphrase)), help.view, button(phrases.cannotOpen, cannotOpen));
+  help.showShut();
   passphrase.focus();
   expectPassphrase();
 }

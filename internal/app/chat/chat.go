@@ -34,6 +34,8 @@ func Calls(d *device.Device) *http.ServeMux {
 	mux.Handle("GET /keys", gate.guard(keys(d)))
 	mux.HandleFunc("POST /lock", gate.lock)
 	mux.HandleFunc("GET /waiting", gate.waiting)
+	mux.HandleFunc("POST /help", gate.press)
+	mux.HandleFunc("GET /help", gate.followPress)
 	mux.HandleFunc("POST /unlock", gate.unlock)
 	return mux
 }

@@ -19,7 +19,7 @@ func Shut(start func(passphrase string) error) http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServerFS(Page()))
-	for _, call := range []string{"/v1/", "/keys", "/lock", "/waiting"} {
+	for _, call := range []string{"/v1/", "/keys", "/lock", "/waiting", "/help"} {
 		mux.HandleFunc(call, notStarted)
 	}
 	mux.HandleFunc("POST /unlock", func(w http.ResponseWriter, r *http.Request) {

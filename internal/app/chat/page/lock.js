@@ -2,6 +2,7 @@
 
 import { Refusal, call, post } from "./api.js";
 import { element, icon } from "./dom.js";
+import { LockedHelp } from "./lockhelp.js";
 import { urgencyWatch } from "./notify.js";
 import { sleep } from "./pace.js";
 import { readKeys } from "./sealed.js";
@@ -44,18 +45,21 @@ export async function untilUnlocked() {
   let unlocked = () => {};
   const waiting = element("p", { className: "reason", role: "alert" });
   const note = element("p", { className: "hint" });
-  const screen = lockScreen(() => unlocked(), note, waiting);
+  const help = new LockedHelp();
+  const screen = lockScreen(() => unlocked(), note, waiting, help.view);
   const whatIsUrgent = urgencyWatch();
   for (;;) {
     try {
       await readStatus();
       await readKeys();
-      return;
+      return await help.callIfAsked();
     } catch (error) {
       note.textContent = isShut(error) ? words.notStartedNote : words.lockedNote;
       if (!isLocked(error) && !isShut(error)) document.body.replaceChildren(element("p", { id: "banner", role: "alert" }, words.stopped));
       else if (!screen.isConnected) document.body.replaceChildren(screen);
-      screen.querySelector("input")?.focus();
+      if (!help.view.contains(document.activeElement)) screen.querySelector("input")?.focus();
+      if (isShut(error)) help.showShut();
+      else await help.refresh();
       const said = await whatIsUrgent();
       if (said !== waiting.textContent) waiting.textContent = said;
     }
@@ -67,12 +71,13 @@ export async function untilUnlocked() {
  * @param {() => void} unlocked
  * @param {HTMLElement} note
  * @param {HTMLElement} waiting
+ * @param {HTMLElement} help
  */
-function lockScreen(unlocked, note, waiting) {
+function lockScreen(unlocked, note, waiting, help) {
   const passphrase = element("input", { id: "passphrase", type: "password", required: true });
   const problem = element("p", { className: "problem", role: "alert" });
   const form = element("form", { id: "locked" }, icon("lock"), element("h1", {}, words.locked), note,
-    waiting, field(words.passphrase, passphrase), problem, element("button", { className: "solid" }, words.unlock));
+    waiting, field(words.passphrase, passphrase), problem, element("button", { className: "solid" }, words.unlock), help);
   form.onsubmit = (event) => {
     event.preventDefault();
     post("unlock", passphrase.value).then(unlocked, (error) => (problem.textContent = explain(error)));

@@ -426,6 +426,7 @@ export default {
   locking: "جارٍ القفل…",
   rollCallWaits: "نداء تفقّد ينتظر إجابتك.",
   lockedNote: "يستمر وصول الرسائل.",
+  callsOnceUnlocked: "يُرسَل نداء المساعدة فور فتح القفل. إن تعذّر ذلك فاستخدم اللاسلكي.",
   notStartedNote: "لا يُرسَل شيء ولا يُستقبَل حتى تفتح القفل.",
   unlock: "فتح القفل",
   passphrase: "عبارة المرور",

@@ -433,6 +433,7 @@ export default {
   locking: "Locking…",
   rollCallWaits: "A roll call waits for your answer.",
   lockedNote: "Messages still arrive.",
+  callsOnceUnlocked: "Your call for help leaves as soon as you unlock. If you cannot, use the radio.",
   notStartedNote: "Nothing is sent or received until you unlock it.",
   unlock: "Unlock",
   passphrase: "Passphrase",

@@ -443,6 +443,7 @@ export default {
   locking: "Bloqueando…",
   rollCallWaits: "Un pase de lista espera su respuesta.",
   lockedNote: "Los mensajes siguen llegando.",
+  callsOnceUnlocked: "Su llamada de ayuda saldrá en cuanto lo desbloquee. Si no puede, use la radio.",
   notStartedNote: "No se envía ni se recibe nada hasta que lo desbloquee.",
   unlock: "Desbloquear",
   passphrase: "Frase de contraseña",

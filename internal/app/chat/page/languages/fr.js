@@ -439,6 +439,7 @@ export default {
   locking: "Verrouillage…",
   rollCallWaits: "Un appel nominal attend votre réponse.",
   lockedNote: "Les messages arrivent toujours.",
+  callsOnceUnlocked: "Votre appel à l'aide partira dès que vous aurez déverrouillé. Si vous ne le pouvez pas, utilisez la radio.",
   notStartedNote: "Rien n'est envoyé ni reçu tant que vous ne l'avez pas déverrouillé.",
   unlock: "Déverrouiller",
   passphrase: "Phrase secrète",
