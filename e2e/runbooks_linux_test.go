@@ -178,13 +178,7 @@ func rehearse(t *testing.T, in installation) {
 
 	r.play("Another device")
 	r.run("driftwood send --dir %s chen 'to both' --wait delivered", folder("standby"))
-	// A restored caller writes to each device when it finds that, which it may do before this send or by it.
-	laptopsMail := []string{"Everyone is out. Stand down.", "to both"}
-	r.eventually("the laptop has mail", func() bool { return len(r.inbox(folder("chen-laptop"))) > 0 })
-	if r.inbox(folder("chen-laptop"))[0].Body == "to both" {
-		slices.Reverse(laptopsMail)
-	}
-	r.awaitInbox(folder("chen-laptop"), laptopsMail...)
+	r.awaitInbox(folder("chen-laptop"), "Everyone is out. Stand down.", "to both") // a restored caller asks every device that it finds
 
 	r.play("Duty desks")
 	r.awaitOutput("driftwood status --dir "+folder("chen-laptop"), "help from")

@@ -1,6 +1,7 @@
 package rollcall_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,4 +37,34 @@ func TestACallForHelpReachesACallerWhoseNewPhoneFollowsADisowning(t *testing.T) 
 	s.disown()
 	s.replaceCaller()
 	s.Await("her call for help", 10*time.Minute, func() bool { return s.row().State == rollcall.Help })
+}
+
+// disownDesk makes every card void, and adopts all devices but some.
+func (d *desk) disownDesk(except ...*sim.Device) {
+	d.ChangeEnroller(false)
+	d.Publish()
+	sim.AwaitSettled(d.Network)
+	for _, device := range d.Devices {
+		if !slices.Contains(except, device) {
+			d.adopt(device)
+		}
+	}
+}
+
+func (d *desk) adopt(device *sim.Device) {
+	device.Card = card.Reissue(sim.NetworkName, d.Enroller, device.Card, device.Card.Serial)
+	d.PublishCards(device.Card)
+}
+
+func TestAReportStandsOnlyWhileAListedEnrollerVouchesForItsSeat(t *testing.T) {
+	d := newDesk(t)
+	d.start(0)
+	d.awaitRows(rollcall.Reached, d.seats...)
+	d.reportSafe(d.seats[2])
+	d.awaitRows(rollcall.ReportedSafe, d.seats...)
+	d.disownDesk(d.seats[2])
+	d.awaitRows(rollcall.Reached, d.seats[:2]...)
+	d.adopt(d.seats[2])
+	d.Run(10 * time.Minute)
+	d.awaitRows(rollcall.ReportedSafe, d.seats...)
 }

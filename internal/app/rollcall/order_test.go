@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/app/rollcall"
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
 )
 
 func (s *scene) write(text string) {
@@ -128,4 +129,41 @@ func TestACallExpiresAfterANewRoot(t *testing.T) {
 	s.wantPhase(rollcall.Open)
 	s.Run(time.Minute)
 	s.wantPhase(rollcall.Expired)
+}
+
+func TestADeviceThatIsFoundLateGetsAQuestionInItsPlaceAmongHerTexts(t *testing.T) {
+	s := newScene(t)
+	away := s.cutOff(s.caller)
+	s.On(s.caller, func() { s.write("Stay where you are") })
+	s.start(0)
+	s.On(s.caller, func() { s.write("No, go south") })
+	laptop := s.AddDevice(s.her.Identity.Name)
+	s.Run(time.Second)
+	laptop.Start()
+	s.Run(sim.Soon)
+	away.Heal()
+	s.Run(2 * time.Minute)
+	s.wantInbox(laptop, "Stay where you are", "Are you safe?", "No, go south")
+}
+
+func TestARestoredCallersStandDownComesBeforeTheTextThatFindsADevice(t *testing.T) {
+	s := newScene(t)
+	s.start(0)
+	s.awaitOwed()
+	s.On(s.caller, func() { s.Must(s.caller.RollCalls.Close(s.id, "Stand down")) })
+	s.Run(time.Minute)
+	backup := s.caller.Backup()
+	s.On(s.caller, func() { s.write("In the lost store") })
+	s.Run(time.Minute)
+	s.ByCommand = true
+	s.caller.Restore(backup)
+	s.Run(2 * time.Minute)
+	s.her.Kill() // or her phone would tell of her laptop
+	laptop := s.AddDevice(s.her.Identity.Name)
+	s.Run(time.Second)
+	laptop.Start()
+	s.Run(sim.Soon)
+	s.On(s.caller, func() { s.write("Go north") })
+	s.Run(time.Minute)
+	s.wantInbox(laptop, "Stand down", "Go north")
 }

@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/address"
@@ -123,12 +124,15 @@ func (s *Set) rowsOf(c *call, of string) []*peer {
 // enlistDevices gives a row to each of a person's devices that has none, and asks it. Each starts as a copy of a blank one.
 func (s *Set) enlistDevices(c *call, of string, blank peer, v voice) {
 	for _, name := range s.Persons.Devices(of) {
-		if name != of && s.Env.Store.Get(peerKey(c.id, name)) == nil {
-			p := blank
-			p.name, p.address, p.unplaced = name, of, false
-			s.savePeer(c, &p)
-			s.owe(duty{c.id, name}, v)
-		}
+		s.enlistDevice(c, of, name, blank, v)
+	}
+}
+
+func (s *Set) enlistDevice(c *call, of, name string, p peer, v voice) {
+	if name != of && s.Env.Store.Get(peerKey(c.id, name)) == nil {
+		p.name, p.address, p.unplaced = name, of, false
+		s.savePeer(c, &p)
+		s.owe(duty{c.id, name}, v)
 	}
 }
 
@@ -164,13 +168,33 @@ func (s *Set) Joined(of, name string) {
 		case !s.mends(c):
 		case !c.mine && of == s.Persons.Own():
 			s.tellSiblings(c, s.peer(c, c.caller), name)
-		case c.mine && (s.phase(c) == Open || c.recovered || c.restored):
-			if first := s.peer(c, of); first.stored && !first.unasked && !first.withdrawn {
-				hasLostStore := c.recovered || c.restored
-				s.enlistDevices(c, of, peer{unsure: hasLostStore, inherited: hasLostStore, opens: !hasLostStore}, aloudIf(s.phase(c) == Open))
-			}
+		case c.mine:
+			s.enlistLate(c, of, s.Persons.Devices(of), math.MaxUint64)
 		}
 	}
+}
+
+// enlistLate asks devices that have been found late, if their person was told how a call stands before some position in the outbox.
+func (s *Set) enlistLate(c *call, of string, names []string, before uint64) {
+	isOpen, hasLostStore := s.phase(c) == Open, c.recovered || c.restored
+	if !isOpen && !hasLostStore {
+		return
+	}
+	if first := s.peer(c, of); first.stored && !first.unasked && !first.withdrawn && cmp.Or(first.closing, first.first) < before {
+		for _, name := range names {
+			s.enlistDevice(c, of, name, peer{unsure: hasLostStore, inherited: hasLostStore, opens: !hasLostStore}, aloudIf(isOpen))
+		}
+	}
+}
+
+// makeWayAt gives a device that is catching up each question and each end in its place among the texts.
+func (s *Set) makeWayAt(of, name string, pos uint64) error {
+	for _, c := range s.calls {
+		if c.mine && s.mends(c) {
+			s.enlistLate(c, of, []string{name}, pos)
+		}
+	}
+	return s.MakeWay(name)
 }
 
 // hasReachedSibling reports whether another of a person's devices has all that the caller has said.

@@ -209,13 +209,52 @@ func (s *Set) takeReports(via signer, list *reportList) {
 
 // isSuspect reports whether a report may be a thief's. A withdrawal stands, since it makes nobody safe.
 func (s *Set) isSuspect(r *safeReport) bool {
-	isOut := func(g signer) bool { return s.Cards.View(g.seat).Excludes(g.key) }
-	return !r.withdrawn && s.earliestMs()-r.cameMs < suspectFor.Milliseconds() && (isOut(r.by) || isOut(r.via))
+	return s.mayBeUndone(r) && (s.isOut(r.by) || s.isOut(r.via))
+}
+
+func (s *Set) mayBeUndone(r *safeReport) bool {
+	return !r.withdrawn && s.earliestMs()-r.cameMs < suspectFor.Milliseconds()
+}
+
+func (s *Set) isOut(g signer) bool {
+	view := s.Cards.View(g.seat)
+	return view.Excludes(g.key) || s.unproven[g] && !view.Holds(g.key)
+}
+
+// checkReporters asks about each seat that a report rests on and whose card is void. It is no colleague any more, so nothing else would.
+// Its reports stand only if a listed enroller has signed for its key since, or once one does.
+func (s *Set) checkReporters() {
+	for _, all := range s.reports {
+		for _, r := range all {
+			for _, g := range []signer{r.by, r.via} {
+				if !s.unproven[g] && s.mayBeUndone(r) && g.seat != s.Env.Identity.Name && s.Cards.Usable(g.seat) == nil {
+					s.unproven[g] = false
+				}
+			}
+		}
+	}
+	byName := func(a, b signer) int { return cmp.Or(cmp.Compare(a.seat, b.seat), slices.Compare(a.key[:], b.key[:])) }
+	for _, g := range slices.SortedFunc(maps.Keys(s.unproven), byName) {
+		if s.unproven[g] {
+			s.Cards.RefreshRoutinely(g.seat, func(bool) {})
+			continue
+		}
+		s.Cards.Seek(g.seat, func(error) {
+			s.Env.Host.After(0, func() {
+				s.unproven[g] = true
+				s.dropSuspectReports(g.seat)
+			})
+		})
+	}
 }
 
 // dropSuspectReports follows a change to a seat's card. If that is out, it also passes its withdrawals on, since a seat that
 // has yet to take them will now refuse its mail.
 func (s *Set) dropSuspectReports(seat string) {
+	maps.DeleteFunc(s.unproven, func(g signer, _ bool) bool {
+		view := s.Cards.View(g.seat)
+		return view.Holds(g.key) || view.Excludes(g.key)
+	})
 	for _, i := range slices.SortedFunc(maps.Keys(s.reports), func(a, b id) int { return slices.Compare(a[:], b[:]) }) {
 		before, hasWithdrawn := len(s.reports[i]), false
 		for _, name := range slices.Sorted(maps.Keys(s.reports[i])) {
@@ -238,9 +277,15 @@ func (s *Set) dropSuspectReports(seat string) {
 
 func (s *Set) askForReports(i id, except string) {
 	for _, seat := range s.colleagues() {
-		if seat != except && s.Outbox.MayKeep(0, 1) == nil {
-			s.tellSeat(seat, &want{call: i, onlyReports: true})
+		if seat != except {
+			s.askSeatForReports(i, seat)
 		}
+	}
+}
+
+func (s *Set) askSeatForReports(i id, seat string) {
+	if s.Outbox.MayKeep(0, 1) == nil {
+		s.tellSeat(seat, &want{call: i, onlyReports: true})
 	}
 }
 

@@ -94,6 +94,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 	s.loadSharing()
 	s.judgeOldRows()
 	s.Duty.Changed, s.Duty.Needed = func() { s.noteTouch(); s.helpChanged() }, s.restsOn
+	s.Persons.MakeWay = s.makeWayAt
 	s.touched = s.Duty.Own()
 	s.helpChanged()
 	s.WatchWaits(s.followWaits)

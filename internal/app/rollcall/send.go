@@ -139,13 +139,13 @@ func (s *Set) MakeWay(name string) error {
 	return nil
 }
 
-// ordersFor lists the duties that a name's user is to read, in their order.
+// ordersFor lists the duties that a name's user is to read, in their order. A quiet note on an end is read if that is news.
 func (s *Set) ordersFor(name string) (orders []duty) {
 	if len(s.duties) == 0 {
 		return nil
 	}
 	for _, c := range s.calls {
-		if d := (duty{c.id, name}); c.mine && s.duties[d].voice == aloud {
+		if d := (duty{c.id, name}); c.mine && (s.duties[d].voice == aloud || s.owes(d) && c.closingText != "") {
 			orders = append(orders, d)
 		}
 	}

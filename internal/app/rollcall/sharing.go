@@ -12,14 +12,16 @@ import (
 
 // sharing is what the seats of a duty address keep of each other's calls. A table has one writer, the seat that started it.
 type sharing struct {
-	mirrors []*mirror
-	reports map[id]reports
-	feeding host.Alarm
-	tending host.Alarm
-	hearing hearing
+	mirrors  []*mirror
+	reports  map[id]reports
+	unproven map[signer]bool // false while the relays are being asked for its card
+	feeding  host.Alarm
+	tending  host.Alarm
+	hearing  hearing
 }
 
 func (s *Set) loadSharing() {
+	s.unproven = make(map[signer]bool)
 	s.loadMirrors()
 	s.loadReports()
 	for _, c := range s.calls {
@@ -67,17 +69,21 @@ func (s *Set) takeFromSeat(m *rows.Message, field *label.Field, by wire.KeyID) {
 }
 
 // shareAnew is for a seat that is new, or has lost mail. It may also have lost answers that it had told of.
+// One that has been adopted late has reports that were dropped here meanwhile.
 func (s *Set) shareAnew(name string) {
 	if !slices.Contains(s.colleagues(), name) {
 		return
 	}
 	for _, c := range s.calls {
-		s.restartFeed(c, name)
+		if s.restartFeed(c, name); c.mine && s.mends(c) {
+			s.askSeatForReports(c.id, name)
+		}
 	}
 	for _, m := range s.mirrors {
 		if !s.isRecent(m) {
 			continue
 		}
+		s.askSeatForReports(m.id, name)
 		if s.restateReports(m.id, name); m.caller == name {
 			s.doubtMirror(m)
 		}
@@ -136,6 +142,7 @@ func (s *Set) tend() {
 		for _, name := range s.colleagues() {
 			s.Cards.RefreshRoutinely(name, func(bool) {})
 		}
+		s.checkReporters()
 		s.tendSoon()
 	}
 }

@@ -97,8 +97,8 @@ func (s *Set) Ended(m *rows.Message) {
 	if c == nil || c.delivered || m.Cancelled || m.Superseded || m.Lost || m.IsOwnCopy() || !s.cards.IsSeat(m.Peer) {
 		return
 	}
-	if n, found := noteOf(m.Fields); found && !n.isWord && !n.withheld && n.version == c.version {
-		c.delivered = true
+	if n, found := noteOf(m.Fields); found && !n.isWord && n.version == c.version {
+		c.delivered = !n.withheld
 		c.includePrior()
 		s.save(c)
 		s.env.Host.After(0, func() { s.repeatTo(c, s.persons.Siblings()...) }) // the outbox has yet to finish with the message

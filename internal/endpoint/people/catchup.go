@@ -104,7 +104,7 @@ func (s *Set) isOwedAnyway(at *slot, pos uint64, row *rows.Message) bool {
 
 func (s *Set) addCopy(p *person, name string, pos uint64, row *rows.Message, unplaced bool) (hadRoom bool) {
 	switch {
-	case s.Outbox.MayKeep(row.TextSize(), 1) != nil:
+	case s.MakeWay != nil && s.MakeWay(p.address, name, pos) != nil, s.Outbox.MayKeep(row.TextSize(), 1) != nil:
 		return false
 	case p.address == s.Own():
 		s.Outbox.AddOwnCopy(pos, name, p.address, unplaced)

@@ -41,6 +41,9 @@ type Parts struct {
 	Senders func(from string) iter.Seq2[string, time.Time]
 	// Joined follows a device that gets an address's mail from now on, and did not before.
 	Joined func(address, name string)
+	// MakeWay comes before such a device gets a copy of the message at some position, and enters what is due to it before that.
+	// It may be nil, and fails for want of room.
+	MakeWay func(address, name string, pos uint64) error
 	// Changed follows any change to an address's devices.
 	Changed func(address string)
 }

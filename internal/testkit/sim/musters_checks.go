@@ -223,7 +223,10 @@ func (m *musters) unmatched(call rollcall.Call, row rollcall.Person) error {
 	if d.Destroyed {
 		return nil
 	}
-	lastHelp := m.lastSaid(row.Name, func(u *utterance) bool { return u.help && isRemembered(u) })
+	isHerDesk := slices.Contains(m.desksOf[row.Name], m.desks[0]) // or else a press after the close is nothing to this table
+	lastHelp := m.lastSaid(row.Name, func(u *utterance) bool {
+		return u.help && isRemembered(u) && (!u.press || isHerDesk || m.closedAt == 0 || u.at < m.closedAt)
+	})
 	last := m.lastSaid(row.Name, func(*utterance) bool { return true })
 	own, _ := d.RollCalls.Find(m.call)
 	isStale := call.Stale || (!call.Mine && row.AsOf.IsZero()) // the latter is a row that the starting seat has lost

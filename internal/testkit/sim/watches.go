@@ -30,7 +30,7 @@ func newWatches(t *testing.T, config Config) *watches {
 	w := &watches{households: &households{Network: New(t, config), backups: make(map[*Device]keptBackup)}, desks: []string{"security", "hq"}}
 	w.callers, w.latest, w.wrote = slices.Clone(w.Devices), make(map[*Device]string), make(map[string]*helpText)
 	w.desksOf, w.touchedUnder, w.firstDesks = make(map[string][]string), make(map[*Device][][]string), make(map[*Device][]string)
-	w.orphaned, w.forgetful = make(map[string]bool), make(map[*Device]bool)
+	w.orphaned, w.forgetful, w.writtenTo = make(map[string]bool), make(map[*Device]bool), make(map[string]string)
 	for _, of := range w.desks {
 		w.AddDuty(of, 1+w.IntN(3))
 	}
@@ -81,6 +81,7 @@ type watches struct {
 	forgetful    map[*Device]bool       // it has been restored
 	theft        *theft
 	overtaken    []overtaken
+	writtenTo    map[string]string // the address of each text that is no part of a call
 }
 
 // A helpText is what the storm knows of one text of a call.

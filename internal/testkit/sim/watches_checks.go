@@ -45,7 +45,7 @@ func (w *watches) checkWhoHasHerWords(seat *Device) {
 	for _, d := range w.callers {
 		c, trusted := callFrom(seat, d), slices.Concat(w.touchedUnder[d]...)
 		hasWords := c.Text != "" || c.Location != nil || slices.ContainsFunc(seat.Endpoint.Inbox(0, 1000), func(in report.Incoming) bool {
-			return in.RollCall.ID == "" && in.From == d.Address() && (in.Device == d.Identity.Name || in.Device == "" && d.Identity.Name == in.From) && (string(in.Body) != "HELP" || in.Location != nil)
+			return in.RollCall.ID == "" && w.writtenTo[string(in.Body)] != seat.Address() && in.From == d.Address() && (in.Device == d.Identity.Name || in.Device == "" && d.Identity.Name == in.From) && (string(in.Body) != "HELP" || in.Location != nil)
 		})
 		if c.ID != "" && hasWords && !slices.Contains(trusted, seat.Address()) && !w.mayBeAlone(d) {
 			w.Failf("%s has her words, though %s has only trusted %v: %+v", seat, d, trusted, c)

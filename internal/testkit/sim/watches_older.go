@@ -25,6 +25,7 @@ func (w *watches) writeAndPress() {
 	long := make([]byte, 100_000)
 	w.Read(long)
 	for _, text := range [][]byte{long, []byte(body)} {
+		w.writtenTo[string(text)] = to
 		w.On(d, func() { d.Endpoint.SendWith(to, text, report.Terms{}, func(report.Outgoing, error) {}) })
 	}
 	w.pressAt(d)

@@ -1,0 +1,116 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func (w *watch) expectStory(text string, at ...*sim.Device) {
+	w.T.Helper()
+	for _, d := range at {
+		if c := callAt(d); c.Text != text || c.ID != callAt(at[0]).ID {
+			w.T.Errorf("%s shows %+v, want %q", d, c, text)
+		}
+	}
+}
+
+func (w *watch) closeCall(seat *sim.Device) {
+	w.Must(w.answer(seat, callAt(seat).ID, true))
+	w.awaitCall(report.HelpClosed, sim.Soon, w.a)
+}
+
+func TestNotesFromHerLostStoreNeitherBringBackAClosedCallNorEndATake(t *testing.T) {
+	w := startWatch(t)
+	late := w.first[2]
+	late.Kill()
+	w.press(w.a, "flat tyre")
+	w.Run(minute)
+	backup := sim.BackUpAndRestart(w.a)
+	for range 12 {
+		w.press(w.a, "")
+		w.Run(minute)
+	}
+	w.a.Restore(backup)
+	w.Run(minute)
+	w.closeCall(w.first[0])
+	w.press(w.a, "shots fired")
+	w.Await("a ring", sim.Soon, ring(w.first[0]))
+	w.Must(w.answer(w.first[0], callAt(w.first[0]).ID, false))
+	w.Run(minute)
+	sim.Radio(late, 16, second/4)
+	late.Start()
+	w.Run(2 * minute)
+	w.Run(minute)
+	w.expectStory("shots fired", append(w.seats(), w.a)...)
+	w.expectTaker("security")
+}
+
+func TestARestoredSeatDropsAClosedCallsWordsHoweverOftenSheHasPressedSince(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("flat tyre")
+	backup := sim.BackUpAndRestart(w.first[1])
+	w.closeCall(w.first[0])
+	w.press(w.a, "shots fired")
+	for range 20 {
+		w.Run(minute)
+		w.press(w.a, "")
+	}
+	w.Run(minute)
+	w.a.Destroy()
+	w.first[1].Restore(backup)
+	w.Run(30 * minute)
+	w.expectStory("shots fired", w.seats()...)
+}
+
+func TestARestoredCallersNextCallStillSaysThatHerLastIsOver(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("flat tyre")
+	seats := sim.BackUpAndRestart(w.first[1])
+	w.closeCall(w.first[0])
+	w.first[0].Kill()
+	w.ByCommand = true
+	w.a.Restore(sim.BackUpAndRestart(w.a))
+	w.first[1].Restore(seats)
+	w.Run(2 * minute)
+	w.press(w.a, "shots fired")
+	w.Run(6 * minute)
+	w.expectStory("shots fired", w.a, w.first[1])
+}
+
+func TestDesksKeepWhatARestoredCallerHasForgotten(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("two injured")
+	backup := sim.BackUpAndRestart(w.a)
+	w.pressAt(w.a, "at the bridge", hideout)
+	w.Run(minute)
+	w.a.Restore(backup)
+	w.Run(minute)
+	w.press(w.a, "bring water")
+	added := w.another(w.first[0])
+	w.Run(6 * minute)
+	w.expectStory("two injured\nat the bridge\nbring water", append(w.seats(), added)...)
+	if callAt(added).Location == nil {
+		t.Errorf("the new seat has %+v", callAt(added))
+	}
+}
+
+func TestALaterAddressHandsOnTheWordsThatItHasThoughItMayLackSome(t *testing.T) {
+	w := startWatch(t)
+	north := w.AddDuty("north", 1)[0]
+	w.press(w.a, "two injured")
+	w.GiveDuty(w.a, "north")
+	w.Await("a ring", minute, ring(north))
+	w.press(w.a, "at the bridge")
+	w.Run(minute)
+	backup := sim.BackUpAndRestart(north)
+	w.press(w.a, "")
+	w.Run(minute)
+	w.a.Destroy()
+	north.Restore(backup)
+	w.Run(15 * minute)
+	added := w.another(north)
+	w.Run(15 * minute)
+	w.expectStory("two injured\nat the bridge", north, added)
+}
