@@ -114,3 +114,39 @@ func TestALaterAddressHandsOnTheWordsThatItHasThoughItMayLackSome(t *testing.T) 
 	w.Run(15 * minute)
 	w.expectStory("two injured\nat the bridge", north, added)
 }
+
+func TestNobodyIsShownATakeThatItsSeatHasLostInARestore(t *testing.T) {
+	w := startWatch(t)
+	backup := sim.BackUpAndRestart(w.first[0])
+	w.takenCall("two injured")
+	w.first[0].Restore(backup)
+	w.Run(62 * minute)
+	w.expectTaker("")
+	w.Await("a ring", sim.Soon, ring(w.seats()...))
+}
+
+func TestACloseReachesAnAddressThatHerCallHasJustBeenGiven(t *testing.T) {
+	w := startWatch(t)
+	north := w.AddDuty("north", 1)[0]
+	w.takenCall("two injured")
+	w.GiveDuty(w.a, "north")
+	w.Await("the first desk to know of it", minute, func() bool { return len(callAt(w.first[0]).To) == 3 })
+	w.closeCall(w.first[0])
+	w.awaitCall(report.HelpClosed, sim.Soon, north)
+}
+
+func TestHerEarlierWordsComeBackOnceAnySeatHasHerNewPress(t *testing.T) {
+	w := startWatch(t)
+	north := w.AddDuty("north", 1)[0]
+	w.press(w.a, "two injured")
+	w.GiveDuty(w.a, "north")
+	w.Await("a ring", minute, ring(north))
+	w.GiveDuty(w.a, "security", "hq")
+	w.Run(minute)
+	for _, seat := range w.seats() {
+		seat.Kill()
+	}
+	w.press(w.a, "")
+	w.Run(minute)
+	w.expectStory("two injured", w.a)
+}

@@ -6,7 +6,8 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 func TestTheLaterOfTwoTakesWithNoRankStands(t *testing.T) {
@@ -28,12 +29,25 @@ type stoppedHost struct{ host.Host }
 
 func (stoppedHost) Clock() host.Reading { return host.Reading{} }
 
-// Release 5.0.0 counts a close only from an address in a note's desks.
-func TestKnownALaterAddressIsToldOfTheFirstInAWayThatTheLastReleaseReads(t *testing.T) {
-	known.Bug(t, "A closed call can ring on at a desk that runs 5.0.0", "counts only the words of")
+func TestALaterAddressIsToldOfTheFirstInAWayThatTheLastReleaseReads(t *testing.T) {
 	s := &Set{env: &env.Env{Host: stoppedHost{}}}
 	c := &call{version: version{id{1}, id{1}}, desks: []string{"security"}, others: []string{"north"}}
-	if n := s.noteFor(c, "north"); !slices.Contains(n.desks, "security") {
-		t.Errorf("the later address counts only the words of %v", n.desks)
+	field := s.noteFor(c, "north").field()
+	var old pairOnly
+	if err := wire.Unmarshal(field.Value, &old); err != nil || !slices.Equal(old.desks, []string{"north", "security"}) {
+		t.Errorf("release 5.0.0 counts the words of %v: %v", old.desks, err)
 	}
+	if n, _ := noteOf(label.Fields{field}); !slices.Equal(n.desks, []string{"north"}) || !slices.Equal(n.others, []string{"security"}) {
+		t.Errorf("this release reads %+v", n)
+	}
+}
+
+// A pairOnly is the start of a note, as release 5.0.0 reads it.
+type pairOnly struct{ desks []string }
+
+func (p *pairOnly) Code(c *wire.Coder) {
+	c.Flags(new(bool), new(bool), new(bool))
+	new(version).Code(c)
+	c.String(new(string), MaxText)
+	codeNames(c, &p.desks, 2)
 }

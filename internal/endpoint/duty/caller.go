@@ -97,7 +97,7 @@ func (s *Set) Ended(m *rows.Message) {
 	if c == nil || c.delivered || m.Cancelled || m.Superseded || m.Lost || m.IsOwnCopy() || !s.cards.IsSeat(m.Peer) {
 		return
 	}
-	if n, found := noteOf(m.Fields); found && !n.isWord && n.version == c.version {
+	if n, found := noteOf(m.Fields); found && !n.isWord && !n.isDetour && n.version == c.version {
 		c.delivered = !n.withheld
 		c.includePrior()
 		s.save(c)
@@ -158,7 +158,7 @@ func (s *Set) repeatTo(c *call, names ...string) {
 		}
 		isSame := func(f label.Fields) bool {
 			held, found := noteOf(f)
-			return found && held.version == c.version && held.withheld == n.withheld && slices.Equal(held.others, n.others) &&
+			return found && !held.isDetour && held.version == c.version && held.withheld == n.withheld && slices.Equal(held.others, n.others) &&
 				held.over == n.over && (held.text == n.text || !f.Automatic() && len(c.earlier) == 0) && (held.delivered == n.delivered || of != c.from)
 		}
 		if !s.outbox.Holds(name, isSame) && s.outbox.MayKeep(len(c.text), 1) == nil {

@@ -214,7 +214,7 @@ func (s *Set) seats(addresses []string) (names []string) {
 func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	n, found := noteOf(m.Fields)
 	switch {
-	case m.Peer == s.self():
+	case m.Peer == s.self(), found && n.isDetour:
 	case !found:
 		if h, found := handoverOf(m.Fields); found {
 			s.takeHandover(m, h, by)

@@ -35,10 +35,13 @@ type note struct {
 	story // the text of a word, or all that she has said in a call whose body lacks it; her place has a field of its own
 
 	desks     []string // the pair that its reader's address belongs to
+	beside    string   // for release 5.0.0, a second address if the pair has none
+	isDetour  bool     // it is only for that release
 	others    []string // the call's further addresses
 	earlier   []id     // the versions that she gave before this one
 	at        moment   // of this version; zero from release 5.0.0
 	over      moment   // of the last version that her device knows to be of a trouble which is over
+	taker     string   // the seat whose take stands at its sender
 	overdue   bool     // it rings everywhere at once; in a word, it is over a day old
 	withheld  bool     // its reader's address is given neither her words nor her place
 	delivered bool     // a seat has this version
@@ -52,7 +55,8 @@ type note struct {
 }
 
 func (n *note) Code(c *wire.Coder) {
-	c.Flags(&n.isWord, &n.overdue, &n.closed, &n.withheld, &n.delivered)
+	hasBeside := n.beside != ""
+	c.Flags(&n.isWord, &n.overdue, &n.closed, &n.withheld, &n.delivered, &hasBeside, &n.isDetour)
 	n.version.Code(c)
 	c.String(&n.text, MaxText)
 	if n.isWord {
@@ -61,7 +65,7 @@ func (n *note) Code(c *wire.Coder) {
 		}
 		return
 	}
-	if codeNames(c, &n.desks, nameplate.MostDuty); c.More() {
+	if n.codePair(c, hasBeside); c.More() {
 		c.Count(&n.calledMs)
 	}
 	if c.More() {
@@ -74,6 +78,19 @@ func (n *note) Code(c *wire.Coder) {
 		n.at.Code(c)
 		n.over.Code(c)
 		n.codeMoments(c)
+		c.Name(&n.taker)
+	}
+}
+
+func (n *note) codePair(c *wire.Coder, hasBeside bool) {
+	if !hasBeside {
+		codeNames(c, &n.desks, nameplate.MostDuty)
+		return
+	}
+	both := append(slices.Clone(n.desks), n.beside)
+	codeNames(c, &both, nameplate.MostDuty)
+	if c.Require(len(both) == 2); len(both) == 2 {
+		n.desks, n.beside = both[:1:1], both[1]
 	}
 }
 

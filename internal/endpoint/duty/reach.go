@@ -130,10 +130,16 @@ func (s *Set) noteFor(c *call, of string) *note {
 	if slices.Contains(c.others, of) {
 		n.desks = []string{of}
 	}
+	if w := s.standing(c); w != nil && !w.closed {
+		n.taker = w.seat
+	}
+	if len(n.desks) == 1 {
+		n.beside = s.besideFor(c, of)
+	}
 	if n.others = without(c.addresses(), n.desks...); len(n.others) > mostAddresses {
 		n.others = n.others[:mostAddresses]
 	}
-	if c.device == s.self() && slices.Contains(c.withheld, of) {
+	if slices.Contains(c.withheld, of) && c.device == s.self() {
 		n.withhold()
 	}
 	return n

@@ -45,8 +45,12 @@ func (s *Set) takeWord(m *rows.Message, n *note, by wire.KeyID) {
 	c.dropClosedPrior()
 	s.save(c)
 	s.followEnd(c)
-	if standing := s.standing(c); standing != nil && standing.seat == s.self() && w.press == c.press {
+	switch standing := s.standing(c); {
+	case standing == nil || w.press != c.press:
+	case standing.seat == s.self():
 		s.tell(c, w.seat) // that seat may have been restored, and so never hear that its word does not stand
+	case standing.seat == w.seat:
+		s.spreadWord(c, standing)
 	}
 }
 
@@ -137,7 +141,7 @@ func (s *Set) tell(c *call, names ...string) {
 // disclaim says that this seat has no word on an open call. A thief's close may have ended its take here, and never have reached the others.
 // A word on a version that nobody has takes the place of the last.
 func (s *Set) disclaim(c *call) {
-	if s.IsSeat() && s.isOpen(c) && c.wordOf(s.self()) == nil {
+	if s.IsSeat() && s.isOpen(c) && wordNote(c, s.self()).press == (id{}) {
 		nobodys := id{0xff}
 		s.sendOnce(&note{isWord: true, version: version{nobodys, nobodys}, caller: c.device}, s.audience(c))
 	}

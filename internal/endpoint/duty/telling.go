@@ -124,7 +124,13 @@ func (s *Set) takeVersion(c *call, told telling) {
 	if s.save(c); s.ringsIn(c) > 0 {
 		s.tendWithin(leastGrace) // the first address may have no dispatcher
 	}
-	if goesBack { // this seat has dropped its word on that press, and one that never heard of the later press has kept it
+	s.followTelling(c, goesBack || told.taker == s.self())
+}
+
+// followTelling finds the seats that must hear this one's word. Others may hold a take of this seat's that it has lost, by a restore
+// or with a press that they never heard of. They must not think that it attends to the call.
+func (s *Set) followTelling(c *call, mayHaveLostTake bool) {
+	if mayHaveLostTake {
 		s.disclaim(c)
 	}
 	for _, desk := range c.addresses() {
@@ -161,6 +167,7 @@ func (s *Set) takeAgain(c *call, told telling) {
 		c.withheld, c.alerts = nil, c.alerts+1
 	}
 	s.save(c)
+	s.followTelling(c, told.taker == s.self())
 }
 
 // takeOlder keeps what she has said in a version that no longer stands. Release 5.0.0 does not say which of its presses are over.

@@ -168,12 +168,7 @@ func (w *watches) differs(d *Device, hers report.HelpCall, seat *Device, c repor
 	case !w.forgetful[d] && (!isWithheld && c.Text != hers.Text || c.Since.Sub(hers.Since).Abs() > 5*time.Second):
 		return true
 	}
-	return !w.hasForgetfulTaker(d) && c.By != hers.By && hers.Hindrance == ""
-}
-
-// hasForgetfulTaker reports whether a seat that has had a word on someone's calls has been restored, and so may not know that word.
-func (w *watches) hasForgetfulTaker(d *Device) bool {
-	return slices.ContainsFunc(w.touches, func(t touch) bool { return t.call.Device == d.Identity.Name && w.forgetful[t.seat] })
+	return c.By != hers.By && hers.Hindrance == ""
 }
 
 // unheardFromLostPhone has only the seats to go by. A call that is open at one must be at all that it names, with her words where they belong.

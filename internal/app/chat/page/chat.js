@@ -224,7 +224,7 @@ follow((news, leading) => {
   notify(news, leading);
 });
 list.refresh();
-if (status.duty || status.on_duty) help.refresh();
+help.refresh(); // a call can be stored with no duty address
 
 addEventListener("pagehide", () => pane?.composer.draft.leave());
 addEventListener("focus", () => {
