@@ -125,14 +125,25 @@ func TestNobodyIsShownATakeThatItsSeatHasLostInARestore(t *testing.T) {
 	w.Await("a ring", sim.Soon, ring(w.seats()...))
 }
 
-func TestACloseReachesAnAddressThatHerCallHasJustBeenGiven(t *testing.T) {
+func TestTheSecondDeskRingsInTimeThoughHerPhoneDiedWithItsCopyUnsent(t *testing.T) {
 	w := startWatch(t)
-	north := w.AddDuty("north", 1)[0]
-	w.takenCall("two injured")
-	w.GiveDuty(w.a, "north")
-	w.Await("the first desk to know of it", minute, func() bool { return len(callAt(w.first[0]).To) == 3 })
-	w.closeCall(w.first[0])
-	w.awaitCall(report.HelpClosed, sim.Soon, north)
+	w.second[0].Kill()
+	late := w.second[1]
+	if late.Status().Cell == w.a.Status().Cell {
+		t.Fatal("her own cell would go down")
+	}
+	late.Kill()
+	w.PowerDown(late.Home()...)
+	w.press(w.a, "two injured")
+	w.awaitCall(report.HelpDelivered, sim.Soon, w.a)
+	w.a.Destroy()
+	w.PowerDown(w.a.Home()...) // they may still be passing it on
+	for _, r := range append(late.Home(), w.a.Home()...) {
+		r.Start()
+	}
+	late.Start()
+	w.Await("a ring", 3*minute+sim.Soon, ring(late))
+	w.expectStory("two injured", late)
 }
 
 func TestHerEarlierWordsComeBackOnceAnySeatHasHerNewPress(t *testing.T) {
@@ -141,6 +152,7 @@ func TestHerEarlierWordsComeBackOnceAnySeatHasHerNewPress(t *testing.T) {
 	w.press(w.a, "two injured")
 	w.GiveDuty(w.a, "north")
 	w.Await("a ring", minute, ring(north))
+	w.Run(second) // a profile is dated in whole seconds
 	w.GiveDuty(w.a, "security", "hq")
 	w.Run(minute)
 	for _, seat := range w.seats() {

@@ -44,8 +44,9 @@ type call struct {
 	prior   prior
 
 	// Elsewhere:
-	heardMs int64   // when that device last spoke of it
-	written writing // of its latest note
+	heardMs  int64   // when that device last spoke of it
+	unshared bool    // no seat is known to have handed this version to the others
+	written  writing // of its latest note
 
 	device string
 }
@@ -90,7 +91,7 @@ func (v *call) Code(c *wire.Coder) {
 	c.Count(&v.alerts)
 	wire.List(c, &v.words, mostWords, (*word).Code)
 	wire.List(c, &v.sent, 2*mostAddresses, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
-	c.Flags(&v.delivered, &v.putAway, &v.overdue, &v.ended)
+	c.Flags(&v.delivered, &v.putAway, &v.overdue, &v.ended, &v.unshared)
 	c.Count(&v.calledMs)
 	c.Count(&v.repeatedMs)
 	if c.More() {
@@ -180,7 +181,7 @@ func (v *call) advance(next version, isAfresh bool, beganMs int64) {
 		v.remember(v.last)
 	}
 	if next.press != v.press { // a caller that is restored may go back to that press, and nobody attends to it then
-		v.words = slices.DeleteFunc(v.words, func(w word) bool { return w.press == v.press })
+		v.words = slices.DeleteFunc(v.words, func(w word) bool { return w.press == v.press || w.version == nobodys })
 	}
 	v.version, v.alerts, v.delivered, v.putAway, v.ended = next, v.alerts+1, false, false, false
 }

@@ -104,20 +104,39 @@ func (s *Set) silence(c *call) time.Duration {
 	return 2 * repeatTaken
 }
 
-// repeatForHer has the seats wait for different times, so that mostly one speaks and the others hear it.
+// speaksIn is how long it is until this seat hands a call to all the others. The seats wait for different times, so that mostly one
+// speaks and the others hear it. The first time comes before the second address must ring, since her phone may have died
+// with that one's copy unsent.
+func (s *Set) speaksIn(c *call) time.Duration {
+	const first, step = 40 * time.Second, 5 * time.Second
+	countAhead := func(addresses ...string) time.Duration {
+		return time.Duration(len(slices.DeleteFunc(s.seats(addresses), func(name string) bool { return name > s.self() })))
+	}
+	if !c.unshared {
+		return s.silence(c) + countAhead(c.addresses()...)*2*tendEvery - s.since(max(c.heardMs, c.repeatedMs))
+	}
+	turn := 2 * countAhead(s.persons.Own())
+	if c.desks[0] != s.persons.Own() {
+		turn++
+	}
+	return first + turn*step - s.since(c.heardMs)
+}
+
 func (s *Set) repeatForHer(c *call) {
 	if !s.IsSeat() || !s.isOpen(c) {
 		return
 	}
-	seats := s.seats(c.addresses())
-	ahead := len(slices.DeleteFunc(slices.Clone(seats), func(name string) bool { return name > s.self() }))
-	if s.since(max(c.heardMs, c.repeatedMs)) >= s.silence(c)+time.Duration(ahead)*2*tendEvery {
-		s.tell(c, seats...)
-		s.handOver(c, seats...)
-		s.handBack(c)
-		c.repeatedMs = s.nowMs()
-		s.save(c)
+	if wait := s.speaksIn(c); wait > 0 {
+		s.tendWithin(wait)
+		return
 	}
+	seats := s.seats(c.addresses())
+	s.tell(c, seats...)
+	if s.handOver(c, seats...); !c.unshared {
+		s.handBack(c)
+	}
+	c.repeatedMs, c.unshared = s.nowMs(), false
+	s.save(c)
 }
 
 // mayBeSpokenFor reports whether a seat may overrule what her own device has said, which it may not if that was lately.
@@ -162,7 +181,7 @@ func (s *Set) takeHandover(m *rows.Message, h *handover, by wire.KeyID) {
 		return
 	}
 	if c.text == told.said.text && c.placed == told.said.placed && c.over == told.over { // or else this seat has more to say in its turn
-		c.repeatedMs = saidMs
+		c.repeatedMs, c.unshared = saidMs, false
 		s.save(c)
 	}
 }

@@ -98,7 +98,7 @@ func (s *Set) Answer(typed string, closes bool, text string) (report.HelpCall, e
 // wordNote is on no version if a seat has had no word on the call as it stands.
 func wordNote(c *call, seat string) *note {
 	n := &note{isWord: true, caller: c.device}
-	if w := c.wordOf(seat); w != nil && w.press == c.press {
+	if w := c.wordOf(seat); w != nil && (w.press == c.press || w.version == nobodys) {
 		n.version, n.text, n.closed, n.rank = w.version, w.text, w.closed, w.rank
 	}
 	return n
@@ -138,13 +138,17 @@ func (s *Set) tell(c *call, names ...string) {
 	}
 }
 
-// disclaim says that this seat has no word on an open call. A thief's close may have ended its take here, and never have reached the others.
-// A word on a version that nobody has takes the place of the last.
+// nobodys is a version that no call has. A word on it takes the place of its seat's last.
+var nobodys = version{id{0xff}, id{0xff}}
+
+// disclaim says that this seat has no word on an open call. Others may hold a take that it has lost, or that a thief's close has ended here.
 func (s *Set) disclaim(c *call) {
-	if s.IsSeat() && s.isOpen(c) && wordNote(c, s.self()).press == (id{}) {
-		nobodys := id{0xff}
-		s.sendOnce(&note{isWord: true, version: version{nobodys, nobodys}, caller: c.device}, s.audience(c))
+	if w := c.wordOf(s.self()); !s.IsSeat() || !s.isOpen(c) || w != nil && w.press == c.press {
+		return
 	}
+	c.putWord(word{seat: s.self(), of: s.persons.Own(), key: s.env.Identity.KeyID(), version: nobodys, atMs: s.nowMs()})
+	s.save(c)
+	s.tell(c, s.audience(c)...)
 }
 
 // sendOnce passes over a device for which the same note is on its way.

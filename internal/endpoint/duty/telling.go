@@ -121,14 +121,15 @@ func (s *Set) takeVersion(c *call, told telling) {
 	if c.withheld, c.delivered = nil, told.delivered; told.withheld && s.IsSeat() {
 		c.withheld = []string{s.persons.Own()}
 	}
+	c.unshared = s.IsSeat() && !told.handed && !told.repeats
 	if s.save(c); s.ringsIn(c) > 0 {
 		s.tendWithin(leastGrace) // the first address may have no dispatcher
 	}
 	s.followTelling(c, goesBack || told.taker == s.self())
 }
 
-// followTelling finds the seats that must hear this one's word. Others may hold a take of this seat's that it has lost, by a restore
-// or with a press that they never heard of. They must not think that it attends to the call.
+// followTelling finds the seats that must hear this one's word. It may have lost a take by a restore, or with a press
+// that others never heard of.
 func (s *Set) followTelling(c *call, mayHaveLostTake bool) {
 	if mayHaveLostTake {
 		s.disclaim(c)
