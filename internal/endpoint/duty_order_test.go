@@ -127,6 +127,9 @@ func TestNobodyIsShownATakeThatItsSeatHasLostInARestore(t *testing.T) {
 
 func TestTheSecondDeskRingsInTimeThoughHerPhoneDiedWithItsCopyUnsent(t *testing.T) {
 	w := startWatch(t)
+	w.takenCall("flat tyre") // the seats now know each other
+	w.closeCall(w.first[0])
+	w.Run(5 * minute)
 	w.second[0].Kill()
 	late := w.second[1]
 	if late.Status().Cell == w.a.Status().Cell {
