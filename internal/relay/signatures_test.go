@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // Owners take letters and answers on their signers' tags, and check a signature only when they must.
@@ -96,5 +97,33 @@ func TestACellmatePassesOnAnAckOnlyWithItsTagOrItsSignature(t *testing.T) {
 		if deleted := honest.Status().Queued == 0; deleted != c.deletes {
 			t.Errorf("an ack %s deleted the letter: %v", name, deleted)
 		}
+	}
+}
+
+// Each false signature must be checked singly. The replacement used to be sent all of them twice, by both its cellmates.
+func TestABurnHandsOnFewOfAStolenPhonesFalseSignatures(t *testing.T) {
+	const letters = 12_000
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Confine(to)
+	th := sim.Steal(n, from)
+	for range letters / 500 {
+		var uploads []wire.Frame
+		for range 500 {
+			uploads = append(uploads, forged(th, to, wire.Ref{}))
+		}
+		th.Say(uploads...)
+	}
+	n.Await("the owners to store them", minute, func() bool { return queuedAtHome(to) == 3*letters })
+	handed := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if parcel, ok := f.(*wire.Parcel); ok {
+			return len(parcel.Letters)
+		}
+		return 0
+	})
+	n.Burn(to.Home()[0])
+	n.Publish()
+	sim.AwaitSettled(n)
+	if *handed > letters || queuedAtHome(to) > 0 {
+		t.Errorf("%d were handed on, and %d are left", *handed, queuedAtHome(to))
 	}
 }

@@ -68,12 +68,12 @@ type round struct {
 
 	cardsCompared cardComparison
 
-	lacking  spanSet // queues that the peer did not take whole
-	retrying bool    // what is sent now has been refused once
-	behind   bool    // the peer answered under an older roster
-	ahead    bool    // or under a newer one
-	vouches  bool    // this relay lacked no record when the round began to compare them
-	hasSlots bool    // nor any further device's card
+	lacking  spanSet         // queues that the peer did not take whole
+	suspects map[string]bool // the senders of those, whose letters are checked before more are sent
+	behind   bool            // the peer answered under an older roster
+	ahead    bool            // or under a newer one
+	vouches  bool            // this relay lacked no record when the round began to compare them
+	hasSlots bool            // nor any further device's card
 
 	onLostStore bool // the peer answered for waiting mail from a store that replaces a lost one
 }
@@ -146,8 +146,8 @@ func (c *courier) startRound() {
 	if c.peer.Version() == 0 {
 		return
 	}
-	rd := &round{version: c.node.Version(), startedAt: c.node.Host.Now()}
-	retry := func() { rd.spans, rd.retrying = rd.lacking.take(), true }
+	rd := &round{version: c.node.Version(), startedAt: c.node.Host.Now(), suspects: make(map[string]bool)}
+	retry := func() { rd.spans = rd.lacking.take() }
 	switch {
 	case c.toMate():
 		// The ends are compared just before Finished, or a cellmate that missed a revocation would be ready before it had heard.

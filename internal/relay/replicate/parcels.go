@@ -1,6 +1,8 @@
 package replicate
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/keyring"
@@ -136,25 +138,27 @@ type packing struct {
 	orphans []bool
 
 	// These are filled off the loop.
-	read         []*wire.Letter // nil for one that has gone meanwhile
-	falseLetters []mailbox.Place
+	read         []*wire.Letter // nil for one that has gone meanwhile, or is false
+	falseLetters []offered
 	falseAnswers []*wire.Answer
 }
 
 func (c *courier) sendParcel(rd *round) {
-	p, retrying := c.pack(rd), rd.retrying
+	p := c.pack(rd)
+	suspect := slices.ContainsFunc(p.places, func(place mailbox.Place) bool { return rd.suspects[place.From] })
 	rd.busy = true
 	c.node.Host.Background(func() {
 		p.read = c.mail.ReadAll(p.places)
-		if retrying {
+		if suspect {
 			p.audit()
 		}
 	}, func() {
 		for _, a := range p.falseAnswers {
 			c.mail.DropFalseAnswer(a)
 		}
-		for _, place := range p.falseLetters {
-			c.mail.DropFalse(place)
+		for _, o := range p.falseLetters {
+			rd.noteLacking(o) // until it has gone
+			c.mail.DropFalse(o.place())
 		}
 		if c.round != rd {
 			return
@@ -163,8 +167,7 @@ func (c *courier) sendParcel(rd *round) {
 		c.node.Counters.HandedOn += uint64(len(sent))
 		c.ask(rd, parcel, func(answer wire.Frame) {
 			for _, o := range c.stillOwed(rd, sent, answer) {
-				// A letter is refused for want of those before it, so a retry offers the whole queue.
-				rd.lacking.add(wholeOf(o.queue))
+				rd.noteLacking(o)
 			}
 		})
 		// Without a pause, reading and its garbage would take both cores of a small relay from live mail.
@@ -173,6 +176,14 @@ func (c *courier) sendParcel(rd *round) {
 			c.advance()
 		})
 	})
+}
+
+// noteLacking has a retry offer the whole queue, since a letter is refused for want of those before it.
+func (rd *round) noteLacking(o offered) {
+	if o.queue.Len() > 0 {
+		rd.lacking.add(wholeOf(o.queue))
+	}
+	rd.suspects[o.queue.From()] = true
 }
 
 // pack takes a parcel's worth of what the peer is owed, with the answers that those letters name.
@@ -207,7 +218,7 @@ func (c *courier) answerBefore(o *offered) (answer *wire.KeptAnswer, isOrphan bo
 	return kept.Handed(), kept == nil
 }
 
-// audit checks the signatures of what a peer has refused. An owner takes letters and answers on their tags alone,
+// audit checks the signatures of a sender whose mail a peer has refused. An owner takes letters and answers on their tags alone,
 // so a device can have it store a false signature. That could never be handed on, and the relay would never be settled.
 func (p *packing) audit() {
 	answers := answersOf(p.befores)
@@ -218,7 +229,7 @@ func (p *packing) audit() {
 	letterSigned, answerSigned := p.signers.LettersSigned(letters), p.signers.AnswersSigned(answers)
 	for i, a := range answers {
 		if p.read[i] != nil && !letterSigned[i] {
-			p.falseLetters = append(p.falseLetters, p.places[i])
+			p.read[i], p.falseLetters = nil, append(p.falseLetters, p.letters[i])
 		}
 		if a != nil && !answerSigned[i] && p.signers.Card(a.To, a.ToKey) != nil {
 			p.falseAnswers = append(p.falseAnswers, a)
