@@ -75,17 +75,23 @@ func (d Dir) WriteAt(name string, p []byte, offset int64) error {
 
 // Sync implements host.Files.
 func (d Dir) Sync(name string) error {
+	if err := d.syncFile(name); err != nil {
+		return err
+	}
+	return d.syncOwnName()
+}
+
+func (d Dir) syncFile(name string) error {
 	if _, err := d.FS.Stat(d.pathOf(name)); err != nil {
 		return err
 	}
 	if err := syncAndClose(d.FS.OpenReadWrite(d.pathOf(name), vfs.WriteCategoryUnspecified)); err != nil {
 		return err
 	}
-	if err := syncAndClose(d.FS.OpenDir(d.Path)); err != nil {
-		return err
-	}
-	return syncAndClose(d.FS.OpenDir(d.FS.PathDir(d.Path)))
+	return syncAndClose(d.FS.OpenDir(d.Path))
 }
+
+func (d Dir) syncOwnName() error { return syncAndClose(d.FS.OpenDir(d.FS.PathDir(d.Path))) }
 
 func syncAndClose(file vfs.File, err error) error {
 	if err != nil {

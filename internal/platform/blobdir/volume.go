@@ -26,6 +26,7 @@ type Volume struct {
 	measuring atomic.Bool
 	room      atomic.Int64
 	held      atomic.Pointer[durable.Held]
+	named     atomic.Pointer[durable.Held] // the last whose own name has been synced
 }
 
 // NewVolume gives up on a call after patience.
@@ -87,10 +88,18 @@ func (v *Volume) WriteAt(name string, p []byte, offset int64) error {
 // Sync implements host.Files. It fails in any folder but the one that is held, so no receipt rests on another.
 func (v *Volume) Sync(name string) error {
 	return v.Do(func() error {
-		if err := v.dir.Sync(name); err != nil {
-			return err
+		held := v.held.Load()
+		err := v.dir.syncFile(name)
+		if err == nil && (held == nil || held != v.named.Load()) {
+			err = v.dir.syncOwnName()
 		}
-		return v.check()
+		if err == nil {
+			err = v.check()
+		}
+		if err == nil {
+			v.named.Store(held)
+		}
+		return err
 	})
 }
 

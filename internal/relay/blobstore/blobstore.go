@@ -85,6 +85,7 @@ type link struct {
 	uploads map[uint64]*upload
 	queue   list.List // the readers that wait for the disk; see turns.go
 	active  bool      // it waits for its turn at the disk, has it, or rests
+	hurries bool      // its last turn went to the reader that was nearest its end
 	flow    flow
 }
 

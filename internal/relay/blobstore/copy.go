@@ -128,15 +128,19 @@ func (c *Copy) work() {
 	case c.stale:
 		c.remove()
 	case len(c.unwritten) > 0:
-		records, offset, have := c.unwritten, offsetOf(b, c.written), c.cursor.Have
+		records, first, have := c.unwritten, c.written, c.cursor.Have
 		c.unwritten, c.writing = nil, len(records)
 		sync := c.inParts
 		c.run(func() error {
-			if err := files.WriteAt(c.name, records, offset); err != nil || !sync {
+			if err := files.WriteAt(c.name, records, offsetOf(b, first)); err != nil || !sync {
 				return err
 			}
 			return files.Sync(c.name)
-		}, func() { c.advance(have) })
+		}, func() {
+			c.setWritten(have)
+			c.passOn(first, records)
+			c.advance()
+		})
 	case c.checkDue:
 		c.check()
 	case c.needsSync && !c.synced && c.written == b.Chunks() && !c.resync.IsSet():
@@ -206,8 +210,7 @@ func (c *Copy) run(job func() error, done func()) {
 }
 
 // advance follows a rise in what can be read.
-func (c *Copy) advance(written int) {
-	c.setWritten(written)
+func (c *Copy) advance() {
 	for _, u := range c.uploads {
 		u.report()
 	}

@@ -68,7 +68,8 @@ func (c *Copy) check() {
 		} else if c.promised {
 			c.checkWhenStalled()
 		}
-		c.advance(sound.Have)
+		c.setWritten(sound.Have)
+		c.advance()
 	})
 }
 

@@ -3,8 +3,9 @@ package blobstore
 import (
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -33,7 +34,9 @@ func offsetOf(b wire.Blob, chunk int) int64 { return b.Bytes(chunk) + int64(chun
 func fileSize(b wire.Blob) int64 { return offsetOf(b, b.Chunks()) }
 
 // FileName has the size in it, or a claim that lies about that could spoil the true blob.
-func FileName(b wire.Blob) string { return fmt.Sprintf("%s-%d", hex.EncodeToString(b.ID[:]), b.Size) }
+func FileName(b wire.Blob) string {
+	return hex.EncodeToString(b.ID[:]) + "-" + strconv.FormatInt(b.Size, 10)
+}
 
 // listBlobs gives the size of each blob's file. Whatever else is in the folder is not the relay's.
 func listBlobs(files host.Files) (map[wire.Blob]int64, error) {
@@ -41,8 +44,9 @@ func listBlobs(files host.Files) (map[wire.Blob]int64, error) {
 	sizes := make(map[wire.Blob]int64, len(all))
 	for name, size := range all {
 		var b wire.Blob
-		var id []byte
-		fmt.Sscanf(name, "%x-%d", &id, &b.Size)
+		digits, length, _ := strings.Cut(name, "-")
+		id, _ := hex.DecodeString(digits)
+		b.Size, _ = strconv.ParseInt(length, 10, 64)
 		copy(b.ID[:], id)
 		if FileName(b) == name && b.Size > 0 && b.Size <= wire.MaxBlob {
 			sizes[b] = size
@@ -65,12 +69,19 @@ func readRun(files host.Files, b wire.Blob, from, until int) (blob.Run, error) {
 	return takeRecords(&cursor, records)
 }
 
-func takeRecords(cursor *blob.Cursor, records []byte) (blob.Run, error) {
-	f := wire.Chunks{First: cursor.Have, Next: wire.ChunkLink(records[len(records)-linkSize:]), Data: make([]byte, 0, len(records))}
+// runOf checks nothing.
+func runOf(first int, records []byte) blob.Run {
+	run := blob.Run{First: first, Data: make([]byte, 0, len(records)), After: make([]wire.ChunkLink, 0, len(records)/recordSize+1)}
 	for record := range slices.Chunk(records, recordSize) {
-		f.Data = append(f.Data, record[:len(record)-linkSize]...)
+		end := len(record) - linkSize
+		run.Data, run.After = append(run.Data, record[:end]...), append(run.After, wire.ChunkLink(record[end:]))
 	}
-	run, ok := cursor.Take(&f)
+	return run
+}
+
+func takeRecords(cursor *blob.Cursor, records []byte) (blob.Run, error) {
+	unchecked := runOf(cursor.Have, records)
+	run, ok := cursor.Take(unchecked.Frame(0, unchecked.First, unchecked.End()))
 	if !ok {
 		return blob.Run{}, errFalse
 	}

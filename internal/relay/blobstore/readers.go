@@ -19,6 +19,7 @@ import (
 const (
 	relayReaders = 1 << 14
 	mostReaders  = 1 << 17 // of all links together
+	chunksATurn  = 1024    // that are passed on after one write
 )
 
 // A reader is one transfer from this relay.
@@ -120,8 +121,8 @@ func (s *Store) serve(r *reader) {
 	have := s.readable(r.blob)
 	if r.next >= have {
 		r.waitedUntil = r.until
-	} else if r.dueAt == 0 {
-		r.dueAt = s.node.Host.Now() + timers.LentLife
+	} else {
+		r.expectRequest(s.node.Host.Now())
 	}
 	wait := s.wait(r.user)
 	if wait > mostDebt && r.until > r.next {
@@ -136,6 +137,8 @@ func (s *Store) serve(r *reader) {
 	}
 }
 
+func (r *reader) expectRequest(now time.Duration) { r.dueAt = cmp.Or(r.dueAt, now+timers.LentLife) }
+
 // read sends a reader its next chunks, of which there must be some.
 func (s *Store) read(r *reader, done func()) {
 	var run blob.Run
@@ -145,20 +148,46 @@ func (s *Store) read(r *reader, done func()) {
 	r.busy = true
 	s.offLoop(func() { run, err = readRun(s.files, r.blob, from, until) }, func() {
 		r.busy = false
-		if err != nil && c.era == era {
+		if err == nil && !r.stopped {
+			c.send(r, run, until)
+		} else if err != nil && c.era == era {
 			c.doubt(err)
-		}
-		ahead := s.prospectsOf(r.blob, s.outlook())
-		for err == nil && !r.stopped && r.next < min(until, r.until) {
-			f := run.Frame(r.handle, r.next, min(r.next+r.run, until, r.until))
-			f.Have, f.Waited = max(c.written, until), r.next < r.waitedUntil
-			f.Mending, f.Claimed, f.Sure, r.told = ahead.mending, ahead.claimed, ahead.sure, ahead
-			r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
-			f.Wait = s.charge(r.user, blob.Count(f.Data))
-			r.link.flow.count(f, s.node.Host.Now())
-			r.contact.Send(f)
 		}
 		s.serve(r)
 		done()
 	})
+}
+
+// send gives a reader what it has granted of a run, up to some chunk.
+func (c *Copy) send(r *reader, run blob.Run, until int) {
+	s := c.store
+	ahead := s.prospectsOf(r.blob, s.outlook())
+	for r.next < min(until, r.until) {
+		f := run.Frame(r.handle, r.next, min(r.next+r.run, until, r.until))
+		f.Have, f.Waited = max(c.written, until), r.next < r.waitedUntil
+		f.Mending, f.Claimed, f.Sure, r.told = ahead.mending, ahead.claimed, ahead.sure, ahead
+		r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
+		f.Wait = s.charge(r.user, blob.Count(f.Data))
+		r.link.flow.count(f, s.node.Host.Now())
+		r.contact.Send(f)
+	}
+}
+
+// passOn sends the records that have just been written to the readers that wait for them, if their links have nothing else to do.
+// That spares each a turn at the disk, and a second check of chunks that have not left memory.
+func (c *Copy) passOn(first int, records []byte) {
+	s, left := c.store, chunksATurn
+	var run blob.Run
+	for _, r := range s.readers.Of(c.cursor.Blob) {
+		until := min(r.until, c.written, r.next+r.link.flow.chunks())
+		if r.next < first || r.next >= until || until-r.next > left || !r.link.idle() || s.wait(r.user) > mostDebt {
+			continue
+		}
+		if run.After == nil {
+			run = runOf(first, records)
+		}
+		left -= until - r.next
+		r.expectRequest(s.node.Host.Now())
+		c.send(r, run, until)
+	}
 }

@@ -11,7 +11,8 @@ import (
 const (
 	mostReads = 4 // at a time, which leaves workers for the writes
 	// mostBacklog keeps the queue short that letters and receipts find on the same link.
-	mostBacklog = 128 << 10
+	mostBacklog     = 128 << 10
+	readersCompared = 64
 )
 
 type turns struct {
@@ -24,6 +25,25 @@ func (l *link) leave(r *reader) {
 		l.queue.Remove(r.place)
 		r.place = nil
 	}
+}
+
+// idle reports whether chunks could be sent now without passing any others.
+func (l *link) idle() bool {
+	return !l.active && !l.flow.full() && !l.contact.Closed() && l.contact.Link().Backlog() <= mostBacklog
+}
+
+// nextReader takes the link's readers in turn. But every other turn goes to the one that is nearest its end, among the first few,
+// since a blob is of no use until it is whole.
+func (l *link) nextReader() *reader {
+	place := l.queue.Front()
+	next := place.Value.(*reader)
+	l.hurries = !l.hurries
+	for looked := 0; l.hurries && place != nil && looked < readersCompared; looked, place = looked+1, place.Next() {
+		if r := place.Value.(*reader); r.blob.Chunks()-r.next < next.blob.Chunks()-next.next {
+			next = r
+		}
+	}
+	return next
 }
 
 func (s *Store) joinLine(r *reader) {
@@ -59,7 +79,7 @@ func (s *Store) takeTurn(l *link) {
 			s.node.Host.After(timers.CrowdedLink, func() { s.awaitTurn(l) })
 			return
 		}
-		r := l.queue.Front().Value.(*reader)
+		r := l.nextReader()
 		l.leave(r)
 		if min(r.until, s.readable(r.blob)) <= r.next {
 			s.serve(r)
