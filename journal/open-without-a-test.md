@@ -47,7 +47,7 @@ The seeds of `Musters` are of 65d9a696, with the office's acts on in every run, 
 - [A load of people with several devices](which-devices.md) still breaks rules of its checker, some untraced. `saved` does not wait for her own copies.
 - A locked page has no help button.
 - A console or monitor that looks while a site's first release is being copied raises the alarm that stays. `try --web` met that, and now signs its site before it starts the console.
-- Relays hold a call's alarm only in memory. The work of the blob uploader, of a mailbox's list of queues and of a feed's stop still grows with their lines.
+- Relays hold a call's alarm only in memory. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - A restored caller's stand-down can reach a device that it has just found after the text that found it. `TestRunbooks` takes either order there, where 5.0.0's took only one.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
 - Seeds 5098, 5114 and 7229 of `Watches`, and 5019, 5033, 5035 and 5038 of `Musters`, failed on commits around 1d756b56, and were not traced.

@@ -26,12 +26,14 @@ type mover struct {
 
 	window     pace.Bulk
 	lastHandle uint64
+	joined     uint64      // counts the transfers that have joined a line
 	favourite  *links.Path // the last entry or source that worked
 	unheld     host.Alarm
 }
 
 // A transfer is what an upload and a download have in common.
 type transfer struct {
+	ticket
 	ports   []*port
 	former  *port       // the entry or source that it last gave up
 	probed  *links.Path // the last that was asked besides the present one
@@ -156,4 +158,15 @@ func (a *audit) review(now, timeout time.Duration, chunks, rate int) (due, slow 
 // after is the path that follows one in a list, or the first.
 func after(paths []*links.Path, p *links.Path) *links.Path {
 	return paths[(slices.Index(paths, p)+1)%len(paths)]
+}
+
+// bodiesFirst compares two transfers by whether each is a body.
+func bodiesFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
 }

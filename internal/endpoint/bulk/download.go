@@ -34,8 +34,7 @@ type Downloader struct {
 
 	downloads map[wire.Blob]*download
 	running   []*download // see line.go
-	line      line
-	joined    uint64      // counts those that have joined it
+	line      line[*download]
 	opened    []*download // that have ports, the oldest first
 	rota      rota
 	flushing  bool // it waits for the disk
@@ -44,8 +43,6 @@ type Downloader struct {
 type download struct {
 	*shelf.Filling
 	transfer
-	number uint64        // by when it joined the line
-	place  int           // in the line
 	turn   *list.Element // in the rota
 	source *port
 	urgent bool // it is the body of a text, and goes before any attachment
@@ -76,16 +73,6 @@ func (d *download) dry() bool { return d.source != nil && d.source.answered && d
 func (d *download) doubted() bool { return d.source != nil && d.source.doubted }
 
 func (d *download) left() int { return d.Blob.Chunks() - d.Have }
-
-func byUrgency(a, b *download) int {
-	switch {
-	case a.urgent == b.urgent:
-		return 0
-	case a.urgent:
-		return -1
-	}
-	return 1
-}
 
 // Start fetches a blob that is held and not whole. One that is parked is asked for again. Urgent says that a text
 // waits for it.

@@ -24,6 +24,8 @@ func (x *Uploader) firstChoice() *links.Path {
 // it has less than the last entry.
 func (x *Uploader) enter(u *upload, entry *links.Path) {
 	u.beganAt = cmp.Or(u.beganAt, x.env.Now())
+	x.forgetPorts(u, u.entry)
+	x.count(u)
 	u.former, u.ports, u.flights, u.next = u.entry, nil, nil, u.acked
 	u.doubled, u.verdict = u.sent, fastEnough
 	u.stall.end(x.env.Now())
@@ -40,11 +42,22 @@ func (x *Uploader) open(u *upload, path, entry *links.Path) *port {
 		p = &port{path: path}
 		u.ports = append(u.ports, p)
 	}
+	delete(x.byHandle, p.handle)
 	x.lastHandle++
+	x.byHandle[x.lastHandle] = u
 	p.handle, p.askedAt, p.optional = x.lastHandle, x.env.Now(), path != entry && x.mayAbstain(u)
 	key := entry.Relay().Key
 	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:]), Body: u.body, Optional: p.optional})
 	return p
+}
+
+// forgetPorts ends the handles of all but one, which may be nil.
+func (x *Uploader) forgetPorts(u *upload, kept *port) {
+	for _, p := range append(slices.Clip(u.ports), u.former) {
+		if p != nil && p != kept {
+			delete(x.byHandle, p.handle)
+		}
+	}
 }
 
 // watch asks another relay if the entry owes an answer for too long.
@@ -125,7 +138,7 @@ const mostUnheeded = time.Second / 2
 // judge renews the verdict on the entry, at the end of each audit's period or when it is the busiest relay.
 // An upload that would leave it first has the witnesses copy what it has.
 func (x *Uploader) judge(u *upload) {
-	share := x.links.Budget().Rate() / sharers(x.waiting, u)
+	share := x.links.Budget().Rate() / sharers(x.running, u)
 	period, moved := x.env.Now()-u.audit.at, (u.acked-u.audit.chunks+1)*wire.ChunkSize
 	due, slow := u.audit.review(x.env.Now(), x.window.Timeout(x.links.Budget().RetryTimeout()), u.acked, share)
 	switch {

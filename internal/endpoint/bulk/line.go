@@ -6,40 +6,17 @@ import (
 	"slices"
 )
 
-// Any number of downloads may be started. Only the first few are running, and the others stand in a line that
-// costs the same to join or leave however long it is.
+// Any number of downloads may be started. Only the first few are running, and the others stand in a line.
 
 // mostRunning leaves room for the doubted downloads, which take no place, and for those whose last grants are still on their way.
 const mostRunning = 8 * mostAtOnce
 
 // byTurn puts bodies first, then the blob with the least left, and then the one that has waited longest.
 func byTurn(a, b *download) int {
-	return cmp.Or(byUrgency(a, b), a.left()-b.left(), cmp.Compare(a.number, b.number))
+	return cmp.Or(bodiesFirst(a.urgent, b.urgent), a.left()-b.left(), cmp.Compare(a.number, b.number))
 }
 
-// A line is a heap, by turn.
-type line []*download
-
-func (l line) Len() int           { return len(l) }
-func (l line) Less(i, j int) bool { return byTurn(l[i], l[j]) < 0 }
-func (l line) Swap(i, j int)      { l[i], l[j], l[i].place, l[j].place = l[j], l[i], j, i }
-func (l *line) Push(d any)        { d.(*download).place, *l = len(*l), append(*l, d.(*download)) }
-
-func (l *line) Pop() any {
-	last := len(*l) - 1
-	d := (*l)[last]
-	*l = slices.Delete(*l, last, last+1)
-	return d
-}
-
-func (l line) has(d *download) bool { return d.place < len(l) && l[d.place] == d }
-
-// fix follows a change in a download's turn.
-func (l *line) fix(d *download) {
-	if l.has(d) {
-		heap.Fix(l, d.place)
-	}
-}
+func (d *download) compare(other *download) int { return byTurn(d, other) }
 
 func (x *Downloader) joinLine(d *download) {
 	x.joined++
@@ -49,9 +26,7 @@ func (x *Downloader) joinLine(d *download) {
 
 // withdraw takes a download out of whichever list it waits in.
 func (x *Downloader) withdraw(d *download) {
-	if x.line.has(d) {
-		heap.Remove(&x.line, d.place)
-	}
+	x.line.remove(d)
 	x.running = slices.DeleteFunc(x.running, func(other *download) bool { return other == d })
 	x.rota.remove(d)
 }

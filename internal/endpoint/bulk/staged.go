@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -14,16 +13,15 @@ import (
 
 // TakeStaged takes a relay's word of how much it has.
 func (x *Uploader) TakeStaged(from *links.Path, f *wire.Staged) {
-	for _, u := range x.uploads {
-		switch p, old := u.addressee(from, f.Handle), u.former; {
-		case f.Have > u.blob.Chunks():
-		case p != nil:
-			x.takeStaged(u, p, f)
-			return
-		case old != nil && old.path == from && old.handle == f.Handle && f.Have > old.have:
-			u.stall.mistakes++
-			old.have = u.blob.Chunks() // so that it counts once
-		}
+	u := x.byHandle[f.Handle]
+	if u == nil || f.Have > u.blob.Chunks() {
+		return
+	}
+	if p, old := u.addressee(from, f.Handle), u.former; p != nil {
+		x.takeStaged(u, p, f)
+	} else if old != nil && old.path == from && old.handle == f.Handle && f.Have > old.have {
+		u.stall.mistakes++
+		old.have = u.blob.Chunks() // so that it counts once
 	}
 }
 
@@ -40,7 +38,7 @@ func (x *Uploader) takeStaged(u *upload, p *port, f *wire.Staged) {
 	kept := p == u.stall.probe && !abstained && !p.abstains && f.Have+wire.StagedEvery < u.saidAtProbe
 	blamed := (u.stall.blamesRelay(p, &x.window, now) || kept) && !p.refused && x.hooks.MayUpload()
 	switch {
-	case u.entry == nil || !slices.Contains(x.waiting, u):
+	case u.entry == nil || !u.busy:
 	case p != u.entry && first && f.Have > u.next+wire.StagedEvery && u.audit.turns < 2 && u.misers == 0 && (u.former == nil || u.former.path != from):
 		// It has what an earlier run sent, and the entry may not.
 		u.acked, u.audit.turns = f.Have, u.audit.turns+1
@@ -123,6 +121,7 @@ func (x *Uploader) advance(u *upload, have int, timed bool) {
 	switch {
 	case u.whole():
 		u.wholeAt, u.neededAt = cmp.Or(u.wholeAt, now), now
+		x.count(u)
 		x.retire(u)
 	case u.verdict != fastEnough && !u.draining():
 		u.audit.turns++

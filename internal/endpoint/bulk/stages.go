@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -26,13 +27,23 @@ type load struct {
 	bytes int64
 }
 
+// count comes when an upload may have become part of the load.
+func (x *Uploader) count(u *upload) {
+	if !u.counted {
+		u.counted, x.staged = true, append(x.staged, u)
+	}
+}
+
+// stagedLoad also forgets the uploads that are no longer part of it.
 func (x *Uploader) stagedLoad() (l load) {
 	now := x.env.Now()
-	for _, u := range x.uploads {
-		if u.whole() && now < min(u.neededAt+silentOwners, u.wholeAt+stageLife) || !u.whole() && u.entry != nil {
+	x.staged = slices.DeleteFunc(x.staged, func(u *upload) bool {
+		needed := u.whole() && now < min(u.neededAt+silentOwners, u.wholeAt+stageLife) || !u.whole() && u.entry != nil
+		if u.counted = needed && x.uploads[u.blob] == u; u.counted {
 			l.blobs, l.bytes = l.blobs+1, l.bytes+u.blob.Size
 		}
-	}
+		return !u.counted
+	})
 	return l
 }
 

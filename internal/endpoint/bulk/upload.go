@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/budget"
@@ -9,7 +8,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/blob"
-	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -31,9 +29,10 @@ type Uploader struct {
 	mover
 	hooks UploadHooks
 
-	uploads     map[wire.Blob]*upload
-	waiting     []*upload // those that are wanted and not whole
-	page        blob.Run  // of pageOf
+	uploads  map[wire.Blob]*upload
+	byHandle map[uint64]*upload // of its ports, and of its former entry
+	uploadTurns
+	page        blob.Run // of pageOf
 	pageOf      wire.Blob
 	pumping     bool
 	sentAt      time.Duration // of the last chunks
@@ -44,6 +43,8 @@ type upload struct {
 	transfer
 	blob        wire.Blob
 	body        bool
+	busy        bool  // it is wanted and not whole, and so is running or in a line
+	counted     bool  // it is among the staged
 	entry       *port // nil until it has begun, and after its path is lost
 	next, acked int
 	sent        int  // how far chunks have gone to any entry, since the last rewind
@@ -67,16 +68,10 @@ type upload struct {
 
 // NewUploader returns one with nothing to do.
 func NewUploader(env *env.Env, links *links.Set, shelf *shelf.Shelf, hooks UploadHooks) *Uploader {
-	return &Uploader{mover: mover{env: env, links: links, shelf: shelf}, hooks: hooks, uploads: make(map[wire.Blob]*upload)}
+	return &Uploader{mover: mover{env: env, links: links, shelf: shelf}, hooks: hooks, uploads: make(map[wire.Blob]*upload), byHandle: make(map[uint64]*upload)}
 }
 
 func (u *upload) whole() bool { return u.acked == u.blob.Chunks() }
-
-func (u *upload) left() int { return u.blob.Chunks() - u.next }
-
-func (u *upload) goesBefore(other *upload) bool {
-	return u.body && !other.body || u.body == other.body && u.left() < other.left()
-}
 
 // Want stages a blob, unless that has been done.
 func (x *Uploader) Want(b wire.Blob) {
@@ -85,8 +80,8 @@ func (x *Uploader) Want(b wire.Blob) {
 		u = &upload{blob: b, body: x.hooks.IsBody(b)}
 		x.uploads[b] = u
 	}
-	if !u.whole() && !u.damaged && !slices.Contains(x.waiting, u) {
-		x.waiting = append(x.waiting, u)
+	if !u.whole() && !u.damaged && !u.busy {
+		x.joinLine(u)
 		x.Resume()
 	}
 }
@@ -95,8 +90,8 @@ func (x *Uploader) Want(b wire.Blob) {
 // is asked, and is sent what it lacks.
 func (x *Uploader) Again(b wire.Blob, via *links.Path) {
 	u := x.uploads[b]
-	if u != nil && u.whole() && !slices.Contains(x.waiting, u) && x.hooks.MayUpload() && !via.Closed() {
-		x.waiting = append(x.waiting, u)
+	if u != nil && u.whole() && !u.busy && x.hooks.MayUpload() && !via.Closed() {
+		x.run(u)
 		x.enter(u, via)
 		x.watch(u)
 	}
@@ -108,7 +103,7 @@ func (x *Uploader) Again(b wire.Blob, via *links.Path) {
 func (x *Uploader) Pause(b wire.Blob) {
 	const justBegun = 2 * time.Second
 	switch u := x.uploads[b]; {
-	case u == nil || !slices.Contains(x.waiting, u):
+	case u == nil || !u.busy:
 	case !u.whole() && x.env.Now()-u.beganAt < justBegun:
 		x.Release(b)
 	default:
@@ -123,8 +118,8 @@ func (x *Uploader) retire(u *upload) {
 	if !u.whole() {
 		u.entry = nil
 	}
-	x.waiting = lists.Without(x.waiting, u)
-	if len(x.waiting) == 0 {
+	x.withdraw(u)
+	if !x.Moving() {
 		x.page = blob.Run{}
 	}
 }
@@ -138,16 +133,17 @@ func (x *Uploader) Release(b wire.Blob) {
 	for _, p := range u.ports {
 		p.path.Send(&wire.Unstage{Handle: p.handle})
 	}
+	x.forgetPorts(u, nil)
 	delete(x.uploads, b)
 	x.retire(u)
 	x.Resume()
 }
 
 // Busy reports whether a blob is being sent, or waits for its turn.
-func (x *Uploader) Busy(b wire.Blob) bool { return slices.Contains(x.waiting, x.uploads[b]) }
+func (x *Uploader) Busy(b wire.Blob) bool { return x.uploads[b] != nil && x.uploads[b].busy }
 
 // Moving reports whether any blob is on its way up.
-func (x *Uploader) Moving() bool { return len(x.waiting) > 0 }
+func (x *Uploader) Moving() bool { return len(x.running)+len(x.bodies)+len(x.files) > 0 }
 
 // Damaged reports whether a blob's upload has ended at a page that cannot be read.
 func (x *Uploader) Damaged(b wire.Blob) bool { return x.uploads[b] != nil && x.uploads[b].damaged }
@@ -170,7 +166,7 @@ func (x *Uploader) Staged(b wire.Blob) int64 {
 
 // PathsLost goes on through other relays.
 func (x *Uploader) PathsLost() {
-	for _, u := range x.waiting {
+	for _, u := range x.running {
 		if u.entry != nil && u.entry.path.Closed() {
 			u.entry, u.flights, u.next, u.trial = nil, nil, u.acked, true
 		}
@@ -180,7 +176,7 @@ func (x *Uploader) PathsLost() {
 
 // Resume sends whatever the window allows.
 func (x *Uploader) Resume() {
-	if x.pumping || len(x.waiting) == 0 || !x.hooks.MayUpload() {
+	if x.pumping || !x.Moving() || !x.hooks.MayUpload() {
 		return
 	}
 	x.pumping = true
@@ -189,7 +185,7 @@ func (x *Uploader) Resume() {
 	x.window.StartWithin(x.links.Budget().BlindRoom())
 	for u := x.mostUrgent(); u != nil; u = x.mostUrgent() {
 		flying := 0
-		for _, other := range x.waiting {
+		for _, other := range x.running {
 			flying += other.flying()
 		}
 		if room := x.window.Room(flying, x.env.Now()); room <= 0 || u.trial && 3*flying > room {
@@ -201,6 +197,7 @@ func (x *Uploader) Resume() {
 		}
 		// Owners stop asking for a blob that has long stood still, until they are offered it again.
 		if u.entry == nil || len(u.flights) == 0 && x.env.Now()-u.stall.since > mostStallWait {
+			x.run(u)
 			x.enter(u, x.firstChoice())
 			x.hooks.Began(u.blob)
 			x.watch(u)
@@ -208,25 +205,6 @@ func (x *Uploader) Resume() {
 			x.send(u, flying)
 		}
 	}
-}
-
-func (x *Uploader) mostUrgent() (first *upload) {
-	staged := x.stagedLoad()
-	for _, u := range x.waiting {
-		if u.ports == nil && !staged.takes(u.blob) {
-			x.pause(x.env.Now()+stagesReview, x.Resume)
-			continue
-		}
-		if until := u.postponed(); until > x.env.Now() {
-			u.audit.at, u.audit.chunks = until, u.acked
-			x.pause(until, x.Resume)
-			continue
-		}
-		if !u.resting && !u.draining() && (u.left() > 0 || u.entry == nil) && (first == nil || u.goesBefore(first)) {
-			first = u
-		}
-	}
-	return first
 }
 
 func (x *Uploader) send(u *upload, flying int) {
