@@ -68,15 +68,23 @@ func (e *Endpoint) setOwnTimer(conversation string, timer index.Timer, life time
 	return nil
 }
 
-// restateTimers follows a device that gets an address's mail from now on. The user's own is told of all her timers.
+// restateTimers follows a device that gets an address's mail from now on. The user's own is told of all her timers, also
+// of those that have been ended, since it may hear of an older setting elsewhere.
 func (e *Endpoint) restateTimers(address, name string) {
 	if address != e.people.Own() {
 		return
 	}
 	for conversation, timer := range e.index.Timers() {
-		if timer.ForSending() != 0 {
+		if timer.Version != 0 || timer.Own != 0 {
 			e.restateTimer(name, conversation, timer)
 		}
+	}
+}
+
+// askForTimer follows a gap in a device's mail, which may have held a setting. That device answers if it has a later one.
+func (e *Endpoint) askForTimer(name string) {
+	if of := e.cards.AddressOf(name); of != e.people.Own() && !e.screen.IsBlocked(of) && e.outbox.MayKeep(0, 1) == nil {
+		e.outbox.TellTimer(name, label.TimerNote{Setting: e.index.Timer(of).Setting})
 	}
 }
 
@@ -121,6 +129,8 @@ func (e *Endpoint) heedTimer(m *rows.Message) {
 		e.heedTeamsTimer(m, e.teams.Spelled(id))
 	case told && e.isInReach(note.Setting) && note.Replaces(e.index.Timer(conversation).Setting):
 		e.adoptTimer(conversation, note.Setting, m.Person())
+	case told && m.Fields.Automatic() && !m.IsOwnCopy() && note.Version < e.index.Timer(conversation).Version:
+		e.remindOfTimer(m.Peer, conversation, e.index.Timer(conversation).Setting)
 	default:
 		e.imposeTimer(m, conversation)
 	}

@@ -179,6 +179,7 @@ func New(config Config) (*Endpoint, error) {
 	e.finder = finder.Set{Env: e.env, Links: e.links, Cards: e.cards, Outbox: e.outbox, Persons: &e.people}
 	e.screen = screen.Screen{Env: e.env, Cards: e.cards, Index: e.index, Teams: e.teams, Persons: &e.people, Duty: e.duty, Outbox: e.outbox}
 	e.screen.Release, e.screen.Changed = e.release, e.authorityChanged
+	e.screen.SiblingWentBack = func(name string) { e.restateTimers(e.people.Own(), name) }
 	e.rollCalls.Open(e.mail())
 	if salvaged {
 		e.outbox.Salvage()
@@ -335,6 +336,7 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {
 				e.index.Raise(e.cards.AddressOf(from))
+				e.env.Host.After(0, func() { e.askForTimer(from) })
 			}
 		},
 		RollCall: func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, false) },

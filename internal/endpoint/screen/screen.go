@@ -40,6 +40,8 @@ type Screen struct {
 
 	Release func(pos uint64) // lets a blocked message into the inbox
 	Changed func()           // follows any choice
+	// SiblingWentBack follows the word of another of her devices that it has lost a store.
+	SiblingWentBack func(name string)
 
 	spared map[team.ID][]string // the blocked people who could post in a team, when that was last followed
 }

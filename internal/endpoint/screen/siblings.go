@@ -142,6 +142,7 @@ func (s *Screen) takeChoices(m *rows.Message, by wire.KeyID) {
 	}
 	if len(told) == 0 {
 		s.Restate(m.Peer)
+		s.SiblingWentBack(m.Peer)
 	}
 	latest := s.nowMs() + uint64(label.LongestLife.Milliseconds()) // or she could never outbid it
 	for _, d := range told {
