@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/device"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -68,4 +69,37 @@ func TestPeopleGetAThousandMessagesOnAWebDeviceAndALaptopThroughABurn(t *testing
 	awaitRow(device.Reached)
 	dt.Must(laptop.RollCalls().Answer(ctx, call.ID, device.Answer{State: device.Safe}))
 	awaitRow(device.Safe)
+}
+
+func TestPeopleSeeQuestionsAndAnswersInTurnOnADeviceThatWasOff(t *testing.T) {
+	need(t, "chromium")
+	net, ctx := webtest.Start(t), t.Context()
+	phone := webtest.Chromium(t).Tab().Join(net.Link("farah"))
+	phone.Connected()
+	folder, invitation := t.TempDir(), strings.Fields(dt.Must(net.Operate(ctx, "add-device farah")))
+	dt.Check(net.Join(ctx, folder, invitation[len(invitation)-1]))
+	laptop, bilal := dt.Open(t, folder, device.Options{}), net.Colleague("bilal")
+	phone.Shows("#banner", "A new device has your name")
+	site := webtest.Get[string](phone, "location.href")
+	phone.Go("about:blank")
+
+	var want []string
+	say := func(from *device.Device, to, text string) {
+		want = append(want, text)
+		dt.Must(from.Wait(ctx, dt.Must(from.Send(ctx, to, []byte(text), "")).Pos, device.Delivered))
+		time.Sleep(time.Second) // two devices know the relays' time only so well
+	}
+	for i := range 4 {
+		say(laptop, "bilal", fmt.Sprint("Question ", i))
+		say(bilal, "farah", fmt.Sprint("Answer ", i))
+	}
+
+	phone.Go(site)
+	phone.Unlock().TalkTo("bilal")
+	const texts = `[...document.querySelectorAll("#messages li[data-order]")].map((item) => item.textContent.match(/(Question|Answer) \d/)[0])`
+	phone.Until(texts + ".length === 8")
+	if shown := webtest.Get[[]string](phone, texts); !slices.Equal(shown, want) {
+		t.Errorf("the page shows %q", shown)
+	}
+	phone.Until(`(await api("v1/conversations/bilal"))[0].unread === 0`)
 }

@@ -86,6 +86,9 @@ func (e *Endpoint) taking(m *rows.Message, by wire.KeyID) {
 		e.cards.TakeNameplate(m.To, plate)
 	}
 	e.people.Take(m, by, e.rollCalls.IsAnswer(m))
+	if written := m.FirstWritten(); written != 0 && (m.IsOwnCopy() || len(e.people.Siblings()) > 0) {
+		m.WrittenMs = written.Time().UnixMilli()
+	}
 	e.duty.Take(m, by)
 	e.teams.TakeAcceptance(m, by)
 	e.rollCalls.Take(m, by)

@@ -51,6 +51,7 @@ type Incoming struct {
 	KeyChanged   bool      `json:"key_changed,omitempty"`
 
 	Received    time.Time `json:"received,omitzero"`
+	Written     time.Time `json:"written,omitzero"`
 	DisplayName string    `json:"display_name,omitempty"`
 	DeskName    string    `json:"desk_name,omitempty"`
 	TeamState   string    `json:"team_state,omitempty"`
@@ -67,7 +68,7 @@ type Incoming struct {
 // incoming leaves out a body that is larger than maxBody.
 func incoming(m device.Incoming, maxBody uint64) Incoming {
 	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
-	in.Device, in.To = m.Device, m.To
+	in.Device, in.To, in.Written = m.Device, m.To, m.Written.UTC()
 	in.OrderUnknown, in.MayRepeat, in.BeforeCall = m.OrderUnknown, m.MayRepeat, m.BeforeCall
 	in.DeskName, in.Nearby, in.CardConfirmed = m.DeskName, m.Nearby, m.CardConfirmed.UTC()
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(cmp.Or(m.To, m.From), m.Team, m.Order, m.ReplyTo, m.Location)

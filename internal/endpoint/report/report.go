@@ -168,6 +168,7 @@ type Incoming struct {
 	CardConfirmed time.Time
 
 	Received    time.Time // by this device's clock; zero for what the first release stored
+	Written     time.Time // by the relays' clocks; zero if they did not time it, or the user has one device
 	Order       uint64    // its place in its conversation; 0 in a listing of what the first release stored
 	DisplayName string    // of its sender, as in Contact
 	DeskName    string    // the same if the desk signed it, and otherwise empty

@@ -33,7 +33,8 @@ type Shared struct {
 	Superseded bool     // its own device was revoked, and another has it
 	Gone       Reach    // in a lead, what the copies that have left the outbox had brought about
 
-	Blocked bool // in the inbox: it came while its sender was, so only its conversation has it
+	Blocked   bool  // in the inbox: it came while its sender was, so only its conversation has it
+	WrittenMs int64 // in the inbox of someone with several devices: FirstWritten, by which a conversation can be merged
 }
 
 // A Reach is how much of a message its recipient has, on all her devices together.
@@ -55,7 +56,7 @@ func (r Reach) With(more Reach) Reach {
 }
 
 func (s *Shared) isZero() bool {
-	return s.Address == "" && s.To == "" && s.Lead == 0 && s.Copies == nil && !s.Superseded && !s.Blocked && !s.Gone.Reached
+	return s.Address == "" && s.To == "" && s.Lead == 0 && s.Copies == nil && !s.Superseded && !s.Blocked && !s.Gone.Reached && s.WrittenMs == 0
 }
 
 func (s *Shared) code(c *wire.Coder) {
@@ -63,8 +64,12 @@ func (s *Shared) code(c *wire.Coder) {
 	c.String(&s.To, math.MaxInt16)
 	c.Uint(&s.Lead)
 	wire.List(c, &s.Copies, math.MaxInt16, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
-	if c.Flags(&s.Superseded, &s.Blocked, &s.Gone.Reached, &s.Gone.Whole); s.Gone.Reached {
+	timed := s.WrittenMs != 0
+	if c.Flags(&s.Superseded, &s.Blocked, &s.Gone.Reached, &s.Gone.Whole, &timed); s.Gone.Reached {
 		c.Uint(&s.Gone.Lacks)
+	}
+	if timed {
+		c.Count(&s.WrittenMs)
 	}
 }
 

@@ -213,7 +213,7 @@ func (m *Message) Hidden() bool { return m.Erased && !m.Lost }
 func (m *Message) Incoming(pos uint64) report.Incoming {
 	in := report.Incoming{Pos: pos, ID: hex.EncodeToString(m.ShownID()), From: m.Person(), Device: m.device(), To: m.To, Sent: time.UnixMilli(m.SentMs), Late: m.Late}
 	in.OrderUnknown, in.MayRepeat, in.BeforeCall = m.OrderUnknown, m.MayRepeat, m.BeforeCall
-	in.Expires, in.Received = timeOf(m.ExpiresMs), timeOf(m.ReceivedMs)
+	in.Expires, in.Received, in.Written = timeOf(m.ExpiresMs), timeOf(m.ReceivedMs), timeOf(m.WrittenMs)
 	in.Order, in.Team, in.Unlisted = m.Order, m.team(), m.Unlisted
 	if m.Fate == label.Readable {
 		in.Body, in.ReplyTo, in.Location = m.Body, m.replyTo(), m.Fields.Location()

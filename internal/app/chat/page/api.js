@@ -9,7 +9,7 @@ import { host } from "./host.js";
  * @typedef {{pos: number, id: string, sent: string, size: number, body?: string, expires?: string,
  *   conversation?: string, reply_to?: string, location?: Place, attachments?: Attachment[],
  *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
- * @typedef {Mail & {from: string, device?: string, to?: string, received?: string, late?: boolean, order_unknown?: boolean, may_repeat?: boolean, before_call?: boolean,
+ * @typedef {Mail & {from: string, device?: string, to?: string, received?: string, written?: string, late?: boolean, order_unknown?: boolean, may_repeat?: boolean, before_call?: boolean,
  *   key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
  *   display_name?: string, desk_name?: string, rollcall?: RollCallMark}} Incoming
  * @typedef {{id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"] | "deleted", caller: string,

@@ -4,6 +4,7 @@ import { address, conversationPath, isTeam, post } from "./api.js";
 import { unfold } from "./content.js";
 import { arrange, box, element, iconButton } from "./dom.js";
 import { count, day, fill, followZone, timeOf } from "./format.js";
+import { merged, readThrough } from "./merge.js";
 import { messagePart } from "./message.js";
 import { nameOf } from "./names.js";
 import { paced } from "./pace.js";
@@ -168,12 +169,13 @@ export class Thread {
   async #markRead() {
     const { id, conversation } = this.timeline;
     if (!document.hasFocus() || !isUncovered(this.view) || !conversation?.unread) return;
-    const through = Number(this.#visible().at(-1)?.dataset.order);
+    const through = readThrough(this.timeline.messages, this.#visible().map((item) => Number(item.dataset.order)));
     if (through > conversation.read) await post(address(`${conversationPath(id)}/read`, { through }));
   }
 
   #parts() {
-    const { id, conversation, messages, unsent, readAt, hasNewer, hasOlder } = this.timeline;
+    const { id, conversation, unsent, readAt, hasNewer, hasOlder } = this.timeline;
+    const messages = merged(this.timeline.messages);
     const { read, last } = this.#opened;
     const wereUnread = this.#opened.unread ? messages.filter(({ incoming, order }) => incoming && !incoming.to && order > read && order <= last) : [];
     // Some may have been deleted since. Those beyond the page can't be counted again.
