@@ -81,13 +81,6 @@ func (e *Endpoint) restateTimers(address, name string) {
 	}
 }
 
-// askForTimer follows a gap in a device's mail, which may have held a setting. That device answers if it has a later one.
-func (e *Endpoint) askForTimer(name string) {
-	if of := e.cards.AddressOf(name); of != e.people.Own() && !e.screen.IsBlocked(of) && e.outbox.MayKeep(0, 1) == nil {
-		e.outbox.TellTimer(name, label.TimerNote{Setting: e.index.Timer(of).Setting})
-	}
-}
-
 // restateTimer tells a sibling how a conversation's timer stands here. A notice about a team is marked as the user's own by her address.
 func (e *Endpoint) restateTimer(sibling, conversation string, timer index.Timer) {
 	note, to := label.TimerNote{Setting: timer.Setting, Asked: timer.Own}, conversation
@@ -129,8 +122,6 @@ func (e *Endpoint) heedTimer(m *rows.Message) {
 		e.heedTeamsTimer(m, e.teams.Spelled(id))
 	case told && e.isInReach(note.Setting) && note.Replaces(e.index.Timer(conversation).Setting):
 		e.adoptTimer(conversation, note.Setting, m.Person())
-	case told && m.Fields.Automatic() && !m.IsOwnCopy() && note.Version < e.index.Timer(conversation).Version:
-		e.remindOfTimer(m.Peer, conversation, e.index.Timer(conversation).Setting)
 	default:
 		e.imposeTimer(m, conversation)
 	}

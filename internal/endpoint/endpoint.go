@@ -336,7 +336,6 @@ func (e *Endpoint) assemble(config Config, counts *rows.Counts) {
 			e.rollCalls.Gap(from)
 			if counts.Gaps() < mostListedGaps {
 				e.index.Raise(e.cards.AddressOf(from))
-				e.env.Host.After(0, func() { e.askForTimer(from) })
 			}
 		},
 		RollCall: func(m *rows.Message) report.RollCallMark { return e.rollCalls.Mark(m, false) },

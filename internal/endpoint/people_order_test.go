@@ -1,7 +1,6 @@
 package endpoint_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -101,29 +100,22 @@ func TestATextFromADeviceThatNobodyKnewOfIsMarkedBehindHerPhones(t *testing.T) {
 	}
 }
 
-func TestARestoredDeviceLearnsOfATimerThatItsLostStoreHadTaken(t *testing.T) {
-	for name, setterIsGone := range map[string]bool{"from its setter": false, "from her laptop": true} {
-		for _, lives := range [][2]time.Duration{{0, time.Hour}, {time.Hour, 0}} {
-			t.Run(fmt.Sprint(name, lives), func(t *testing.T) {
-				w := startCrew(t)
-				if setterIsGone {
-					w.known(w.a, w.outsider)
-				}
-				if w.deliver(w.outsider, w.a, "good morning"); lives[0] != 0 {
-					w.Must(w.setTimer(w.outsider, w.a.Address(), lives[0]))
-				}
-				backup := w.a.Backup()
-				w.Must(w.setTimer(w.outsider, w.a.Address(), lives[1]))
-				if w.Run(minute); setterIsGone {
-					w.outsider.Destroy()
-				}
-				w.a.Restore(backup)
-				w.Run(2 * minute)
-				if text := w.write(w.a, w.outsider, "text", report.Terms{}); text.ExpiresIn != lives[1] {
-					t.Errorf("her text lives for %v", text.ExpiresIn)
-				}
-			})
-		}
+func TestARestoredDeviceHearsFromHerLaptopOfATimerThatItsLostStoreHadTaken(t *testing.T) {
+	for name, lives := range map[string][2]time.Duration{"set": {0, time.Hour}, "ended": {time.Hour, 0}} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			if w.known(w.a, w.outsider); lives[0] != 0 {
+				w.Must(w.setTimer(w.outsider, w.a.Address(), lives[0]))
+			}
+			backup := w.a.Backup()
+			w.Must(w.setTimer(w.outsider, w.a.Address(), lives[1]))
+			w.Run(minute)
+			w.a.Restore(backup)
+			w.Run(2 * minute)
+			if text := w.write(w.a, w.outsider, "text", report.Terms{}); text.ExpiresIn != lives[1] {
+				t.Errorf("her text lives for %v", text.ExpiresIn)
+			}
+		})
 	}
 }
 
