@@ -439,3 +439,28 @@ The new checks pass the default seeds, but were not shown to catch a planted fau
 
 - `Musters` 18450032: for over 75 minutes a dispatcher's device showed three earlier lines of hers with her call, which her phone did not.
 - `Households` 18430080: a restored phone gave her new laptop a text that it had called `saved` before its backup, and two minutes before the laptop joined. It may be [the known bug](bugs/a-restored-sender-forgets-who-took-old-mail.md), which is described only for the recipient's devices.
+
+## What the checker of `load-mixed` was taught
+
+`cases/load-mixed` is the independent load of 5.0.0, with its checker. The commit that added it changed no rule: on a kept record both print the same cases.
+These changes came afterwards. `PLANT=1` sees all 29 of its faults, of which four are new and guard these rules.
+
+| What the manual now says | The rule now | Stricter than before |
+| --- | --- | --- |
+| A text that a later one from her other device has overtaken is `late`. | That mark is no fault if such a text is ahead of it, and had not been stored before this one was asked for. | No. Any other `late` still fails. |
+| A delivered message is `unsaved` until each copy is saved. | A lost sender's message with that mark is owed only to the devices whose copies it had called saved or delivered. The rig's listings now keep the mark. | No. A `delivered` without the mark is owed to all, as before. |
+| A block holds on all her devices. | A device may go by a choice made on another. It must, once it shows something that she wrote there afterwards. | Yes: such a block was not checked. |
+| Mail enters the inbox when its block is undone, marked. | It may have one new position, if the old one was never in the inbox and is gone. It must be marked, and an acceptance must have been made before it entered. Its place among its sender's mail is not judged. | Yes: at rest no mail may stay out after an undo. |
+| A blocked person's timers wait. | A device whose user may still block the last setter need not have his timer. | No. After an undo it must, as before. |
+
+A blocked message can be deleted with its conversation between two looks of the rig. That allowance now covers a block made on any of her devices.
+
+## A repeat behind a message that has no time
+
+`Random` 20100828 and 20101215 at a4ce34ba, and 910068 at 1d756b56, failed with "received one message after another". In each, a message that a lost store had shown came again,
+behind a later one, marked `order_unknown`, where the check demanded `late`. The marks are true, and [nothing could earn `late`](order.md#no-clock-earns-late):
+
+- In 20100828 and 910068 no relay had timed the later message. `isMarkedBehind` takes `order_unknown` only then.
+- In 20101215 the later one came out of the lost phone's backup, which has no time of writing. The check takes `order_unknown` there only if the recovered message has that mark too.
+
+Every other condition stays, and an unmarked message still fails. 91001079 was a real fault, a recovered message with no `may_repeat`. It passes at a5dfec4e with the fix of 745004df.

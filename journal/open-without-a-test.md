@@ -18,10 +18,9 @@ They failed on commits around a5dfec4e. Any change moves what a seed draws, so t
 
 | Seeds | What the checker said |
 | --- | --- |
-| 93001986 | Mail came out of order. |
+| 93001986, 93001965, 93002547, 93003549 | Mail came out of order, or a repeat was `order_unknown` and not `late`. They pass at six commits around that one. Fresh seeds with those words were [faults of the check](changed-scripts.md#a-repeat-behind-a-message-that-has-no-time). |
 | 93000623, 93001047 | A relay wrongly called a roster current. The check [had a fault](changed-scripts.md#two-calls-of-one-number) that says the same. |
 | 91001715 | A timed text's life was wrong on a failing disk. |
-| 91001079, 93001965, 93002547, 93003549 | A repeat was marked `order_unknown`, where the checker demands `late`. |
 
 ## Seeds of `Musters` that nobody has traced
 
@@ -36,7 +35,6 @@ The seeds of `Musters` are of 65d9a696, with the office's acts on in every run, 
 
 | Seed | What was found |
 | --- | --- |
-| `Random` 910068 at 1d756b56 | The repeat was marked `order_unknown` because no relay had timed the later letter, and [no phone's clock earns `late`](order.md#no-clock-earns-late). The mark is true. `fillsUnprovenGap` allows it only where the repeat itself is untimed. None of 3,000 fresh seeds failed at 65d9a696. |
 | `Musters` 823032 | After four changes of enroller and a succession, a phone showed the thief's address. With no listed enroller's profile and no known dispatcher, `Directory.Duty` gives the last addresses of all. By a reading of `mayWriteTo`, it writes nothing there. |
 | `Musters` 823027 and five more | A phone whose addresses had been taken away showed them again. By a reading of `Directory.Duty`, an empty profile stops counting once its enroller is dropped, or a thief's has followed it. |
 | `Musters` 823003 | A phone was restored to an earlier version of a call that had been closed, and a dispatcher took that. A second desk had the take, moved to another version, and so dropped it. It rang as untaken 75 minutes later. The likely cause is a handover of her lost version (`takeHandover`). **This is a bug.** |
@@ -59,7 +57,6 @@ Independent tests and a review of 5.0.0 listed these. None has been tried again 
 
 | Id | Pages |
 | --- | --- |
-| P12 | A laptop that was off shows all her questions and then all the answers, not the order in which they were written. |
 | P17 | With one of two cells down, a connected device in the other says that it may be cut off, and `doctor` blames a freeze. |
 | P18 | A text to a paused device whose cell is down offers Cancel, which then says that it is too late. |
 | P19 | A new text can land out of view, above unsent ones, with no sign. |
