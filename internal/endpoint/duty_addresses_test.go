@@ -101,6 +101,21 @@ func TestAThiefsProfileEndsWithHisKey(t *testing.T) {
 	}
 }
 
+func TestAThiefsAddressIsNotShownOnceTheTrueProfileIsVoidToo(t *testing.T) {
+	w := startWatch(t)
+	succeed := w.steal(func() {
+		w.AddDuty("rescue", 1)
+		w.GiveDuty(w.a, "rescue")
+	})
+	w.a.Kill()
+	succeed()
+	w.dropEnroller(false, append(w.seats(), w.a)...)
+	w.a.Start()
+	w.Await("her true addresses", minute, func() bool {
+		return w.a.Status().Version == w.Bundle.Roster.Version && slices.Equal(w.a.Status().Duty, []string{"security", "hq"})
+	})
+}
+
 func TestACallThatAThiefsDeskHasClosedRingsAtTheTrueOneAfterTheSuccession(t *testing.T) {
 	w := startWatch(t)
 	var his *sim.Device

@@ -42,23 +42,24 @@ type Mail struct {
 	Duty    *duty.Set
 	Offline bool
 
-	Hindrance       func() Hindrance
-	WatchMail       func() func() (known, arriving bool) // is WatchArrivals for what has yet to reach the inbox
-	WatchWaits      func(func(from string, waits bool))  // tells whether the inbox knows of a name's mail that it has yet to take
-	CatchingUp      func() bool                          // as in Status
-	HasBacklog      func() bool                          // its relays have said so
-	IsBlocked       func(address string) bool
-	MayAlarm        func(caller string) bool
-	HasAuthority    func(name string) bool         // as MayAlarm would judge a device that is not blocked
-	IsManager       func(address string) bool      // of a team that the user has accepted
-	ListsAreCurrent func(since time.Duration) bool // or AuthorityChanged follows
-	Unalarmed       func(name string)              // a device has said that this one may not alarm it
-	Manages         func(team string) bool
-	DisplayName     func(name string) (shown, byDesk string)
-	InCamp          func() bool
-	HomeDown        func() (earliest, latest time.Time, down bool) // when relays found the device's own cell down, if it is
-	BrokeOff        func() bool                                    // the device has found that it does not continue the last store under its name
-	MembersClock    func() (now wire.Date, heard bool)             // the time by some other device of the camp
+	Hindrance         func() Hindrance
+	WatchMail         func() func() (known, arriving bool) // is WatchArrivals for what has yet to reach the inbox
+	WatchWaits        func(func(from string, waits bool))  // tells whether the inbox knows of a name's mail that it has yet to take
+	CatchingUp        func() bool                          // as in Status
+	HasBacklog        func() bool                          // its relays have said so
+	IsBlocked         func(address string) bool
+	MayAlarm          func(caller string) bool
+	HasAuthority      func(name string) bool         // as MayAlarm would judge a device that is not blocked
+	IsManager         func(address string) bool      // of a team that the user has accepted
+	ListsAreCurrent   func(since time.Duration) bool // or AuthorityChanged follows
+	KeepsAcceptance   func(address string) bool      // of a team, by someone else
+	ReturnAcceptances func(name string)              // to a device that may have lost them
+	Manages           func(team string) bool
+	DisplayName       func(name string) (shown, byDesk string)
+	InCamp            func() bool
+	HomeDown          func() (earliest, latest time.Time, down bool) // when relays found the device's own cell down, if it is
+	BrokeOff          func() bool                                    // the device has found that it does not continue the last store under its name
+	MembersClock      func() (now wire.Date, heard bool)             // the time by some other device of the camp
 }
 
 func (e *Endpoint) mail() Mail {
@@ -66,7 +67,8 @@ func (e *Endpoint) mail() Mail {
 		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Persons: &e.people, Duty: e.duty, Offline: e.offline,
 		Hindrance: e.hindrance, WatchWaits: e.inbox.WatchWaits, BrokeOff: func() bool { return e.inbox.History().Breaks() > 0 },
 		WatchMail: func() func() (bool, bool) { return e.watchOwners(func() bool { return false }) },
-		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages, Unalarmed: e.teams.ReturnAcceptances,
+		IsBlocked: e.screen.IsBlocked, MayAlarm: e.screen.MayAlarm, HasAuthority: e.screen.HasAuthority, Manages: e.manages,
+		KeepsAcceptance: e.teams.KeepsAcceptance, ReturnAcceptances: e.teams.ReturnAcceptances,
 		IsManager: e.teams.IsManager, ListsAreCurrent: e.teams.AreCurrent, CatchingUp: e.isCatchingUp, HasBacklog: e.hasBacklog,
 		DisplayName: func(name string) (string, string) {
 			return e.teams.Person(name).DisplayName, e.cards.DeskName(name)

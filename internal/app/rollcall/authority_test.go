@@ -1,11 +1,11 @@
 package rollcall_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 func TestAManagersRollCallAlarmsAPhoneThatHasLostHerTeam(t *testing.T) {
@@ -42,8 +42,7 @@ func TestAManagersRollCallAlarmsAPhoneThatHasLostHerTeam(t *testing.T) {
 	}
 }
 
-func TestKnownARestoredPhoneAlarmsHerThoughItsManagerHasGoneOffline(t *testing.T) {
-	known.Bug(t, "A manager's roll call can be silent on a restored phone", "in vain for her alarm")
+func TestARestoredPhoneAlarmsHerThoughItsManagerHasGoneOffline(t *testing.T) {
 	d := newDesk(t)
 	d.caller = d.stranger
 	backup := d.her.Backup()
@@ -58,4 +57,28 @@ func TestKnownARestoredPhoneAlarmsHerThoughItsManagerHasGoneOffline(t *testing.T
 		d.her.Start()
 	}
 	d.Await("her alarm", 5*time.Minute, func() bool { return d.at(d.her).Owed })
+}
+
+func TestAManagerReturnsAnAcceptanceOnceAndOnlyToThoseWhomHisQuestionHasNotReached(t *testing.T) {
+	for _, isOff := range []bool{false, true} {
+		t.Run(fmt.Sprint(isOff), func(t *testing.T) {
+			d := newDesk(t)
+			d.caller = d.stranger
+			d.changeTeam(d.caller, team.Update{Replace: true, Add: []team.Member{{Name: d.her.Address()}}})
+			d.On(d.her, func() { _, err := d.her.Endpoint.Teams().Accept("north"); d.Must(err) })
+			d.Run(time.Minute)
+			want := d.caller.Status().OutboxPos + 1
+			if isOff {
+				d.her.Kill()
+				want++
+			}
+			d.start(0)
+			d.Run(time.Minute)
+			d.caller.Kill()
+			d.caller.Start()
+			if d.Run(time.Minute); d.caller.Status().OutboxPos != want {
+				t.Errorf("with her phone off=%v, his outbox is at %d, want %d", isOff, d.caller.Status().OutboxPos, want)
+			}
+		})
+	}
 }

@@ -202,7 +202,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news, i
 	if by == p.key {
 		p.reached, p.seen = true, p.seen || n.seen || n.kind == answerNote
 		if n.unalarmed {
-			s.Unalarmed(m.Peer)
+			s.ReturnAcceptances(m.Peer)
 		}
 		p.unalarmed, c.unalarming = n.unalarmed, c.unalarming || n.unalarmed
 	} else if isNewRow {

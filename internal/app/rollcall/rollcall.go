@@ -56,7 +56,8 @@ type Set struct {
 	calls []*call // the oldest first, as far as this run knows
 	byID  map[id]*call
 	sending
-	tagging tag // of the change that Once is making
+	vouching vouching
+	tagging  tag // of the change that Once is making
 
 	carried        reading // by the relays that last answered a pouch in this run
 	issuedAtOpenMs int64   // the date of the roster that the device held at its start
@@ -93,6 +94,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 	s.loadDuties()
 	s.loadSharing()
 	s.judgeOldRows()
+	s.resumeVouching()
 	s.Duty.Changed, s.Duty.Needed = func() { s.noteTouch(); s.helpChanged() }, s.restsOn
 	s.Persons.MakeWay = s.makeWayAt
 	s.touched = s.Duty.Own()

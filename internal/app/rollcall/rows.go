@@ -185,6 +185,7 @@ type peer struct {
 	unclosed  bool     // the user has cancelled that, so for her the call goes on
 	wordless  bool     // the user has then closed it for her with no text
 	unalarmed bool     // her device has said that it keeps this caller's questions from her
+	vouched   bool     // it has been sent her acceptances; see vouch.go
 	alarmedMs int64    // when the row last came to need help, or to be in doubt; see overlay.go
 	change    uint64   // the number of its last; see feed.go
 
@@ -236,7 +237,7 @@ func (p *peer) Code(c *wire.Coder) {
 		c.Uint(&p.change)
 	}
 	if c.More() {
-		c.Flags(&p.owesAhead)
+		c.Flags(&p.owesAhead, &p.vouched)
 	}
 }
 

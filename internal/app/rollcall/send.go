@@ -124,7 +124,7 @@ func (s *Set) settle(d duty) {
 
 // Busy reports whether messages are about to enter the outbox, or may once a look-up that is due has been answered.
 func (s *Set) Busy() bool {
-	return s.busy || len(s.line) > 0 || s.isFeeding() || slices.ContainsFunc(s.calls, func(c *call) bool { return c.helpDue || s.owesLookUps(c) })
+	return s.busy || len(s.line) > 0 || s.isFeeding() || s.isVouching() || slices.ContainsFunc(s.calls, func(c *call) bool { return c.helpDue || s.owesLookUps(c) })
 }
 
 // MakeWay implements endpoint.RollCalls. Without room for what it owes a name, no later message to that name is taken either.
@@ -269,6 +269,7 @@ func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 	p.askedAt, p.withdrawn = cmp.Or(p.askedAt, p.pos), false
 	if asks {
 		p.first, p.last, p.lastKeyed = cmp.Or(p.first, p.askedAt), p.pos, n.opens || n.tag != tag{}
+		s.vouchSoon(c, p)
 	}
 	if closes {
 		p.closing, p.unclosed = p.pos, false

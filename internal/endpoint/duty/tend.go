@@ -71,6 +71,11 @@ func (s *Set) tend() {
 			s.retire(c)
 		}
 	}
+	if _, isVouched := s.cards.Duty(); !isVouched { // any profile may be the true one, and the form must name its addresses
+		for _, of := range slices.Concat(s.cards.EveryDuty()...) {
+			addresses[of] = true
+		}
+	}
 	s.check(seats, addresses)
 	s.checkCallers()
 	if len(s.calls) > 0 {
@@ -106,11 +111,6 @@ func (s *Set) check(seats, addresses map[string]bool) {
 		return
 	}
 	s.checkedAt = s.env.Now()
-	if _, isVouched := s.cards.Duty(); !isVouched && len(addresses) > 0 { // an earlier profile may be the true one
-		for _, of := range slices.Concat(s.cards.EveryDuty()...) {
-			addresses[of] = true
-		}
-	}
 	for _, of := range slices.Sorted(maps.Keys(addresses)) {
 		s.survey(of)
 		if s.IsSeat() {

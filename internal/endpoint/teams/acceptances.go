@@ -23,12 +23,16 @@ type consent struct {
 	keepers []string // the managers who have been sent it
 	earlier bool     // one of her devices has signed it, as a manager has shown
 	sponsor sponsor
+	// returner has shown that, and counts as a manager until the list comes. Only a manager is given her acceptance, and he could show any list that he has had.
+	returner string
 }
 
 func (c *consent) Code(w *wire.Coder) {
 	wire.List(w, &c.keepers, team.MaxMembers, func(name *string, w *wire.Coder) { w.Name(name) })
 	w.Flags(&c.earlier)
-	c.sponsor.Code(w)
+	if c.sponsor.Code(w); w.More() {
+		w.Name(&c.returner)
+	}
 }
 
 // An acceptanceNote is the field of kind Acceptance.
@@ -117,6 +121,17 @@ func (s *Set) followList(h *held, state report.TeamState, list *team.List) {
 	if state == report.Left || state == report.Removed {
 		h.consent = consent{}
 	}
+	if list.Changes != nil {
+		h.consent.returner = ""
+	}
+}
+
+// KeepsAcceptance reports whether this device keeps any of someone's.
+func (s *Set) KeepsAcceptance(member string) bool {
+	for range record.Rows(s.env.Store, rows.NamePrefix(rows.AcceptanceTable, member), nil) {
+		return true
+	}
+	return false
 }
 
 // ReturnAcceptances sends a device those of its user that this one keeps.
@@ -166,7 +181,7 @@ func (s *Set) acceptAgain(h *held, from string) {
 	if h.state == report.Left || h.state == report.Removed || (h.consent.earlier && h.open()) {
 		return
 	}
-	h.consent.earlier, h.consent.sponsor = true, sponsor{}
+	h.consent.earlier, h.consent.sponsor, h.consent.returner = true, sponsor{}, from
 	s.teams[h.ref.ID] = h
 	if slices.ContainsFunc(h.list.Heads(), s.hasEndedKey) {
 		s.save(h.state, h.list)

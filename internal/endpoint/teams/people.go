@@ -84,7 +84,7 @@ func (s *Set) Person(name string) Person {
 // IsManager reports whether someone manages a team that the user has accepted, on this device or an earlier one.
 func (s *Set) IsManager(name string) bool {
 	return slices.ContainsFunc(s.all(), func(h *held) bool {
-		return (h.state == report.Accepted || h.consent.earlier) && h.open() && h.list.Manages(name)
+		return (h.state == report.Accepted || h.consent.earlier) && h.open() && h.list.Manages(name) || name != "" && h.consent.returner == name
 	})
 }
 
