@@ -101,6 +101,23 @@ func TestAnAlarmWaitsAtTheRelaysForADeskThatIsOff(t *testing.T) {
 	w.Await("the desk to ring", 5*second, ring(desk))
 }
 
+func TestAnAlarmOutlastsARestartOfEachRelayInTurn(t *testing.T) {
+	w, desk := behindReport(t)
+	for _, seat := range w.seats() {
+		seat.Kill()
+	}
+	w.press(w.a, "armed men")
+	w.Run(10 * second)
+	w.a.Kill()
+	for _, r := range desk.Home() {
+		r.Kill()
+		r.Start()
+		w.Run(minute)
+	}
+	desk.Start()
+	w.Await("the desk to ring", 5*second, ring(desk))
+}
+
 func TestAnAlarmPassesARelayThatDropsIt(t *testing.T) {
 	for seat := range 3 {
 		w, desk := behindReport(t)

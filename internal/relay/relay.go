@@ -150,13 +150,15 @@ func New(config Config) (*Relay, error) {
 		Local:     func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
 		Stored:    func(entry host.Link, sender string) { r.gate.NoteStored(entry, sender) },
 		Claimed:   func(from node.Origin, device roster.Key, f *wire.OfferClaim) { r.claims.TakeOffer(from, device, f) },
-		Alarmed:   func(l *wire.Letter, sender *card.Card, forSeat bool) { r.ingress.TakeAlarm(l, sender, forSeat) },
+		Alarmed:   func(f *wire.Alarm, sender *card.Card, forSeat bool) { r.ingress.TakeAlarm(f, sender, forSeat) },
 		PassAlarm: func(f *wire.Alarm) { r.ingress.PassAlarm(f) },
 	})
 	r.gate = admit.New(r.node, r.mesh)
 	r.wakes = wakes.Load(r.node, r.mesh, r.cards, r.mail, config.Wake)
+	feeds := deliver.New(r.node, r.mail)
+	r.mesh.Observe(peerObserver{r.replicator, r.node, feeds})
 	r.ingress = ingress.New(ingress.Config{
-		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: deliver.New(r.node, r.mail), Ready: r.replicator.Ready,
+		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: feeds, Ready: r.replicator.Ready,
 		Mail: r.mail, Roll: r.roll, Wakes: r.wakes,
 		Serves: func(name string, device *mesh.Contact) { r.claims.RecipientAsked(name, device) },
 	})
@@ -258,6 +260,19 @@ func (r *Relay) tellers(old *roster.Roster) (place, count int) {
 		}
 	}
 	return place, count
+}
+
+// peerObserver adds to what the replicator does for a peer.
+type peerObserver struct {
+	*replicate.Replicator
+	node  *node.Node
+	feeds *deliver.Feeds
+}
+
+func (o peerObserver) PeerOpened(p *mesh.Peer) {
+	if o.Replicator.PeerOpened(p); p.Cell() == o.node.Cell() {
+		o.feeds.RepeatAlarms(p.Send)
+	}
 }
 
 // cardObserver passes the directory's news to the other parts.

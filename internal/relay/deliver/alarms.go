@@ -17,7 +17,8 @@ import (
 // An alarm (wire.Alarm) does two things. Its sender's next few letters go ahead of other senders', which mostly brings the call
 // itself. If that is not acknowledged in time, the alarm is pushed too, outside the window.
 //
-// Alarms are kept only in memory, for a recipient that is away. The call's letter is what is saved, and its sender repeats the alarm.
+// Alarms are kept only in memory, for a recipient that is away. The call's letter is what is saved. Its sender repeats the alarm, and
+// a relay that restarts is given it again by its cellmates.
 
 const (
 	// bytesAhead of a sender's letters go first for each alarm.
@@ -42,6 +43,7 @@ type alarmPool struct {
 
 type alarm struct {
 	letter            *wire.Letter
+	tags              wire.Tags
 	sender            *card.Card
 	pool              *alarmPool
 	inPool, inMailbox pace.Place[*alarm]
@@ -53,8 +55,8 @@ func addressOf(l *wire.Letter) mailbox.Address { return mailbox.Address{Name: l.
 
 // TakeAlarm takes one whose sender is proved. The feed is its recipient's, or nil. An entry relay can replay alarms, so
 // only one that would be kept counts against its sender's ration.
-func (all *Feeds) TakeAlarm(l *wire.Letter, sender *card.Card, forSeat bool, f *Feed) {
-	as := &all.alarms
+func (all *Feeds) TakeAlarm(frame *wire.Alarm, sender *card.Card, forSeat bool, f *Feed) {
+	as, l := &all.alarms, &frame.Letter
 	if as.rations == nil {
 		as.byMailbox, as.byPair = make(map[mailbox.Address]*pace.Line[*alarm]), make(map[wire.Route][]*alarm)
 		as.rations = recent.New[wire.Route, pace.Ration](1 << 16)
@@ -70,7 +72,7 @@ func (all *Feeds) TakeAlarm(l *wire.Letter, sender *card.Card, forSeat bool, f *
 	if !allowed || !letter.AlarmSigned(sender.Key, l) {
 		return
 	}
-	a := &alarm{letter: l, sender: sender, pool: &as.pools[0]}
+	a := &alarm{letter: l, tags: frame.Tags, sender: sender, pool: &as.pools[0]}
 	if forSeat {
 		a.pool = &as.pools[1]
 	}
@@ -84,6 +86,20 @@ func (all *Feeds) TakeAlarm(l *wire.Letter, sender *card.Card, forSeat bool, f *
 	if f != nil {
 		f.sound(a)
 		f.pump()
+	}
+}
+
+// RepeatAlarms gives a cellmate the newest of those that are not over, as their entry relays did.
+func (all *Feeds) RepeatAlarms(send func(wire.Frame) bool) {
+	const most = 1000
+	for i := range all.alarms.pools {
+		line := &all.alarms.pools[i].alarms
+		for left := line.Len(); left > 0; left-- {
+			if a := line.First(); left <= most && !all.isOver(a.letter) {
+				send(&wire.Forward{Device: a.sender.Key, Frame: &wire.Alarm{Letter: *a.letter, Tags: a.tags, Card: a.sender.Bytes()}})
+			}
+			line.Rotate()
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func (d *desk) sound(of *relaytest.Letter) {
 	l, sender := of.Letter, *of.Sender
 	sender.Key = roster.KeyOf(callersKey)
 	letter.SignAlarm(callersKey, &l)
-	d.Machine.Do(func() { d.feeds.TakeAlarm(&l, &sender, true, d.feed) })
+	d.Machine.Do(func() { d.feeds.TakeAlarm(&wire.Alarm{Letter: l}, &sender, true, d.feed) })
 }
 
 func (d *desk) readAlarms() {

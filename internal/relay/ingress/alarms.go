@@ -71,12 +71,13 @@ func (in *Ingress) PassAlarm(f *wire.Alarm) {
 }
 
 // TakeAlarm takes one that this relay owns, and whose tag is true.
-func (in *Ingress) TakeAlarm(l *wire.Letter, sender *card.Card, forSeat bool) {
+func (in *Ingress) TakeAlarm(f *wire.Alarm, sender *card.Card, forSeat bool) {
+	l := &f.Letter
 	var feed *deliver.Feed
 	for _, s := range in.sessions[l.To] {
 		if s.feed != nil && s.key == l.ToKey {
 			feed = s.feed
 		}
 	}
-	in.feeds.TakeAlarm(l, sender, forSeat, feed)
+	in.feeds.TakeAlarm(f, sender, forSeat, feed)
 }

@@ -24,7 +24,7 @@ func (o *Owner) serveAlarm(device roster.Key, f *wire.Alarm) {
 		return
 	}
 	if isSeat(to.Holder) || isSeat(sender) {
-		o.alarmed(l, sender, isSeat(to.Holder))
+		o.alarmed(f, sender, isSeat(to.Holder))
 	}
 }
 

@@ -37,7 +37,7 @@ type Config struct {
 	// Claimed takes a claim on a blob.
 	Claimed func(from node.Origin, device roster.Key, f *wire.OfferClaim)
 	// Alarmed takes an alarm whose sender is proved.
-	Alarmed func(l *wire.Letter, sender *card.Card, forSeat bool)
+	Alarmed func(f *wire.Alarm, sender *card.Card, forSeat bool)
 	// PassAlarm takes one for another cell's device, for which this relay may stand in.
 	PassAlarm func(*wire.Alarm)
 }
@@ -52,7 +52,7 @@ type Owner struct {
 	local      func(uint64, wire.Frame)
 	stored     func(host.Link, string)
 	claimed    func(node.Origin, roster.Key, *wire.OfferClaim)
-	alarmed    func(*wire.Letter, *card.Card, bool)
+	alarmed    func(*wire.Alarm, *card.Card, bool)
 	passAlarm  func(*wire.Alarm)
 	pairs      *proof.Pairs
 	signatures pace.Ration

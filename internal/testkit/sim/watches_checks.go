@@ -159,7 +159,13 @@ func (w *watches) differs(d *Device, hers report.HelpCall, seat *Device, c repor
 	shown, said := strings.Split(c.Text, "\n"), strings.Split(hers.Text, "\n")
 	lacks := func(text string) bool { return text != "" && !slices.Contains(shown, text) }
 	isAnothers := func(text string) bool { return text != "" && w.wrote[text].by != d }
-	isExtra := func(text string) bool { return text != "" && !slices.Contains(said, text) && !w.wrote[text].forgotten }
+	// A backup may have this very call as closed, by a seat that has been revoked since. She then gets it back without her words.
+	isOfThisCall := func(text string) bool {
+		return w.Time().Add(w.wrote[text].at - w.Elapsed()).After(hers.Since.Add(-time.Second))
+	}
+	isExtra := func(text string) bool {
+		return text != "" && !slices.Contains(said, text) && !w.wrote[text].forgotten && !(w.forgetful[d] && isOfThisCall(text))
+	}
 	switch {
 	case c.From != d.Address() || slices.ContainsFunc(shown, isAnothers):
 		return true
