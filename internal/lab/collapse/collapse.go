@@ -97,6 +97,9 @@ func Run(ctx context.Context, o Options, table io.Writer) (*Series, error) {
 		}
 	}
 	endFlood()
+	if err == nil {
+		series.printKinds(table)
+	}
 	if err == nil && (o.Finish || o.Profile) {
 		err = n.awaitShares(ctx)
 	}

@@ -74,7 +74,7 @@ func newNetwork(o *Options) (n *network, err error) {
 	if err != nil {
 		return n, fmt.Errorf("the model needs iproute2 and nftables: %w", err)
 	}
-	return n, errors.Join(n.limitPackets(o.Packets), n.confineTo443(), n.loadFilter())
+	return n, errors.Join(n.limitPackets(o.Packets), n.confineTo443(), n.loadFilter(), n.sortPackets())
 }
 
 // plugIn fixes both ends' hardware addresses, since a full queue would also drop the questions about them.

@@ -2,6 +2,7 @@ package collapse
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -28,7 +29,7 @@ func (s *Series) sample(n *network) error {
 		return err
 	}
 	s.Counts = append(s.Counts, counts)
-	return n.countPackets(counts)
+	return errors.Join(n.countPackets(counts), n.countKinds(counts))
 }
 
 func (s *Series) write() error {
