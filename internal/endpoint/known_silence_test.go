@@ -3,7 +3,6 @@ package endpoint_test
 import (
 	"testing"
 
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -16,18 +15,4 @@ func TestAStallOfAllRelaysIsTakenForABlock(t *testing.T) {
 		}
 		s.Await("a call to a bridge", minute, func() bool { return *calls > 0 })
 	})
-}
-
-func TestKnownEveryDeviceHasALinkAMinuteAfterAMassStart(t *testing.T) {
-	known.Bug(t, "A very large cell that starts all at once is slow to connect", "in vain for every device")
-	n, _, _ := sim.Script(t, sim.Config{Cells: 4, Devices: 400})
-	slowDoors(n, 50_000)
-	for _, d := range n.Devices {
-		d.Kill()
-	}
-	for _, d := range n.Devices {
-		d.Start()
-		n.Run(40 * milli)
-	}
-	n.Await("every device to have a link", minute, allHave(n, 1))
 }

@@ -191,7 +191,7 @@ func (l *Set) Reset() {
 	l.redial(func(*Path) bool { return true })
 	l.stopKnocking()
 	l.turns.startAfresh()
-	l.turnedAway = turnedAway{}
+	l.turnedAway, l.line = turnedAway{}, line{}
 	l.budget.Forget()
 }
 
@@ -207,7 +207,10 @@ func (l *Set) Fail(p *Path) {
 		l.noteTurnedAway(p.relay.Key)
 	}
 	if s := p.seat; s != nil {
-		l.holdThirdFor(0)
+		// A relay that turns the device away may be full. The other's answer is about to show whether the cell is.
+		if p.state != shakingHands || !slices.ContainsFunc(l.seats, func(other *seat) bool { return other != s && other.isShakingHands() }) {
+			l.holdThirdFor(0)
+		}
 		a := p.attempt()
 		s.noteStall(p, l.env.Now())
 		a.putOffUntil, a.dropped, a.unreachable = 0, p.state == shakingHands, !p.Opened()
@@ -233,5 +236,6 @@ func (l *Set) Fail(p *Path) {
 		}
 	}
 	l.Close(p)
+	l.keepAppointment()
 	l.Tend()
 }

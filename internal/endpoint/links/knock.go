@@ -156,7 +156,7 @@ func (l *Set) inReach(s *seat) bool {
 	if p == nil {
 		return s.direct.putOffUntil != 0 || now < max(l.banEnd(s), l.RestUntil()) || (s.direct.failures > 1 && !s.direct.unreachable)
 	}
-	return p.receivingUntil() > now || (!p.Dialling() && !p.Welcomed() && now < p.since+l.DialGrace()+host.LongestQueue)
+	return p.receivingUntil() > now || (!p.Dialling() && !p.Welcomed() && now < l.lineEnds(p))
 }
 
 func (l *Set) knockConnected(p *Path, proceed func()) {

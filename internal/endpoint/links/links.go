@@ -60,6 +60,7 @@ type Set struct {
 
 	source     source
 	turnedAway turnedAway
+	line       line
 	knocker    knocker
 	witnesses  witnesses
 	newest     struct{ dialledAt, trip time.Duration } // of the dials that have connected
@@ -147,6 +148,7 @@ func (l *Set) HomeHolds(version uint64) bool {
 // Opened takes a path whose handshake has finished.
 func (l *Set) Opened(p *Path) {
 	p.observeHandshake()
+	l.leaveLineToOthers(min(p.queued, l.env.Now()-p.since))
 	p.state, p.since = greeting, l.env.Now()
 	l.stopListening(func(old *Path) bool { return old.relay.Key == p.relay.Key })
 	l.greet(p)

@@ -30,19 +30,20 @@ func (l *Set) putOff(p *Path, wait time.Duration) {
 	a.busyAt = now
 	// A relay that is still short of appointments after minutes has far more callers than it can take. If they all
 	// kept coming back at its word, refusing them would take all its time.
-	if wait >= host.LongestPutOff/2 && now > a.busySince+timers.LongestPatience {
-		wait *= timers.LongestPatience / host.LongestPutOff
+	if wait >= host.LongestBook/2 && now > a.busySince+timers.LongestPatience {
+		wait = min(wait*(timers.LongestPatience/host.LongestBook), timers.LongestPatience)
 	}
 	if a.putOffUntil == 0 {
 		a.putOffSince = now
 	}
-	a.putOffUntil = now + wait
+	a.putOffUntil, l.line.busyFor = now+wait, wait
 	if p.direct() {
 		a.failures = 0
 	}
 	l.thirdAfterPutOff(wait)
 	l.turns.refused(p)
 	l.Close(p)
+	l.keepAppointment()
 	l.Tend()
 }
 
@@ -67,7 +68,7 @@ func (l *Set) patientUntil(a *attempt) (until time.Duration) {
 		case p.Dialling():
 			until = max(until, p.since+l.DialGrace())
 		default:
-			until = max(until, p.since+l.DialGrace()+host.LongestQueue)
+			until = max(until, l.lineEnds(p))
 		}
 	}
 	if a.putOffUntil != 0 {
@@ -87,7 +88,7 @@ func (l *Set) Awaits(relay roster.Key) bool {
 func (l *Set) Insist(relay roster.Key) {
 	for _, s := range l.seats {
 		if s.relay.Key == relay {
-			s.spareUntil, s.direct.retryAt, s.direct.insisting = 0, 0, true
+			s.spareUntil, s.heldUntil, s.direct.retryAt, s.direct.insisting = 0, 0, 0, true
 		}
 	}
 	l.tending.NoLater(l.env.Host, l.env.Now(), l.Tend)

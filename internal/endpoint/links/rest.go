@@ -19,7 +19,7 @@ type turnedAway struct {
 }
 
 // RestUntil is the earliest time for a dial that only looks for a way in through another cell.
-func (l *Set) RestUntil() time.Duration { return l.restEnd(len(l.seats)) }
+func (l *Set) RestUntil() time.Duration { return max(l.restEnd(len(l.seats)), l.inLineUntil()) }
 
 // restEnd is when a way in may be tried again: a seat, or after those a guest. They follow each other, so the first
 // that is turned away begins a new rest for the others too. Each rest lets another go first.

@@ -62,7 +62,7 @@ func (d *door) prepare() {
 			in.queue = newQueue(handshakesPerCore * cores / scale.Factor)
 			in.queue.lag, in.queue.poller = d.poller.lag, d.poller
 		}
-		d.queue.lag = d.poller.visitorsLag
+		d.queue.lag, d.admitted.queue.longest = d.poller.visitorsLag, host.LongestLine
 		d.queue.yieldTo(d.admitted.queue)
 		// The rest is for the store's files and for links to other relays.
 		limit := openFileLimit()

@@ -158,7 +158,7 @@ func (c *doorCall) race(ctx context.Context, first int, lag time.Duration) (*doo
 				begin(outer)
 			} else {
 				failed[outer] = t.err
-				lastChance = time.After(host.LongestQueue + greetingTrips*time.Duration(c.tries[inner].took.Load()))
+				lastChance = time.After(host.LongestLine + greetingTrips*time.Duration(c.tries[inner].took.Load()))
 			}
 			// An inner door that has not connected by now may be blocked, and the caller has other things to try.
 			if failed[outer] != nil && (failed[inner] != nil || !c.tries[inner].connected()) {

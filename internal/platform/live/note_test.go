@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,6 +107,28 @@ func TestAHostThatIsBehindWithItsOpenLinksLetsFewIn(t *testing.T) {
 		}
 		if took := time.Since(began); took.Round(time.Millisecond) != 2*time.Second {
 			t.Errorf("26 callers took %v", took)
+		}
+	})
+}
+
+func TestOnlyAnAdmittedCallerMayStandInALongLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := New(Config{})
+		defer server.Close()
+		d := &server.door
+		d.prepare()
+		for in, want := range map[*hall]bool{&d.admitted: true, &d.hall: false} {
+			var served atomic.Bool
+			var callers sync.WaitGroup
+			for range handshakeBurst {
+				in.queue.common.front <- struct{}{}
+			}
+			callers.Go(func() { served.Store(in.queue.wait(t.Context(), source{}, func() bool { return false })) })
+			time.Sleep(host.LongestLine - time.Second)
+			<-in.queue.common.front
+			if callers.Wait(); served.Load() != want {
+				t.Errorf("admitted: %v; served: %v", want, served.Load())
+			}
 		}
 	})
 }

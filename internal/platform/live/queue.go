@@ -10,10 +10,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/scale"
 )
 
 const (
 	handshakeBurst = 8
+	// mostInLine leaves places for visitors, and for the handshakes that have begun. Those are the oldest, and would be displaced first.
+	mostInLine = maxHandshakes * 7 / 8
 	// A host that lags has little time to spare, so it sets its appointments this much further apart.
 	laggingCost  = 6
 	tolerableLag = host.PatientQueue / 2
@@ -28,12 +31,13 @@ const (
 // A queue paces handshakes. Only a few from each source stand in the common line, and the rest
 // wait behind those, so sources take turns and a flood delays only its own.
 type queue struct {
-	pace   *rate.Limiter
-	full   rate.Limit
-	common *line
-	began  time.Time
-	poller *poller
-	lag    func() time.Duration // how far the host is behind with its open links
+	pace    *rate.Limiter
+	full    rate.Limit
+	common  *line
+	longest time.Duration // that a caller may stand in line
+	began   time.Time
+	poller  *poller
+	lag     func() time.Duration // how far the host is behind with its open links
 
 	// These are set if another queue, which shares the pace, goes first.
 	ahead *queue
@@ -55,7 +59,7 @@ func newLine() *line { return &line{front: make(chan struct{}, handshakeBurst)} 
 
 func newQueue(perSecond int) *queue {
 	full := rate.Limit(perSecond)
-	return &queue{pace: rate.NewLimiter(full, handshakeBurst), full: full, common: newLine(), began: time.Now(), lag: func() time.Duration { return 0 }, work: nominalWork, lines: make(map[source]*line)}
+	return &queue{pace: rate.NewLimiter(full, handshakeBurst), full: full, common: newLine(), longest: host.LongestQueue, began: time.Now(), lag: func() time.Duration { return 0 }, work: nominalWork, lines: make(map[source]*line)}
 }
 
 // yieldTo leaves this queue the turns that another does not take, and a tenth in any case.
@@ -93,13 +97,13 @@ func (q *queue) putOff(from source) (wait time.Duration, busy bool) {
 	} else if backlog <= max(host.PatientQueue, cost*2*handshakeBurst) {
 		return 0, false
 	}
-	return q.book.Book(time.Since(q.began), backlog+lag, cost, rand.Float64()), true
+	return q.book.Book(time.Since(q.began), backlog, lag, cost, rand.Float64()), true
 }
 
 // wait reports whether the handshake may begin. A device that has found another relay meanwhile
 // hangs up, so in a storm half of those in line may be gone. They use up none of the pace.
 func (q *queue) wait(ctx context.Context, from source, gone func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, host.LongestQueue)
+	ctx, cancel := context.WithTimeout(ctx, q.longest)
 	defer cancel()
 	own := q.join(from)
 	defer q.leave(from)
@@ -137,7 +141,7 @@ func (q *queue) price() int { return min(1+int(q.lag()/tolerableLag), handshakeB
 
 // atFront calls try from the front of a line. It refuses at once what it could not get to.
 func (q *queue) atFront(ctx context.Context, l *line, try func() bool) bool {
-	if float64(l.waiting.Load()) > float64(q.pace.Limit())*host.LongestQueue.Seconds() {
+	if float64(l.waiting.Load()) > min(float64(q.pace.Limit())*q.longest.Seconds(), float64(mostInLine/scale.Factor)) {
 		return false
 	}
 	select {

@@ -88,7 +88,7 @@ func New(t *testing.T, config Config) *Network {
 		Signed: make(map[[32]byte]bool), ByKey: make(map[roster.Key]*Relay),
 	}
 	n.Trace, n.Frames, n.Blocked, n.Watch = config.Trace, config.Frames, n.blocked, n.watch
-	n.WatchDatagram = n.watchDatagram
+	n.WatchDatagram, n.Admits = n.watchDatagram, admits
 	n.Root, n.Enroller = rostertest.New(n, NetworkName, recoveryURL), rostertest.NewKey(n)
 	n.Mirror, n.Recovery = n.Add("mirror", roster.Key{}), n.Add("recovery", roster.Key{})
 	n.Operator = newOperator(n)
@@ -209,4 +209,10 @@ func (n *Network) describe() string {
 		}
 	}
 	return text
+}
+
+// admits reports whether a caller is a relay's own device.
+func admits(from, to *world.Node) bool {
+	d, isDevice := from.Role.(*Device)
+	return isDevice && slices.ContainsFunc(d.Home(), func(r *Relay) bool { return r.Node == to })
 }

@@ -31,6 +31,9 @@ type call struct {
 // queue answers a caller when its turn comes.
 func (p *Process) queue(dialler *link, patient bool, answer func(queued time.Duration, err error)) {
 	w, d := p.world, &p.door
+	if p.node.Stalls {
+		return
+	}
 	if patient && p.node.PutsOff > 0 {
 		answer(0, busyError(p.node.PutsOff))
 		return
@@ -44,8 +47,8 @@ func (p *Process) queue(dialler *link, patient bool, answer func(queued time.Dur
 	case dialler.closed:
 		answer(0, errRefused)
 	case patient && d.work > host.PatientQueue:
-		d.refuse(w, c, busyError(d.book.Book(w.now, d.work, c.cost, w.Float64())))
-	case d.work > host.LongestQueue:
+		d.refuse(w, c, busyError(d.book.Book(w.now, d.work, 0, c.cost, w.Float64())))
+	case d.work > host.LongestLine, d.work > host.LongestQueue && !w.Admits(dialler.process.node, p.node):
 		d.refuse(w, c, errRefused)
 	default:
 		d.calls, d.work = append(d.calls, c), d.work+c.cost

@@ -32,6 +32,7 @@ type Node struct {
 
 	NoDatagrams bool          // its network passes only TCP
 	PutsOff     time.Duration // if set, it tells every caller that can wait to come back after so long
+	Stalls      bool          // it accepts calls, and never answers their hellos
 
 	RanUntil time.Duration // when its program last died, or was paused if it never woke
 

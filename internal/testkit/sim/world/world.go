@@ -44,6 +44,8 @@ type World struct {
 	Handshake func(from *Node) time.Duration
 	// Refusal is what turning a caller away costs, as a share of that.
 	Refusal float64
+	// Admits stands in for the inner door: it reports whether a caller may stand in the long line. It must be set if Handshake is.
+	Admits func(from, to *Node) bool
 	// Trace, if set, gets a line for each thing that happens, and with Frames for each frame.
 	Trace  io.Writer
 	Frames bool
