@@ -32,9 +32,9 @@ Nothing was run with the 200,000 and the million devices of K25 and K24.
 
 **Wrong guesses.** That devices' visits to silent relays were the only loop. The relays' own dials took a fifth of their time.
 
-## Open: K60
+## K60: a mass start
 
-A cell of 50,000 needs 42 s for its first handshakes, and `TestKnownEveryDeviceHasALinkAMinuteAfterAMassStart` allows 76 from the first start. Each refusal for every device adds 10 s, and a device starts with three calls.
+A cell of 50,000 needs 42 s for its first handshakes, and `TestEveryDeviceHasALinkAMinuteAfterAMassStart` allows 76 from the first start. Each refusal for every device adds 10 s, and a device starts with three calls.
 We tried having a device call one relay first, and keep to its appointments even while it has no link. The table gives the wait for the last device's first link, where the test allows a minute.
 
 | The other two relays are called after | As now | Keeping appointments |
@@ -65,3 +65,30 @@ that a full relay turns away" has it, and the next takes it out. These are the s
 
 Early appointments fall while refusals still take all the relay's time, so they are booked again and the book overflows. Visitors would fill it too, since a relay cannot tell them from a first link.
 What would fit is one refusal for each device: a start that dials one relay, or a line that holds callers in the kernel for a minute.
+
+### The fix: a long line
+
+A caller at the inner door, or with an admitted link's ticket, may now stand in line for 20 s, and not 4. So a device's first dial is not refused, and its second costs the one refusal that there is time for.
+Visitors keep their short line, since they give up after about 8 s. The device makes no other call while its first dial stands in line, but only if a second home relay has said that it is busy too (`links/line.go`).
+
+These are the seconds from the first start until all have a link, with starts over 16 s, in the simulation. The test allows 76 at 50,000.
+
+| | 12,500 | 25,000 | 50,000 |
+| --- | ---: | ---: | ---: |
+| Before | 22 | 131 | 316 |
+| Only the device's restraint, and put-offs three times as long | 24 | 46 | over 200 |
+| With a line of 10 s; of 20 s; of 60 s | 20; 20; 20 | 46; 34; 34 | over 200; 72; 74 |
+| A line of 20 s, and the old put-offs | 22 | not run | over 100 |
+| Kept: each put-off is longer by twice the line, and a device that has stood in a long line leaves the other two for twice that time | 20 | 36 | 72 |
+
+At 25,000 no device waits over 21 s from its own start. Three seeds gave 71 to 73 s at 50,000, so there is little to spare: the floor is 55 s. A device that gave up its place 10 s before its appointment took 85 to 109 s.
+
+**On real programs** we used the model with `--cells 3 --fleet 5000000 --packets 0 --rush 16 --lead 80`, which is cells of 50,000 on relays of two cores, in one run each. Before, 0.8% had no link after 90 s, and devices
+made 67 dials each. Now all have one after 56 s, with 12 dials. With four cores a relay, 25,000 took 18 s even before, so the simulation's price of a handshake is that of a small relay.
+
+**Cost.** All three links come later in a cell that is only just overloaded: 57 s, and not 46, at 12,500. If the relay of the first dial accepts and then hangs while a cellmate is busy, the device waits for its appointment there,
+which is up to 65 s, and not 5. The search's visits keep their times. A long line may take 7,168 of the 8,192 places for handshakes.
+
+**The simulation has no doors,** so it lets a relay's own devices into the long line at once. A real first dial tries the outer door first, which costs the relay another connection.
+
+**Tests.** `internal/endpoint/collapse_test.go`, and `TestOnlyAnAdmittedCallerMayStandInALongLine`.
