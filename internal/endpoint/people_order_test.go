@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -97,6 +99,33 @@ func TestATextFromADeviceThatNobodyKnewOfIsMarkedBehindHerPhones(t *testing.T) {
 	w.write(laptop, w.outsider, "next", report.Terms{})
 	if next := w.awaitPost("next", w.outsider); !order.OrderUnknown || next.Late || next.OrderUnknown {
 		t.Errorf("they come as %+v and %+v", order, next)
+	}
+}
+
+func TestNoticesFromHerPhoneMarkNoTextFromHerLaptop(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.a, w.outsider)
+	cut := w.Confine(laptop)
+	w.write(laptop, w.outsider, "text", report.Terms{})
+	w.Run(20 * second)
+	w.inject(w.a, w.outsider, []byte("Are you safe?"), label.Field{Kind: label.RollCall})
+	w.Run(sim.Soon)
+	w.Must(w.setTimer(w.a, w.outsider.Address(), time.Hour))
+	cut.Heal()
+	if text := w.awaitPost("text", w.outsider); text.Late || text.OrderUnknown {
+		t.Errorf("it comes as %+v", text)
+	}
+}
+
+func TestKnownHerNextPhoneHasTheTimersOfHerLast(t *testing.T) {
+	known.Bug(t, "A new phone lacks the timers of the phone that it replaces", "her first text lives for 0s")
+	w := startCrew(t)
+	w.Must(w.setTimer(w.outsider, w.a.Address(), time.Hour))
+	w.a.Destroy()
+	next := w.replace(w.a)
+	w.Run(time.Hour)
+	if text := w.write(next, w.outsider, "text", report.Terms{}); text.ExpiresIn != time.Hour {
+		t.Errorf("her first text lives for %v", text.ExpiresIn)
 	}
 }
 

@@ -24,6 +24,7 @@ from rig.run import BROKEN, OPERATIONS, Life, Run, ask, erase, launch, opened, r
 Row = dict[str, Any]
 
 CELLS, PEOPLE, COURIERS = 3, 14, 4
+SECOND_RINGS = 180  # seconds
 TIMERS = ["45s", "60s", "45s", "1h", None]
 LIES = ["freeze", "rollback", "forge", "drop", "withhold", "delete", "tamper", "replay", "reorder", "slow"]
 DESK = float(os.environ.get("DESK", 1))  # how much busier, and more often upset, the dispatchers are
@@ -508,6 +509,13 @@ class Mixed(People):
                 self.request(life, self.plain(life, "", wait="queued") | {"how": "post", "to": [], "team": self.shift})
         time.sleep(int(os.environ.get("SETTLE", 55)))  # every short timer runs out
 
+    def await_second_desks(self) -> None:
+        """A caller may be lost once one desk has her call, before it is saved for the other. That one must have it in time to ring."""
+        lost = {e["life"]: e["t"] for e in self.record if e["k"] == "help_saved" and e["state"] != "saved"}
+        for e in [e for e in self.record if e["k"] == "outbox" and e["life"] in lost]:
+            if any(m["to"] in DESKS and (m["state"] == "queued" or m.get("unsaved")) for m in e["rows"]):
+                time.sleep(max(0, lost[e["life"]] + SECOND_RINGS - self.t()))
+
     def go(self) -> list[Row]:
         self.prepare()
         self.note("loading", faults=sorted(self.faults), without=sorted(self.without), load=os.getloadavg()[0])
@@ -520,6 +528,7 @@ class Mixed(People):
             life.busy.release()
         living = [life for life in self.lives if life.alive]
         self.come_to_rest([life for life in living if person(life.name) not in self.left])
+        self.await_second_desks()
         for life in living:
             self.last_listing(life)
         self.watching = False

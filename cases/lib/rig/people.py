@@ -206,8 +206,9 @@ class People(Run):
         """A courier's last act is a call for help, and it is destroyed as soon as that is saved."""
         if life.kind == "courier" and within(lambda: state(life.folder).get("duty"), 5) is not None:
             self.ask_about_help(life, "", "call")
-            if within(lambda: any(c.get("state") in ("saved", "delivered", "taken", "closed") for c in ask(life.folder, "GET", "help")[1]), 20) is not None:
-                self.note("help_saved", life=life.folder)
+            seen = []
+            if within(lambda: seen.extend(c["state"] for c in ask(life.folder, "GET", "help")[1] if c.get("state") in ("saved", "delivered", "taken", "closed")) or seen, 20) is not None:
+                self.note("help_saved", life=life.folder, state=seen[0])
         if life.folder in self.web:  # no command can list its folder
             self.note("inbox", life=life.folder, last=False, rows=[self.brief(m) for m in ask(life.folder, "GET", "inbox")[1]])
             self.end(life.folder)

@@ -48,14 +48,14 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID, onlyForThis bool) {
 		return
 	}
 	from := m.Person()
+	if m.Address != "" && s.find(from) == nil {
+		s.review(from) // an earlier release may have learnt its card
+	}
 	if m.Address != "" || hint.Own != 0 || s.find(from) != nil {
 		s.markOrder(m)
 	}
 	if s.Cards.View(m.Peer).Excludes(by) {
 		return
-	}
-	if m.Address != "" && s.find(from) == nil {
-		s.review(from) // an earlier release may have learnt its card
 	}
 	if hinted {
 		s.heed(from, hint.Own)

@@ -23,7 +23,6 @@ type shownTexts struct {
 
 // markOrder follows a new message from someone who has, or has had, several devices.
 func (s *Set) markOrder(m *rows.Message) {
-	s.recallFirst(m.Person())
 	if m.Fields.Automatic() || m.Fields.Has(label.RollCall) || m.Fields.Has(label.Duty) {
 		return
 	}
@@ -50,9 +49,6 @@ func (s *Set) markOrder(m *rows.Message) {
 
 // recallFirst takes over from the inbox what her first device wrote while it seemed to be her only one.
 func (s *Set) recallFirst(of string) {
-	if s.correspondent(of).shown != (shownTexts{}) {
-		return
-	}
 	var wrote time.Time
 	for name, last := range s.Senders(of) {
 		if name == of {
@@ -60,8 +56,9 @@ func (s *Set) recallFirst(of string) {
 		}
 		break
 	}
-	if !wrote.IsZero() {
-		s.noteShown(of, shownTexts{atMost: wire.DateOf(wrote)})
+	if shown := s.correspondent(of).shown; !wrote.IsZero() {
+		shown.atMost = max(shown.atMost, wire.DateOf(wrote))
+		s.noteShown(of, shown)
 	}
 }
 

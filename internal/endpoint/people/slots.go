@@ -165,6 +165,9 @@ func (s *Set) review(of string) *person {
 	if isNew && p.in(unused).Covers(^address.Set(0).With(1)) {
 		return nil
 	}
+	if isNew {
+		s.recallFirst(of)
+	}
 	s.closeEmpty(p)
 	if isNew || *p != before {
 		s.save(p)
