@@ -2,11 +2,13 @@ package endpoint_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -215,4 +217,65 @@ func TestHerLaptopShowsAPostUnlessAllOfItIsCancelled(t *testing.T) {
 	if got := conversationAt(laptop, w.id); len(got) != 1 || got[0] != "partly" {
 		t.Errorf("her laptop has %q", got)
 	}
+}
+
+func TestAnErasedTextThatHerLaptopHasIsNeverToldAsOnlySaved(t *testing.T) {
+	w := startCrew(t)
+	phone, laptop := w.spreadOut()
+	w.eachRelaySpeaks(func(_ *sim.Relay, f wire.Frame) bool {
+		_, isReceipt := f.(*wire.Receipts)
+		return !isReceipt
+	})
+	phone.Kill()
+	sent := w.write(w.outsider, phone, "text", report.Terms{})
+	w.awaitPost("text", laptop)
+	w.awaitState(w.outsider, sent.Pos, report.Delivered)
+	var told []report.State
+	w.outsider.Hear = func(e report.Event) {
+		if e.Kind == report.Progressed && e.Outgoing.Pos == sent.Pos {
+			told = append(told, e.Outgoing.State)
+		}
+	}
+	w.On(w.outsider, func() { w.outsider.Endpoint.DeleteSent(sent.Pos, w.Must) })
+	w.Run(sim.Soon)
+	phone.Start()
+	w.awaitPost("text", phone)
+	if w.Run(minute); len(told) == 0 || slices.Contains(told, report.Saved) {
+		t.Errorf("after delivered, its sender is told %v", told)
+	}
+}
+
+func TestAnErasedTextForHerLastRevokedDeviceEndsWhenSheHasAnother(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.a, w.outsider)
+	w.PublishCards(w.a.Revoke())
+	w.a.Destroy()
+	w.deliver(w.outsider, w.a, "this finds the revocation")
+	laptop.Destroy()
+	sent := w.write(w.outsider, w.a, "text", report.Terms{})
+	w.awaitState(w.outsider, sent.Pos, report.Saved)
+	w.On(w.outsider, func() { w.outsider.Endpoint.DeleteSent(sent.Pos, w.Must) })
+	w.PublishCards(laptop.Revoke())
+	w.Run(minute)
+	next := w.replace(w.a)
+	w.write(w.outsider, next, "are you back?", report.Terms{})
+	w.awaitPost("are you back?", next)
+	w.awaitState(w.outsider, sent.Pos, report.Abandoned)
+}
+
+func TestACopyForARevokedDeviceGivesHerNewLaptopNoSavedMail(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.b, w.outsider)
+	w.b.Kill()
+	laptop.Destroy()
+	w.PublishCards(laptop.Revoke())
+	sent := w.write(w.outsider, w.b, "old", report.Terms{})
+	w.awaitState(w.outsider, sent.Pos, report.Saved)
+	w.Run(minute)
+	w.outsider.Kill()
+	own := w.another(w.outsider)
+	w.outsider.Start()
+	w.Run(minute)
+	w.write(w.outsider, w.b, "new", report.Terms{})
+	w.expectConversation(own, w.b, "new")
 }

@@ -11,5 +11,6 @@ The same fault would keep a text that should have expired.
 
 **What is left.** With no other device, she hears of the timer only with the colleague's next message, or his answer to hers. So her first text stays on her own phone.
 A version that asked each sender of lost mail mended that, and was removed ("Ask only her other devices for lost timers"). It had every restored phone write to up to 100 people, most of whom have never set a timer.
+A phone that replaces her only one is in the same state (seed 8348144), and knows nobody to ask. The reminder cannot erase that text afterwards, or anyone could erase old mail by claiming an old timer.
 
-**Test.** `TestARestoredDeviceHearsFromHerLaptopOfATimerThatItsLostStoreHadTaken`.
+**Tests.** `TestARestoredDeviceHearsFromHerLaptopOfATimerThatItsLostStoreHadTaken`, and for what is left `TestKnownHerNextPhoneHasTheTimersOfHerLast`.

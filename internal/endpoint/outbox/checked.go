@@ -53,10 +53,15 @@ func (o *Outbox) checkAgain(s *stream, cell string) {
 			continue
 		}
 		pos := cmp.Or(m.row.Lead, m.pos)
-		if lead, found := o.rowAt(pos); found && pos > lastSaved && !o.HasReached(pos, &lead) {
+		if lead, found := o.rowAt(pos); found && pos > lastSaved && !o.HasReached(pos, &lead) && !o.isSavedForOthers(pos, &lead) {
 			o.parts.People.Doubt(m.row.Person(), pos, cell)
 		}
 	}
+}
+
+// isSavedForOthers is for a lead that has a queued message in its family. That may be for a revoked device, which does not count.
+func (o *Outbox) isSavedForOthers(pos uint64, lead *rows.Message) bool {
+	return len(lead.Copies) > 0 && o.describeRow(pos, lead).State == report.Saved
 }
 
 // followSilence follows receipts or an ack, before they are shown. If they were long in coming, the cell that checked the mail

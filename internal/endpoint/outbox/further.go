@@ -220,6 +220,8 @@ func (o *Outbox) notify(kind report.EventKind, sent report.Outgoing, row *rows.M
 		case row.Lead != 0:
 			o.followErased(pos)
 			return
+		case row.Gone.Reached && sent.State == report.Saved: // it has been shown as delivered, and that is told next
+			return
 		}
 	}
 	o.env.Notify(report.Event{Kind: kind, Outgoing: sent})
@@ -265,6 +267,9 @@ func (o *Outbox) supersede(m *message) {
 		row.Delivered, m.bypassed = true, true
 	case isReached, !found, row.IsOwnCopy(), row.Fields.Hidden().Perishes:
 		row.Cancelled = true
+	case row.Blank && !slices.ContainsFunc(o.family(pos, &lead), func(e entry) bool { return !e.IsOwnCopy() && !o.parts.People.Retired(e.Peer) }):
+		o.endAsAbandoned(m) // no copy can be made for her next device
+		return
 	default:
 		return
 	}
