@@ -33,9 +33,11 @@ func (e *Endpoint) followIntake() {
 
 func (e *Endpoint) awaitPause(latest time.Duration) {
 	const toBegin = time.Second
-	pushed := e.inbox.Pushed()
+	// A line also ends at the relays when the inbox has put its letters off, as after a restore. It forms again once those are taken.
+	pushed, isPutOff := e.inbox.Pushed(), func() bool { return e.intake.hadBacklog && e.inbox.HoldsNews() }
+	wasPutOff := isPutOff()
 	e.env.After(&e.intake.settling, toBegin+e.links.Budget().RetryTimeout(), func() {
-		if e.inbox.Pushed() != pushed && e.env.Now() < latest {
+		if (e.inbox.Pushed() != pushed || wasPutOff || isPutOff()) && e.env.Now() < latest {
 			e.awaitPause(latest)
 		} else {
 			e.reportStatus()

@@ -57,3 +57,24 @@ func TestABacklogPutsAWarningOnTheTableAndOnItsCopies(t *testing.T) {
 		return !d.at(d.caller).Backlog && !d.at(copied).Backlog && d.at(copied).AsOf.After(began)
 	})
 }
+
+func TestARestoredCallersWarningLastsWhileItPutsItsMailOff(t *testing.T) {
+	d := newDesk(t)
+	d.startAndBeSafe(0)
+	backup := d.caller.Backup()
+	d.caller.Kill()
+	d.On(d.stranger, func() {
+		for range 300 {
+			d.stranger.RollCalls.Outbox.SendFields([8]byte{}, d.caller.Identity.Name, make([]byte, 1000), nil)
+		}
+		d.stranger.Endpoint.Sync(func() {})
+	})
+	d.Await("all to be saved", time.Minute, func() bool { return d.stranger.Status().Unsaved == 0 })
+	for _, r := range d.caller.Home()[1:] { // it waits for their word on what it has lost
+		r.Kill()
+	}
+	d.ByCommand = true
+	d.caller.Restore(backup)
+	d.Await("the warning", 10*time.Second, func() bool { return d.at(d.caller).Backlog })
+	d.Never("a table with no warning", 20*time.Second, func() bool { return !d.at(d.caller).Backlog && len(d.caller.Endpoint.Inbox(0, 300)) < 250 })
+}

@@ -62,6 +62,7 @@ type batch struct {
 	isQuestion, isClosing bool
 	rows                  []sharedRow
 	backlog               bool   // answers are waiting at its sender's relays
+	reports               uint64 // in a heartbeat, the sum of those that its sender has; see compareReports
 	echo                  uint64 // of a want; the series has told of every call for help that had come before that
 }
 
@@ -80,6 +81,9 @@ func (b *batch) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Flags(&b.backlog)
+	}
+	if c.More() {
+		c.Uint(&b.reports)
 	}
 }
 

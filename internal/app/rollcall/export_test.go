@@ -87,3 +87,10 @@ func (s *Set) TakeAnswer(typed, of string, slot int, help bool) {
 	}
 	s.Take(m, wire.KeyID{})
 }
+
+// LoseReports is a loss of which nobody is told.
+func (s *Set) LoseReports() {
+	for i := range s.reports {
+		s.eraseReports(i)
+	}
+}

@@ -211,6 +211,9 @@ func (s *Set) sendBatch(c *call, f *feed) {
 	} else if c.closedMs != 0 && f.closing != closing {
 		b.text, b.isClosing, f.closing = c.closingText, true, closing
 	}
+	if isDue {
+		b.reports = s.reports[c.id].sum()
+	}
 	s.fill(c, f, &b)
 	asOfMs := nowMs
 	if oldest, owesMore := f.first(1); owesMore {

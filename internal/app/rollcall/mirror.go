@@ -31,11 +31,12 @@ type mirror struct {
 	deleted     bool // only a trace is kept
 
 	// These are not stored.
-	id       id
-	listing  *listing // nil until it is needed
-	askedAt  time.Duration
-	echo     uint64 // the last that a batch has had
-	wasStale bool   // when that was last announced
+	id        id
+	listing   *listing // nil until it is needed
+	askedAt   time.Duration
+	echo      uint64 // the last that a batch has had
+	differing comparison
+	wasStale  bool // when that was last announced
 }
 
 func (m *mirror) Code(c *wire.Coder) {
@@ -144,6 +145,7 @@ func (s *Set) takeBatch(from string, by wire.KeyID, b *batch, mayBeLate bool) {
 	m.next, m.asOfMs = m.next+1, cmp.Or(min(b.asOfMs, now), m.asOfMs)
 	m.echo, m.backlog = cmp.Or(b.echo, m.echo), b.backlog
 	s.saveMirror(m)
+	s.compareReports(m, b.reports)
 }
 
 // mirrorFor makes one if need be. The oldest of a seat's then makes way, as a caller's do.

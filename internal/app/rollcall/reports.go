@@ -2,6 +2,8 @@ package rollcall
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -89,6 +91,17 @@ func (r *safeReport) replaces(held *safeReport) bool {
 
 // reports are those of one call, by person.
 type reports map[string]*safeReport
+
+// sum is never zero.
+func (all reports) sum() (sum uint64) {
+	for _, r := range all {
+		if !r.withdrawn {
+			hash := sha256.Sum256(fmt.Append(nil, r.name, " ", r.by.seat, " ", r.turn))
+			sum ^= uint64(binary.BigEndian.Uint32(hash[:]))
+		}
+	}
+	return sum + 1
+}
 
 type reportList struct {
 	call id
@@ -272,6 +285,28 @@ func (s *Set) dropSuspectReports(seat string) {
 			s.announce(i)
 			s.Env.Host.After(0, func() { s.askForReports(i, "") })
 		}
+	}
+}
+
+// A comparison is the sums of two seats' reports, and how many heartbeats in a row have shown just those.
+type comparison struct {
+	own, theirs uint64
+	times       int
+}
+
+// compareReports mends what no word of a loss has. A seat's report can come after it has been told all that its restore has cost it.
+// Sums that differ only once are of a report that is on its way.
+func (s *Set) compareReports(m *mirror, theirs uint64) {
+	if theirs == 0 {
+		return
+	}
+	d := &m.differing
+	if own := s.reports[m.id].sum(); d.own != own || d.theirs != theirs {
+		*d = comparison{own: own, theirs: theirs}
+	}
+	if d.times++; d.own != d.theirs && d.times == 2 {
+		s.askSeatForReports(m.id, m.caller)
+		s.restateReports(m.id, m.caller)
 	}
 }
 
