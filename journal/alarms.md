@@ -25,7 +25,7 @@ Owners check a tag first, and count no replay, so an entry relay can use up neit
 
 **Measured.** On real programs, with a desk at 256 kbit/s, her call was listed 2 s after it was saved, behind 8,000 answers and behind 40,000. Behind her own report it rang within a second.
 
-**Memory only.** The text is what is saved. If all three owners restart while the desk is away and her phone is off, the call arrives in its turn. Storing alarms would cost a table and its hand-over.
+**Memory only.** The text is what is saved. An owner that restarts is given the newest 1,000 again by its cellmates, so they outlast an upgrade. If all three are down at once while the desk is away and her phone is off, the call arrives in its turn. Storing alarms would cost a table and its hand-over.
 
 **Cost.** About 400 bytes and the text go up once more for each seat. For a seat that is off they go four more times in the first three minutes, and then ever more rarely, for a day.
 On a thin link the alarm follows a letter that is next anyway, so as not to delay `saved`.

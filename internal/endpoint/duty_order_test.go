@@ -1,9 +1,13 @@
 package endpoint_test
 
 import (
+	"encoding/hex"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -164,4 +168,25 @@ func TestHerEarlierWordsComeBackOnceAnySeatHasHerNewPress(t *testing.T) {
 	w.press(w.a, "")
 	w.Run(minute)
 	w.expectStory("two injured", w.a)
+}
+
+// A strayTake is a word that its seat no longer has.
+type strayTake struct{ id, caller string }
+
+func (n *strayTake) Code(c *wire.Coder) {
+	id, _ := hex.DecodeString(n.id)
+	c.Flags(new(true))
+	c.Fixed(slices.Concat(id, id))
+	c.String(new(""), 0)
+	c.Name(&n.caller)
+}
+
+func TestASeatFindsOutThatATakeWhichOnlyItHasIsOver(t *testing.T) {
+	w := startWatch(t)
+	w.press(w.a, "two injured")
+	w.Run(2 * minute)
+	stray := wire.Marshal(nil, &strayTake{callAt(w.a).ID, w.a.Identity.Name})
+	w.inject(w.first[0], w.first[1], nil, label.Field{Kind: label.Duty, Value: stray})
+	w.awaitCall(report.HelpTaken, sim.Soon, w.first[1])
+	w.Await("a ring", 5*minute, ring(w.first...))
 }

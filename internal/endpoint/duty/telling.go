@@ -72,6 +72,9 @@ func (s *Set) takeCall(m *rows.Message, n *note, by wire.KeyID) {
 			c.key = by
 		}
 		s.takeAgain(c, told)
+		if w := s.standing(c); told.repeats && told.at != 0 && w != nil && !w.closed && w.seat != n.taker && w.seat != s.self() {
+			s.handOver(c, w.seat) // which then says its word again, or that it has none
+		}
 	case s.replaces(told, c) && !(m.Late && c.has(n.last)):
 		c.heardMs = heardMs
 		s.takeVersion(c, told)
