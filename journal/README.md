@@ -124,6 +124,8 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [team-merging](team-merging.md): A team is a set of changes, and a removal beats whatever did not see it.
 - [team-evidence](team-evidence.md): A mailbox that is read to its end tells a saved removal from a backdated one.
 - [calls-that-outlast-their-state](calls-that-outlast-their-state.md): A call for help keeps its addresses, its words and one taker through changes of enroller, restores and dead phones.
+- [one-rule-for-a-calls-notes](one-rule-for-a-calls-notes.md): Each text of a call has a moment, and her device's last note says which version stands, so desks agree in any order.
+- [help-from-a-locked-page](help-from-a-locked-page.md): The padlock's screen calls with no words, and a device that has not started calls as it is unlocked.
 - [shared-roll-calls](shared-roll-calls.md): The seat that starts a roll call sends the others its rows as it shows them, and reports lie beside the table.
 - [who-is-safe](who-is-safe.md): A roll call's table has rows of its own, written in the transactions that take its messages.
 - [who-gets-her-words](who-gets-her-words.md): A roll call gets her words only if the form has named its caller, and her devices share blocks.

@@ -34,7 +34,7 @@ and a desk has missed that close, the same happens.
 | --- | --- |
 | `Musters` 823003 and 77000004 | By their signs, a lost version took over and the take was dropped. They were not replayed step by step. |
 | `Musters` 77000019 and 18450032, `Watches` 5098 and 5114 | A desk had other words than her phone or another desk. The first no longer fails at the commit that was noted. |
-| `Musters` 5019, 5033, 5035 and 5038 | The check did not know a `safe` that was repeated without its place, after a block or a deletion. It has since. |
+| `Musters` 5019, 5033, 5035 and 5038 | The check did not know a `safe` that was repeated without its place after she had deleted the roll call. It has since. |
 | `Watches` 7229 | It does not fail at the commit that was noted. |
 | `Musters` 823032 | [Fixed](bugs/a-phone-showed-a-thiefs-desk.md). |
 | `Musters` 823027 | No fix is possible. Once an enroller has left the roster, its empty profile is the same as a thief's. The phone keeps its button, and writes only to true dispatchers. `adopt` signs the profile again. |

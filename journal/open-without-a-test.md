@@ -22,34 +22,21 @@ They failed on commits around a5dfec4e. Any change moves what a seed draws, so t
 | 93000623, 93001047 | A relay wrongly called a roster current. The check [had a fault](changed-scripts.md#two-calls-of-one-number) that says the same. |
 | 91001715 | A timed text's life was wrong on a failing disk. |
 
-## Seeds of `Musters` that nobody has traced
-
-| Seed | What the checker said |
-| --- | --- |
-| 77000004, at d7ae1946 | A dispatcher took a call, and her phone said so. His own device rang for it as untaken 75 minutes later. |
-| 77000019, shortly before d7ae1946 | For over 75 minutes a restored dispatcher's device showed the words and place of a closed call with her new one. It passes at d7ae1946, perhaps only because the draws have moved. |
-
 ## Seeds that were traced, and left
 
-The seeds of `Musters` are of 65d9a696, with the office's acts on in every run, also where some people have fewer duty addresses.
+Those of `Musters` and `Watches` are in [one-rule-for-a-calls-notes](one-rule-for-a-calls-notes.md#the-old-seeds).
 
 | Seed | What was found |
 | --- | --- |
-| `Musters` 823032 | After four changes of enroller and a succession, a phone showed the thief's address. With no listed enroller's profile and no known dispatcher, `Directory.Duty` gives the last addresses of all. By a reading of `mayWriteTo`, it writes nothing there. |
-| `Musters` 823027 and five more | A phone whose addresses had been taken away showed them again. By a reading of `Directory.Duty`, an empty profile stops counting once its enroller is dropped, or a thief's has followed it. |
-| `Musters` 823003 | A phone was restored to an earlier version of a call that had been closed, and a dispatcher took that. A second desk had the take, moved to another version, and so dropped it. It rang as untaken 75 minutes later. The likely cause is a handover of her lost version (`takeHandover`). **This is a bug.** |
 ## Left open by the fixes since 5.0.0
 
 - Phones at 2 kbit/s whose cell is retired can miss the minute, or never connect again: 34 and 2 of 400 in a run on real programs. It is not traced.
 - Two home relays that both send junk for a long roster made a device miss the minute at one seed of 36.
 - [A load of people with several devices](which-devices.md) still breaks rules of its checker, some untraced. `saved` does not wait for her own copies.
-- A locked page has no help button.
 - A console or monitor that looks while a site's first release is being copied raises the alarm that stays. `try --web` met that, and now signs its site before it starts the console.
-- Relays hold a call's alarm only in memory. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
-- A restored caller's stand-down can reach a device that it has just found after the text that found it. `TestRunbooks` takes either order there, where 5.0.0's took only one.
+- A call's alarm is lost if its three owners are down at once. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
-- Seeds 5098, 5114 and 7229 of `Watches`, and 5019, 5033, 5035 and 5038 of `Musters`, failed on commits around 1d756b56, and were not traced.
-- `Musters` 18450032 and `Households` 18430080 failed at 19dfffb8, and [are not traced](changed-scripts.md).
+- `Households` 18430080 failed at 19dfffb8, and [is not traced](changed-scripts.md).
 
 ## Open since 5.0.0, and not worked on
 
