@@ -69,6 +69,8 @@ type Options struct {
 	// BridgeLink is for JoinWith and JoinByInvitationWith. It is a link that the operator has made for this device, or for
 	// its invitation. The device joins through those bridges, and keeps them.
 	BridgeLink string
+	// JoinDirectly is the user's word that an invitation which needs such a link may call the relays without one.
+	JoinDirectly bool
 
 	// Proxy is the URL of an HTTP or SOCKS5 proxy for every outgoing connection, such as
 	// socks5h://127.0.0.1:9050. If it is empty and Dial is nil, HTTPS_PROXY or ALL_PROXY names one.

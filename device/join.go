@@ -68,6 +68,9 @@ func checkFingerprint(got, want string) error {
 	return nil
 }
 
+// ErrNeedsBridgeLink refuses an invitation that came without the link which it needs. Nothing has been called.
+var ErrNeedsBridgeLink = errors.New("this name may use only bridges, since one direct call could show a watcher this device: ask your operator for its bridge link, and join with that")
+
 // JoinByInvitation makes a device's keys in dir and has an invitation's enroller sign them,
 // through the relays. It may be repeated with the same invitation. An invitation is itself a secret
 // from the operator, so the fingerprint may be empty.
@@ -115,6 +118,8 @@ func JoinByInvitationOn(ctx context.Context, dir, invitation, fingerprint string
 		return err
 	case confined: // the device has joined before, and one direct call could give its user away
 		ways = slices.Concat(first.Bridges, held)
+	case parsed.BridgesOnly && o.BridgeLink == "" && !o.JoinDirectly:
+		return ErrNeedsBridgeLink
 	}
 	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial, Web: s.Web}), ways, parsed, identity)
 	if err != nil {

@@ -44,6 +44,8 @@ func Warning(s Status, now time.Time) string {
 		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
 	case s.Cause != "":
 		return sentence(s.Cause)
+	case s.HadStranger:
+		return "A device that you never confirmed has had your name and your mail, and is now revoked. If it was not yours, tell your operator now. This warning ends after a week."
 	case s.Ways.Unheeded:
 		return "A key that this device does not know has told it to start or stop using only bridges, and it has not obeyed. Ask your operator, by another channel. If it was the operator, add the bridge link that you are given."
 	case s.Damage.Other:

@@ -46,7 +46,8 @@ func TestTheModeOnlyOutlastsAStoreAndAPhone(t *testing.T) {
 
 	n.run("printf 'name\namina\n' >list.csv; driftwood-ops invite --replace --yes --out invitations list.csv" + atDesk)
 	n.start("driftwood-ops redeem" + atDesk)
-	n.run("driftwood join --dir third --invite invitations/amina.txt")
+	n.refuse(1, "bridge link", "driftwood join --dir third --invite invitations/amina.txt")
+	n.run("driftwood join --dir third --direct --invite invitations/amina.txt")
 	n.checkOnlyBridges("third")
 }
 

@@ -50,8 +50,7 @@ hashing or writing. Its CPU time was not measured, since the machine was too bus
 
 ## What is left
 
-- A message that is erased between its letter's leaving and its check goes only to the known devices. Erasure never waits. One load met this once in 1,402 messages.
-- A cell that is cut off, and has both the sender and her first device, can call mail saved for up to a minute without a device that was added during the cut.
+- [A message that is erased before its check](bugs/an-erased-text-missed-her-laptop.md) can reach a new device as a gap. [Two cells that are cut off together](bugs/a-cut-off-cell-hid-her-new-laptop.md) can miss a device that is added meanwhile.
 - Own copies are stored at the check, but need not be saved for the message to be. Her laptop's cell would otherwise hold up all that she sends.
 - Two burned relays that keep a device from the roster can end a wait for a message that one device has truly acknowledged. They cannot cause `saved`.
 - Mail that was checked before a device was added, and that nobody has taken, reaches that device only over a link, and not by pouch.

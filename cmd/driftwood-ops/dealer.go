@@ -107,9 +107,23 @@ func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wi
 		return nil, err
 	}
 	d.ledger = ledger
+	remarkOpenInvitations(wishes)
 	d.dealtToAll = !slices.ContainsFunc(r.left, func(o desk.Outcome) bool { return !hasNoPhone(o) })
 	d.seal(r)
 	return r, nil
+}
+
+// remarkOpenInvitations is for those that were written before their names were confined, and so would join without a link.
+func remarkOpenInvitations(wishes []bridges.Wish) {
+	var names []string
+	for _, w := range wishes {
+		if w.Card == nil && w.Only != nil && *w.Only {
+			names = append(names, w.Name)
+		}
+	}
+	if names != nil {
+		cli.Remarkf("Warning: an invitation that was written before this calls the relays directly if its link is left out. Run invite again for %s, and hand out only the new one.", desk.Some(names))
+	}
 }
 
 // devicesOf gives some people's other devices and invitations, each with its person. Unknown names the people who may have more.

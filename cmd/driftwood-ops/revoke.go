@@ -32,11 +32,12 @@ func (a *namesArg) check() error {
 type revokeCommand struct {
 	deskFlags
 	jsonFlag
-	Wipe  bool     `help:"Also tell the device to erase its keys and its mail, when it next reaches a relay."`
-	Web   bool     `help:"Revoke every web device, after listing them, and withdraw every invitation for one. It is for a seized site."`
-	Only  bool     `help:"Revoke only a person's first device, and leave her others working. A further one, such as amina--2, always goes alone."`
-	Yes   bool     `short:"y" help:"With --web, do not ask."`
-	Names []string `arg:"" optional:"" name:"name" help:"The people, each of whom loses every device; or single devices."`
+	Wipe        bool      `help:"Also tell the device to erase its keys and its mail, when it next reaches a relay."`
+	Web         bool      `help:"Revoke every web device, after listing them, and withdraw every invitation for one. It is for a seized site."`
+	Only        bool      `help:"Revoke only a person's first device, and leave her others working. A further one, such as amina--2, always goes alone."`
+	StolenSince time.Time `format:"2006-01-02" placeholder:"DATE" help:"For a dispatcher's device that may have been in other hands for over a week: the first day, as 2027-01-31. The teams that it has made since must be accepted by hand."`
+	Yes         bool      `short:"y" help:"With --web, do not ask."`
+	Names       []string  `arg:"" optional:"" name:"name" help:"The people, each of whom loses every device; or single devices."`
 }
 
 func (*revokeCommand) Help() string {
@@ -48,6 +49,9 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if c.Web == (len(c.Names) > 0) {
 		return cli.Usagef("give either the devices' names, or --web for every web device")
 	}
+	if c.StolenSince.After(time.Now().Add(24*time.Hour)) || c.Web && !c.StolenSince.IsZero() {
+		return cli.Usagef("--stolen-since takes a day that has begun, and the dispatchers' devices by name")
+	}
 	if err := (&namesArg{c.Names}).check(); err != nil {
 		return err
 	}
@@ -58,10 +62,28 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if c.Web {
 		return c.revokeWeb(ctx, e)
 	}
+	revoke := (*desk.Desk).RevokePeople
 	if c.Only {
-		return e.revoke(ctx, c.jsonFlag, c.Names, c.Wipe)
+		revoke = (*desk.Desk).Revoke
 	}
-	return e.revokePeople(ctx, c.jsonFlag, c.Names, c.Wipe)
+	var revoked []desk.Outcome
+	err = e.revokeWith(ctx, func(d *desk.Desk, ctx context.Context, b *roster.Bundle, names []string, wipe bool) (_ []desk.Outcome, err error) {
+		revoked, err = revoke(d, ctx, b, names, wipe)
+		return revoked, err
+	}, c.jsonFlag, c.Names, c.Wipe)
+	return errors.Join(err, c.reportTheft(ctx, e, revoked))
+}
+
+// reportTheft follows the revocations, so that it delays none.
+func (c *revokeCommand) reportTheft(ctx context.Context, e *enroller, revoked []desk.Outcome) error {
+	if c.StolenSince.IsZero() {
+		return nil
+	}
+	const earliestZone = 14 * time.Hour
+	if err := e.ReportTheft(ctx, e.bundle, revoked, c.StolenSince.Add(-earliestZone)); err != nil {
+		return fmt.Errorf("the theft is NOT reported, so run this again: %w", err)
+	}
+	return nil
 }
 
 func (e *enroller) revokePeople(ctx context.Context, out jsonFlag, names []string, wipe bool) error {

@@ -24,6 +24,7 @@ type joinCommand struct {
 	Invite  string        `placeholder:"TEXT" help:"An invitation, or a file that holds one. It needs no 'init'."`
 	Root    string        `placeholder:"FINGERPRINT" help:"Refuse any network but the one with this fingerprint. A pass needs it, unless a terminal can ask you to compare."`
 	Bridge  string        `placeholder:"LINK" help:"The bridge link that came with the invitation or the pass, or a file that holds it. The device joins through those bridges, and keeps them."`
+	Direct  bool          `help:"Call the relays directly to join, although this name may use only bridges. Whoever watches this network sees that."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for an invitation's enroller."`
 }
 
@@ -89,7 +90,7 @@ func (c *joinCommand) join(ctx context.Context, dir string) error {
 
 func (c *joinCommand) options(secret device.Secret) device.Options {
 	options := optionsWith(secret)
-	options.BridgeLink = c.Bridge
+	options.BridgeLink, options.JoinDirectly = c.Bridge, c.Direct
 	return options
 }
 

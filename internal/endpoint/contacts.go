@@ -45,7 +45,10 @@ func (e *Endpoint) ConfirmKey(name, key string, done func(error)) {
 	if contact.Name == e.people.Own() {
 		e.env.Store.Sync(func() { e.env.Notify(report.Event{Kind: report.StatusChanged}) })
 	}
-	e.cards.ConfirmKey(name, key, done)
+	e.cards.ConfirmKey(name, key, func(err error) {
+		e.people.NoteConfirmed()
+		e.env.Store.Sync(func() { done(err) })
+	})
 }
 
 func (e *Endpoint) cardChanged(name string) {

@@ -6,8 +6,10 @@ import (
 
 // DeleteSent erases a sent message, and calls done once that is on disk.
 func (e *Endpoint) DeleteSent(pos uint64, done func(error)) {
-	err := e.outbox.Delete(pos)
-	e.env.Store.Sync(func() { done(err) })
+	e.outbox.BeforeDeleting(pos, func() {
+		err := e.outbox.Delete(pos)
+		e.env.Store.Sync(func() { done(err) })
+	})
 }
 
 // HiddenReceived lists the positions of the timed messages in the inbox that have expired if the device's clock is right.

@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -31,16 +31,22 @@ func (w *crew) writeAndVanish(from, to *sim.Device, text string) {
 
 // spreadOut returns a phone and its laptop, which are in two cells other than the outsider's. The outsider knows only the phone.
 func (w *crew) spreadOut() (phone, laptop *sim.Device) {
+	phone = w.phoneToSpreadOut()
+	return phone, w.another(phone)
+}
+
+// phoneToSpreadOut is that before she has the laptop.
+func (w *crew) phoneToSpreadOut() *sim.Device {
 	placed := w.Bundle.Roster.Home
-	for _, phone = range []*sim.Device{w.a, w.b, w.c} {
+	for _, phone := range []*sim.Device{w.a, w.b, w.c} {
 		if homes := []int{placed(nameOf(phone)), placed(nameOf(phone) + "--2"), placed(nameOf(w.outsider))}; len(slices.Compact(slices.Sorted(slices.Values(homes)))) == 3 {
 			w.deliver(w.outsider, phone, "hello")
 			w.Run(minute)
-			return phone, w.another(phone)
+			return phone
 		}
 	}
 	w.T.Fatal("nobody's devices are spread out")
-	return nil, nil
+	return nil
 }
 
 // eachRelaySpeaks has every relay pass its frames through a filter.
@@ -305,8 +311,7 @@ func TestHerNextPhoneNamesAGapForMailThatOnlyHerLostLaptopWasSent(t *testing.T) 
 	}
 }
 
-func TestKnownATextThatIsErasedBeforeItsCheckReachesHerLaptop(t *testing.T) {
-	known.Bug(t, "A text that is erased in its first moments can miss her laptop", "her laptop lacks it")
+func TestATextThatIsErasedBeforeItsCheckReachesHerLaptop(t *testing.T) {
 	w := startCrew(t)
 	phone, laptop := w.spreadOut()
 	sent := w.write(w.outsider, phone, "soon deleted", report.Terms{})
@@ -318,23 +323,130 @@ func TestKnownATextThatIsErasedBeforeItsCheckReachesHerLaptop(t *testing.T) {
 	}
 }
 
-func TestKnownMailWithinACellThatIsCutOffReachesHerNewLaptop(t *testing.T) {
-	known.Bug(t, "Mail within a cell that is cut off can miss a device that is added meanwhile", "her laptop lacks it")
+func TestHerLaptopNamesAGapForATextThatWasErasedWhileNoRelayWouldCheckIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		isPhoneOn bool
+		life      time.Duration
+	}{"deleted on its way": {}, "deleted once delivered": {isPhoneOn: true}, "expired": {true, second}} {
+		t.Run(name, func(t *testing.T) {
+			w, isSilent := startCrew(t), false
+			w.eachRelaySpeaks(func(_ *sim.Relay, f wire.Frame) bool { _, isAnswer := f.(*wire.Slots); return !isAnswer || !isSilent })
+			phone, laptop := w.spreadOut()
+			if isSilent = true; !c.isPhoneOn {
+				phone.Kill()
+			}
+			sent := w.write(w.outsider, phone, "soon gone", report.Terms{ExpiresIn: c.life})
+			w.outsider.Hear = func(e report.Event) {
+				if e.Kind == report.Progressed && e.Outgoing.Pos == sent.Pos && e.Outgoing.State == report.Saved {
+					t.Errorf("it is called saved: %+v", e.Outgoing)
+				}
+			}
+			if w.Run(second / 2); c.life == 0 {
+				w.Must(w.deleteSent(w.outsider, sent.Pos))
+			}
+			w.Run(5 * second)
+			if texts := conversationAt(w.outsider, nameOf(phone)); slices.Contains(texts, "soon gone") {
+				t.Errorf("he still has %q", texts)
+			}
+			restartDevice(w.outsider)
+			isSilent = false
+			w.Await("her laptop to name a gap", 3*minute, func() bool { return len(laptop.Gaps()) > 0 })
+			w.deliver(w.outsider, laptop, "the next")
+			if now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); !c.isPhoneOn && now.State != report.Abandoned {
+				t.Errorf("he is shown %+v", now)
+			}
+			if len(laptop.Gaps()) != 1 || len(phone.Gaps()) != 0 {
+				t.Errorf("her laptop's gaps are %+v, and her phone's %+v", laptop.Gaps(), phone.Gaps())
+			}
+		})
+	}
+}
+
+// The desk gives her laptop its pass only after wire.ApartWithin, since a cell has not shown its card.
+func TestMailWithinACellThatIsCutOffReachesHerNewLaptop(t *testing.T) {
+	for name, c := range map[string]struct{ reachesOthers, restarts bool }{
+		"he is cut off too": {}, "he reaches the other cells": {reachesOthers: true}, "all of them restart": {restarts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			from, phone := w.manager, w.a
+			if from.Home()[0] != phone.Home()[0] {
+				t.Fatal("they are in two cells")
+			}
+			w.deliver(from, phone, "hello")
+			inside := append(sim.NodesOf(from.Home()), from.Node, phone.Node)
+			cut := w.Block(func(a, b *world.Node) bool {
+				return slices.Contains(inside, a) != slices.Contains(inside, b) && !(c.reachesOthers && (a == from.Node || b == from.Node))
+			})
+			laptop := w.AddDevice(nameOf(phone))
+			if w.Run(wire.ApartWithin); c.restarts {
+				for _, r := range from.Home() {
+					r.Kill()
+					r.Start()
+				}
+			}
+			laptop.Start()
+			sent := w.write(from, phone, "leave the valley", report.Terms{})
+			from.Hear = func(e report.Event) {
+				if e.Kind == report.Progressed && e.Outgoing.Pos == sent.Pos && e.Outgoing.State == report.Saved && len(e.Outgoing.Copies) == 0 {
+					w.Failf("it is called saved for her phone alone")
+				}
+			}
+			if !c.reachesOthers {
+				w.Await("his wait to end", minute, func() bool { now, _ := from.Endpoint.Outgoing(sent.Pos); return now.HasCome(report.Delivered) })
+			}
+			if w.Run(minute); c.restarts {
+				restartDevice(from)
+			}
+			cut.Heal()
+			w.Await("her laptop to have it", 3*minute, func() bool { _, count := received(laptop, "leave the valley"); return count == 1 })
+		})
+	}
+}
+
+func TestACellThatIsCutOffCallsNoMailSavedAndSaysWhy(t *testing.T) {
 	w := startCrew(t)
 	from, phone := w.manager, w.a
-	if from.Home()[0] != phone.Home()[0] {
-		t.Fatal("they are in two cells")
-	}
 	w.deliver(from, phone, "hello")
-	inside := append(sim.NodesOf(from.Home()), from.Node, phone.Node)
-	cut := w.Block(func(a, b *world.Node) bool { return slices.Contains(inside, a) != slices.Contains(inside, b) })
-	laptop := w.another(phone)
-	w.deliver(from, phone, "leave the valley")
-	w.Run(second)
+	phone.Kill()
+	home, relays := sim.NodesOf(from.Home()), sim.NodesOf(w.Relays)
+	cut := w.Block(func(a, b *world.Node) bool {
+		return slices.Contains(relays, a) && slices.Contains(relays, b) && slices.Contains(home, a) != slices.Contains(home, b)
+	})
+	w.Run(wire.ApartWithin)
+	sent := w.write(from, phone, "leave the valley", report.Terms{})
+	w.Await("him to be told, or another cell to answer", minute, func() bool {
+		now, _ := from.Endpoint.Outgoing(sent.Pos)
+		return strings.Contains(now.Reason, "cut off from the other cells")
+	})
 	cut.Heal()
-	if !w.Within(3*minute, func() bool { _, count := received(laptop, "leave the valley"); return count == 1 }) {
-		t.Error("her laptop lacks it")
+	w.awaitState(from, sent.Pos, report.Saved)
+}
+
+func TestBesideOldRelaysHeIsToldWhichCellHoldsUpSaved(t *testing.T) {
+	w := startCrew(t)
+	w.eachRelaySpeaks(func(_ *sim.Relay, f wire.Frame) bool {
+		if welcome, is := f.(*wire.Welcome); is {
+			welcome.ShowsSlots = false
+		}
+		return true
+	})
+	phone := w.phoneToSpreadOut()
+	w.another(w.outsider) // or these relays' receipts would check his mail, as no old one's do
+	phone.Kill()
+	unrelated := w.Cell(w.Bundle.Roster.Cells[w.Bundle.Roster.Home(nameOf(phone)+"--2")].Name)
+	outage := w.PowerDown(unrelated...)
+	w.Run(2 * minute)
+	sent := w.write(w.outsider, phone, "leave the valley", report.Terms{})
+	w.Run(minute)
+	if now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); now.State != report.Queued || !strings.Contains(now.Reason, "need cell "+unrelated[0].Cell) {
+		t.Errorf("it is %s, because %q", now.State, now.Reason)
 	}
+	outage.Heal()
+	for _, r := range unrelated {
+		r.Start()
+	}
+	w.Await("it to be saved", 3*minute, func() bool { now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); return now.State == report.Saved })
 }
 
 func TestASavedTextStaysSavedBehindAFileThatIsCheckedAgain(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -34,11 +33,20 @@ func TestANewDeviceSoonGetsWhatHerPhoneTookBeforeItKnewOfThatDevice(t *testing.T
 	}
 }
 
-func TestKnownARestoredSenderGivesANewDeviceNoOldMailThatAnotherHasTaken(t *testing.T) {
-	known.Bug(t, "A restored sender can give a new device old mail", "the tablet has")
+func TestARestoredSenderGivesANewDeviceNoOldMailThatAnotherHasTaken(t *testing.T) {
+	for name, then := range map[string]func(*crew, *sim.Device){
+		"that one is on":      func(*crew, *sim.Device) {},
+		"that one is lost":    func(_ *crew, laptop *sim.Device) { laptop.Destroy() },
+		"that one is revoked": func(w *crew, laptop *sim.Device) { laptop.Destroy(); w.PublishCards(laptop.Revoke()) },
+	} {
+		t.Run(name, func(t *testing.T) { restoreASenderOfOldMail(t, then) })
+	}
+}
+
+func restoreASenderOfOldMail(t *testing.T, then func(w *crew, laptop *sim.Device)) {
 	w := startCrew(t)
 	w.a.Destroy()
-	w.write(w.outsider, w.a, "old", report.Terms{})
+	old := w.write(w.outsider, w.a, "old", report.Terms{})
 	w.Run(2 * second)
 	backup := w.outsider.Backup()
 	laptop := w.AddDevice(nameOf(w.a))
@@ -53,11 +61,15 @@ func TestKnownARestoredSenderGivesANewDeviceNoOldMailThatAnotherHasTaken(t *test
 	w.Run(10 * second)
 	w.write(tablet, w.outsider, "hello", report.Terms{}) // so he meets this one first
 	w.Run(10 * second)
+	then(w, laptop)
 	w.ByCommand = true
 	w.outsider.Restore(backup)
 	w.Run(10 * minute)
 	if got := conversationAt(tablet, nameOf(w.outsider)); len(got) != 1 {
 		t.Errorf("the tablet has %+v", got)
+	}
+	if now, _ := w.outsider.Endpoint.Outgoing(old.Pos); now.State != report.Delivered {
+		t.Errorf("he is shown that it is %s", now.State)
 	}
 }
 

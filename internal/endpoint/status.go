@@ -51,8 +51,10 @@ type Status struct {
 	RoomWanted           int64         // the free bytes that it would take to receive a message which waits for them
 
 	Devices []report.PersonsDevice // the user's, if she has had several
-	Duty    []string               // the addresses that her calls for help go to
-	Seat    bool                   // this device is one of a duty address
+	// HadStranger is set for a week after the device finds that one which she never confirmed has had her name, and is revoked.
+	HadStranger bool
+	Duty        []string // the addresses that her calls for help go to
+	Seat        bool     // this device is one of a duty address
 	// Directory is the address that finds colleagues, if there is one.
 	Directory string
 	Camp      report.Camp
@@ -78,6 +80,7 @@ func (e *Endpoint) Status() Status {
 		Name:             e.env.Identity.Name,
 		Address:          e.people.Own(),
 		Devices:          e.people.Describe(e.people.Own()),
+		HadStranger:      e.people.HadStranger(),
 		Duty:             e.duty.Addresses(),
 		Seat:             e.duty.IsSeat(),
 		Directory:        e.cards.StaffDirectory(),

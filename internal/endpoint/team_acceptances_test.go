@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -105,14 +106,52 @@ func TestAPostBringsBackATeamThatSheJoinedAfterHerBackup(t *testing.T) {
 	w.expectAlarm(w.a, w.outsider, true)
 }
 
-func TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt(t *testing.T) { revokeAFoundingDispatcher(t, 0) }
-
-func TestKnownTheTeamsOfADispatchersDeviceLapseIfItsTheftIsReportedAfterAWeek(t *testing.T) {
-	known.Bug(t, "A stolen dispatcher's teams can outlast it", "may alarm d1: true")
-	revokeAFoundingDispatcher(t, 8)
+func TestTheTeamsOfAStolenDispatchersDeviceLapseWithIt(t *testing.T) {
+	w := foundAsADispatcher(t, 0)
+	w.endDispatcher(time.Time{}, w.a)
 }
 
-func revokeAFoundingDispatcher(t *testing.T, afterDays int) {
+func TestTheTeamsOfADispatchersDeviceLapseIfItsTheftIsReportedAfterAWeek(t *testing.T) {
+	w := foundAsADispatcher(t, 8)
+	laptop := w.another(w.a)
+	w.GiveDuty(laptop, "security")
+	w.On(w.outsider, func() {
+		w.outsider.Endpoint.Teams().Post("region", []byte("hello"), report.Terms{}, func(report.Outgoing, error) {})
+	})
+	w.Run(5 * minute)
+	w.expectAlarm(laptop, w.outsider, true)
+	w.endDispatcher(w.Time().Add(-9*24*time.Hour), w.a)
+
+	w.On(w.outsider, func() { w.outsider.Endpoint.Teams().ReturnAcceptances(nameOf(w.a)) })
+	restartDevice(w.a)
+	w.Run(minute)
+	w.expectAlarm(w.a, w.outsider, false)
+	if region, err := laptop.Endpoint.Teams().Find("region"); err != nil || region.State != report.Invited {
+		t.Errorf("on her laptop the team is %+v: %v", region, err)
+	}
+}
+
+func TestATeamFromBeforeItsDispatchersDeviceWasStolenStays(t *testing.T) {
+	w := foundAsADispatcher(t, 8)
+	w.endDispatcher(w.Time().Add(-24 * time.Hour))
+	w.expectAlarm(w.a, w.outsider, true)
+}
+
+// endDispatcher may report a theft too. The friend must then have lost his say over some devices, and not over one that accepted by hand.
+func (w *watch) endDispatcher(stolenSince time.Time, freed ...*sim.Device) {
+	stolen := w.first[0]
+	if w.PublishCards(stolen.Revoke()); !stolenSince.IsZero() {
+		mark := holder.End(nameOf(stolen), card.Terms{Ends: []wire.KeyID{stolen.Card.KeyID()}, StolenSince: stolenSince})[0]
+		w.PublishCards(card.Reissue(sim.NetworkName, w.Enroller, mark, 0))
+	}
+	w.Run(61 * minute)
+	w.expectAlarm(w.b, w.outsider, true)
+	for _, d := range freed {
+		w.expectAlarm(d, w.outsider, false)
+	}
+}
+
+func foundAsADispatcher(t *testing.T, daysAgo int) *watch {
 	w := startWatch(t)
 	w.GiveDuty(w.b, "security")
 	w.Run(minute)
@@ -120,19 +159,14 @@ func revokeAFoundingDispatcher(t *testing.T, afterDays int) {
 	w.update(w.outsider, "own", only(w.a))
 	w.On(w.b, func() { w.b.Endpoint.Teams().Accept("region") })
 	w.expectAlarm(w.a, w.outsider, true)
-	for range afterDays {
+	for range daysAgo {
 		w.Renew()
 		w.Publish()
 		w.Run(minute)
 		w.Skip(24 * time.Hour)
 	}
 	w.Run(61 * minute)
-	w.PublishCards(w.first[0].Revoke())
-	w.Run(61 * minute)
-	if w.expectAlarm(w.b, w.outsider, true); t.Failed() {
-		return // or the known bug's failure would hide this one
-	}
-	w.expectAlarm(w.a, w.outsider, false)
+	return w
 }
 
 func TestARevokedDispatchersKeyFoundsNoTeamThatNeedsNoAccepting(t *testing.T) {

@@ -11,7 +11,7 @@ Found by an independent test of the desk's fixes.
 [What desks share](../what-desks-share.md#what-status-can-know) has the options.
 
 **Cost.** One more question to the duty devices' owners, and five bytes on each nameplate. With several enrollers, the first `duty` after the upgrade signs every nameplate again.
-A relay of 5.0.0 ignores the question, so there the ledger alone still speaks. So it does for [the directory's device](status-judges-the-directory-from-one-ledger.md).
+A relay of 5.0.0 ignores the question, so there the ledger alone still speaks. [The directory's device](status-judges-the-directory-from-one-ledger.md) was added later.
 
 **Tests.** `TestStatusSeesThatAnotherDeskRevokedTheLastDutyDevice`, `TestStatusForgetsTheDutyAddressOfSomeoneWhoHasLeft` and `TestDutyIsDoneOnceEachDeskHasToldThoseItNamed`. Scripts:
 `bug-ops-status-misses-a-duty-device-that-another-desk-revoked`, `bug-ops-status-fails-for-a-leavers-closed-duty-address` and `bug-ops-status-never-passes-after-duty-at-two-desks`.

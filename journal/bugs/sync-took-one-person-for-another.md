@@ -11,4 +11,5 @@
 | A leaver was renumbered to the id of a namesake who had no row. | It revoked both. | It stops. |
 | A leaver spelled the name of present staff, under `--renumbered --link`. | It moved the name to him, and revoked it. | A name whose id has a row stays. |
 
-An id that goes to a full namesake still cannot be seen. Nor can a desk that was restored from before a first sync know that an id has since changed hands.
+An id that goes to a full namesake (K60) is seen if the export has a hire date, and its year is later (`TestAnIDThatGoesToANamesakeIsSeenByHerYearOfHire`). Only the year is compared, since exports write dates in many ways.
+Without one no fix is possible: the export is then, byte for byte, that of someone who has stayed, or has changed her job. The manual says so. Nor can a desk that was restored from before a first sync know that an id has since changed hands.

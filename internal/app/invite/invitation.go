@@ -25,6 +25,8 @@ const (
 	format = 1
 	// webFormat is that of an invitation for the web app. It has the same fields, and programs of 4.0.0 refuse it.
 	webFormat = 2
+	// bridgeFormat is that of one for a name that may use only bridges. Programs of 5.0.0 refuse it.
+	bridgeFormat = 3
 
 	prefix = "DRIFTWOOD:"
 )
@@ -38,6 +40,8 @@ type Invitation struct {
 	Addresses   []string  // of a few relays
 	// Web says that it is for the web app alone. The desk then knows that the app's site can take the device over.
 	Web bool
+	// BridgesOnly says that its device must call no relay directly, even to join. It never goes with Web.
+	BridgesOnly bool
 	// Site makes the Text a link to the web app. It is not read back.
 	Site string
 }
@@ -64,9 +68,14 @@ func (inv *Invitation) Code(c *wire.Coder) {
 	version := uint64(format)
 	if inv.Web {
 		version = webFormat
+	} else if inv.BridgesOnly {
+		version = bridgeFormat
 	}
 	c.Uint(&version)
-	c.Require(version == format || version == webFormat)
+	c.Require(version == format || version == webFormat || version == bridgeFormat)
+	if version == bridgeFormat && !inv.BridgesOnly {
+		inv.BridgesOnly = true
+	}
 	if version == webFormat && !inv.Web { // it is being read
 		inv.Web = true
 	}

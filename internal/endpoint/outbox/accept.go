@@ -125,6 +125,7 @@ type parcel struct {
 
 	shared   rows.Shared
 	original *rows.Message // that it is a copy of
+	blank    bool          // that one is erased; see missed.go
 }
 
 // fieldsOf is for terms that have passed mayAccept.
@@ -160,6 +161,7 @@ func (o *Outbox) enter(to string, p parcel) *message {
 	if m.row.Shared, m.row.Salt = p.shared, p.saltStart(); p.original != nil {
 		m.row.SentMs, m.row.Size = p.original.SentMs, p.original.Size
 	}
+	m.row.Erased, m.row.Blank = p.blank, p.blank
 	m.salt = cmp.Or(p.salt, o.newSalt())
 	if crowd != nil {
 		m.inCrowd, m.salt, m.row.SentMs = true, cmp.Or(p.salt, crowd.salt), crowd.sentMs

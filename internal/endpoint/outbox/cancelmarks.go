@@ -228,11 +228,8 @@ func (o *Outbox) takeMarks(p *links.Path, f *wire.Reply) {
 	if search.question == nil || f.Question != search.question.Question || !p.AtHome() || slices.Contains(search.replied, p.Relay().Key) {
 		return
 	}
-	for _, kept := range f.Answers {
-		a := &kept.Answer
-		if a.Kind == wire.Acked && a.From == search.question.From && slices.Contains(search.question.IDs, a.Ref.ID) && letter.AnswerSigned(o.key(), a) {
-			search.found = append(search.found, a.Ref.ID)
-		}
+	for _, mark := range o.marksIn(search.question, f) {
+		search.found = append(search.found, mark.Ref.ID)
 	}
 	if !search.unsure && len(search.replied) == 0 { // the others get their time, however long the link was dead
 		search.askedAt = o.env.Now()
@@ -249,6 +246,16 @@ func (o *Outbox) takeMarks(p *links.Path, f *wire.Reply) {
 	if len(search.replied) == 2 || search.overdue && !slices.ContainsFunc(o.parts.Links.Ranked(), isAwaited) {
 		o.settleMarks(len(search.question.IDs))
 	}
+}
+
+// marksIn lists those of a reply that are true.
+func (o *Outbox) marksIn(question *wire.Ask, f *wire.Reply) (marks []wire.Answer) {
+	for _, kept := range f.Answers {
+		if a := &kept.Answer; a.Kind == wire.Acked && a.From == question.From && slices.Contains(question.IDs, a.Ref.ID) && letter.AnswerSigned(o.key(), a) {
+			marks = append(marks, *a)
+		}
+	}
+	return marks
 }
 
 // settleMarks cancels or frees the search's first messages.

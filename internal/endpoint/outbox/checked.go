@@ -146,7 +146,7 @@ func (o *Outbox) noteEnded(pos uint64, row *rows.Message) {
 // markUnsaved marks a delivered message that relays could not yet bring to each of her devices. Counted are its copies for those.
 func (o *Outbox) markUnsaved(sent report.Outgoing, row *rows.Message, counted []report.Outgoing) report.Outgoing {
 	isQueued := func(one report.Outgoing) bool { return one.State == report.Queued }
-	if sent.State == report.Delivered && row.Lead == 0 && (!o.isChecked(sent.Pos, row) || slices.ContainsFunc(counted, isQueued)) && !o.IsCutOffInCamp() {
+	if sent.State == report.Delivered && row.Lead == 0 && (o.parts.People.IsChecking(row.Person(), sent.Pos) || slices.ContainsFunc(counted, isQueued)) && !o.IsCutOffInCamp() {
 		sent.Unsaved, sent.Reason = true, cmp.Or(sent.Reason, unsavedReason)
 	}
 	return sent
@@ -178,7 +178,7 @@ func (o *Outbox) followErased(pos uint64) {
 		m := o.waiting[at]
 		return m != nil && m.shown == report.Queued && !m.row.IsOwnCopy() && o.parts.People.Counts(m.row.Peer)
 	}
-	if e == nil || !e.sent.Unsaved || !o.isChecked(pos, &e.row) || slices.ContainsFunc(e.row.Copies, isQueued) {
+	if e == nil || !e.sent.Unsaved || o.parts.People.IsChecking(e.row.Person(), pos) || slices.ContainsFunc(e.row.Copies, isQueued) {
 		return
 	}
 	e.sent.Unsaved, e.sent.Reason = false, ""

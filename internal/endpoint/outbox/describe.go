@@ -29,6 +29,9 @@ func (o *Outbox) describe(m *message) report.Outgoing {
 	if m.shown == report.Queued {
 		sent.Where = m.whereabouts()
 	}
+	if m.shown == report.Queued && m.awaitsCheck {
+		sent.Reason, sent.OldReason = o.parts.People.WhyUnchecked(m.row.Person()), false
+	}
 	sent.NoDevice, sent.Expires = s.standing == denied, o.parts.Expiry.OnWall(sent.Expires)
 	if sent.NoDevice && !o.isChecked(m.pos, &m.row) { // she may have another
 		sent.NoDevice, sent.OldReason = false, sent.Reason != ""

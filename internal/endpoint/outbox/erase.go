@@ -58,6 +58,9 @@ func isSpent(row *rows.Message) bool { return isTransient(row) || row.Erased && 
 func (o *Outbox) remove(pos uint64, row *rows.Message) {
 	o.bequeath(pos, row)
 	o.noteErasing(pos, row)
+	if isForAllDevices(row) {
+		o.parts.People.Removed(row.Person(), pos)
+	}
 	isReached := row.Delivered || (row.Copies != nil && o.HasReached(pos, row))
 	o.env.Store.Delete(rows.PositionKey(rows.OutboxTable, pos))
 	if isReached {

@@ -33,6 +33,12 @@ type People interface {
 	// Written follows a message that all of a person's devices must get. It starts unchecked; see checked.go.
 	Written(address string, pos uint64, inCrowd bool)
 	IsChecked(address string, pos uint64) bool
+	// IsChecking reports whether a wait for a delivered message should go on for its check.
+	IsChecking(address string, pos uint64) bool
+	// WhyUnchecked says what holds up the check of an address's mail, or nothing if that may come at any moment.
+	WhyUnchecked(address string) string
+	// OtherCellAnswers says that a check which has been waiting for one may now succeed.
+	OtherCellAnswers()
 	// MayBeSole reports whether receipts could check a name's mail. TakeSole follows those that do.
 	MayBeSole(name string) bool
 	TakeSole(name string, pos uint64)
@@ -40,6 +46,10 @@ type People interface {
 	Doubt(address string, pos uint64, cell string)
 	// Hurry says that an address's mail lacks only its check.
 	Hurry(address string)
+	// AwaitCheck calls then once a message is checked, or at the time by which it should have been.
+	AwaitCheck(address string, pos uint64, then func())
+	// Removed follows a lead that has left the outbox, and that a device which is yet to be found may be owed.
+	Removed(address string, pos uint64)
 	// Polled follows a question to the owners about a message that waits.
 	Polled(*rows.Message)
 }
@@ -96,8 +106,7 @@ func (o *Outbox) enterCopies(r Route, leads ...*message) {
 // Copyable returns the row at a position if it is the lead of a user's message, and has all that it takes to copy that.
 func (o *Outbox) Copyable(pos uint64) (row rows.Message, ok bool) {
 	row, ok = o.rowAt(pos)
-	return row, ok && row.Lead == 0 && !row.Erased && !row.Cancelled && !row.Fields.Automatic() && !row.Fields.Has(label.RollCall) &&
-		(row.TextSize() == 0 || o.env.Store.Get(rows.CopyKey(cmp.Or(row.Post, row.ID))) != nil)
+	return row, ok && isForAllDevices(&row) && !row.Erased && (row.TextSize() == 0 || o.env.Store.Get(rows.CopyKey(cmp.Or(row.Post, row.ID))) != nil)
 }
 
 // AddCopy queues a message for another of its recipient's devices, unless that has a copy. MayKeep must have allowed it.
@@ -138,6 +147,9 @@ func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared row
 		})
 	}
 	m := o.enter(name, p)
+	if m.isOldMail = !m.row.IsOwnCopy() && o.isChecked(pos, lead); m.isOldMail {
+		m.save(o.env.Store)
+	}
 	o.shareDoubts(o.waiting[pos], m)
 	lead.Copies = append(lead.Copies, m.pos)
 	o.putRow(pos, lead)
@@ -212,7 +224,7 @@ func (o *Outbox) isListed(pos uint64, row *rows.Message) bool {
 
 // notify tells the user of a message. News of a copy is told as that of its lead.
 func (o *Outbox) notify(kind report.EventKind, sent report.Outgoing, row *rows.Message) {
-	if pos := cmp.Or(row.Lead, sent.Pos); row.Lead != 0 || len(row.Copies) > 0 || (sent.State == report.Delivered && !o.isChecked(pos, row)) {
+	if pos := cmp.Or(row.Lead, sent.Pos); row.Lead != 0 || len(row.Copies) > 0 || row.Gone.Reached || (sent.State == report.Delivered && !o.isChecked(pos, row)) {
 		lead, found := o.rowAt(pos)
 		switch {
 		case found:

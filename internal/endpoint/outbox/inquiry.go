@@ -52,6 +52,7 @@ type inquiry struct {
 	conclude func(counted []wire.Answer)
 	// oneIsEnough has it take those that any owner counts. See untaken.go.
 	oneIsEnough bool
+	forMarks    bool // the device's own
 
 	question *wire.Ask
 	forPouch bool                         // it is about kept messages, and longer than a link should be asked
@@ -230,6 +231,9 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 	q := x.asked[f.Question]
 	if q == nil {
 		return
+	}
+	if q.forMarks && p.AtHome() && !f.Unsure && !f.Partial { // a home relay answers those by itself
+		q.replies[p.Relay().Key] = x.outbox.marksIn(q.question, f)
 	}
 	for range x.noteReply(q, q.question, f) {
 		p.Allow(replyBytes)

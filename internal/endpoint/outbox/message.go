@@ -78,6 +78,7 @@ type waitingRow struct {
 	mayBeCancelled bool // by another copy of the store; see cancelmarks.go
 	unspared       bool // its blobs no longer have spares on its account
 	inCrowd        bool // it is one of many with nearly the same label; see crowd.go
+	isOldMail      bool // it is a copy that was made after its lead was checked; see untaken.go
 	givenUp        bool // it was erased, and its letter and id are now those of the notice of that; see blank.go
 	owesOwnCopies  bool // nobody has had its name; see owncopies.go
 
@@ -99,7 +100,7 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed, &m.givenUp, &m.inCrowd, &m.owesOwnCopies)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.lastChance, &m.unspared, &m.byOwnClock, &m.mayBeCancelled, &m.byGuess, &m.untimed, &m.givenUp, &m.inCrowd, &m.owesOwnCopies, &m.isOldMail)
 	m.key.Code(c)
 	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])

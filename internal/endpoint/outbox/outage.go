@@ -23,6 +23,9 @@ func (o *Outbox) MayPass(name string) bool {
 	return len(o.marks.unwelcomed) == 0 || !slices.ContainsFunc(s.queue, func(m *message) bool { return m.awaitsWelcome })
 }
 
+// LacksHome reports whether a name's cell is down.
+func (o *Outbox) LacksHome(name string) bool { return o.parts.LacksHome(name) }
+
 // FollowOutage follows the news that a cell is down, or is back.
 func (o *Outbox) FollowOutage(cell string, down bool) {
 	for _, s := range o.active {
@@ -32,6 +35,7 @@ func (o *Outbox) FollowOutage(cell string, down bool) {
 	}
 	if !down {
 		o.Wake(cell)
+		o.parts.People.OtherCellAnswers()
 	}
 }
 

@@ -206,6 +206,7 @@ func (o *Outbox) end(m *message, row rows.Message) {
 	}
 	o.followDelivery(m.pos, &row)
 	m.dropFormerAcks()
+	o.markTaken(m, &row)
 	if len(m.nearbyAcks) > 0 && !row.Cancelled {
 		o.keep(m)
 	} else if isSpent(&row) {

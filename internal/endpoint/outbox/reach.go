@@ -49,7 +49,7 @@ func (o *Outbox) bequeath(pos uint64, row *rows.Message) {
 // and saved once the copy for each that counts is.
 func (o *Outbox) describeRow(pos uint64, row *rows.Message) report.Outgoing {
 	sent := o.describeOne(pos, row)
-	if len(row.Copies) == 0 {
+	if len(row.Copies) == 0 && !row.Gone.Reached {
 		return o.markUnsaved(sent, row, nil)
 	}
 	var counted []report.Outgoing

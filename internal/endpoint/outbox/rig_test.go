@@ -310,3 +310,9 @@ func (loners) TakeSole(string, uint64)       {}
 func (loners) Doubt(string, uint64, string)  {}
 func (loners) Hurry(string)                  {}
 func (loners) Polled(*rows.Message)          {}
+
+func (loners) IsChecking(string, uint64) bool             { return false }
+func (loners) WhyUnchecked(string) string                 { return "" }
+func (loners) OtherCellAnswers()                          {}
+func (loners) AwaitCheck(_ string, _ uint64, then func()) { then() }
+func (loners) Removed(string, uint64)                     {}

@@ -84,6 +84,9 @@ func (s *Set) step(p *person, name string) (hadRoom bool) {
 		if isOwed && !s.addCopy(p, name, pos, &row, pos <= s.history.breakPos) {
 			return false
 		}
+		if !isOwed && !s.addGap(p, name, pos) {
+			return false
+		}
 		at.cursor = pos
 	}
 	if len(positions) < rowsAStep {
@@ -112,6 +115,18 @@ func (s *Set) addCopy(p *person, name string, pos uint64, row *rows.Message, unp
 		s.Outbox.AddCopy(pos, name, unplaced)
 	}
 	return true
+}
+
+// addGap has a device report a message that it is owed, if that is erased.
+func (s *Set) addGap(p *person, name string, pos uint64) (hadRoom bool) {
+	row, isErased := s.Outbox.ErasedLead(pos)
+	if !isErased || row.Person() != p.address || !s.isOwedAnyway(p.slotOf(name), pos, &row) {
+		return true
+	}
+	if hadRoom = s.Outbox.MayKeep(0, 1) == nil; hadRoom {
+		s.Outbox.AddGap(pos, p.address, name)
+	}
+	return hadRoom
 }
 
 // errands are the addresses that have a slot to catch up, to tell or to retire. They are stored,
@@ -148,7 +163,7 @@ func (s *Set) enqueue(of string) {
 
 // Busy reports whether messages are about to enter the outbox, or may once the relays have answered.
 func (s *Set) Busy() bool {
-	return (len(s.errands.line) > 0 && !s.errands.stuck) || (s.Links.Connected() && len(s.checks.byAddress) > 0)
+	return (len(s.errands.line) > 0 && !s.errands.stuck) || (s.Links.Connected() && s.Checking())
 }
 
 func (s *Set) runErrands() {

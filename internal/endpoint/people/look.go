@@ -14,6 +14,7 @@ type look struct {
 	address string
 	asked   moment
 	next    *moment // it has been wanted again since it began
+	name    string  // that it is asking about
 	whole   bool    // each of its questions so far has been answered
 }
 
@@ -38,6 +39,7 @@ func (s *Set) lookFrom(l *look, n int, inUse bool) {
 		return
 	}
 	name := address.Name(l.address, n)
+	l.name = name
 	switch known := s.Cards.Exists(name); {
 	case s.Cards.Usable(name) != nil || (!known && !inUse):
 		s.lookFrom(l, n+1, inUse)
@@ -53,6 +55,16 @@ func (s *Set) lookFrom(l *look, n int, inUse bool) {
 			s.env.Host.After(0, func() { s.lookFrom(l, n+1, inUse && !errors.Is(err, report.ErrUnknownName)) })
 		})
 	}
+}
+
+// cellThatHoldsUp names the cell for which an address's look, or the user's own, is waiting, if that cell is down.
+func (s *Set) cellThatHoldsUp(of string) string {
+	for _, l := range []*look{s.looks[of], s.looks[s.Own()]} {
+		if l != nil && l.name != "" && s.Outbox.LacksHome(l.name) {
+			return s.env.CellOf(l.name).Name
+		}
+	}
+	return ""
 }
 
 func (s *Set) endLook(l *look) {

@@ -11,7 +11,7 @@ import (
 )
 
 // A notice, such as a timer or a team's list, leaves the outbox as soon as a device has it. So one to a person is also kept here
-// until it is checked, for any device of hers that the check finds.
+// until it is checked, for any device of hers that the check finds. An empty one stands for a message that has been erased.
 
 type notice struct {
 	body   []byte
@@ -38,7 +38,19 @@ func (s *Set) Tell(of string, body []byte, fields ...label.Field) {
 		}
 		s.Written(of, pos, false)
 	}
-	record.Put(s.env.Store, noticeKey(of, first), &notice{body, fields})
+	s.keepNotice(of, first, &notice{body, fields})
+}
+
+// Removed implements outbox.People. A deletion must fit on a full disk, and then leaves no trace.
+func (s *Set) Removed(of string, pos uint64) {
+	if s.isUnchecked(of, pos) && s.hasRoom() {
+		s.keepNotice(of, pos, new(notice))
+	}
+}
+
+// keepNotice is for a position that is unchecked.
+func (s *Set) keepNotice(of string, pos uint64, n *notice) {
+	record.Put(s.env.Store, noticeKey(of, pos), n)
 	if u := s.checks.byAddress[of]; !u.hasNotices {
 		u.hasNotices = true
 		record.Put(s.env.Store, uncheckedKey(of), u)
@@ -70,7 +82,11 @@ func (s *Set) passNotices(p *person, name string, before uint64) (hadRoom bool) 
 		if record.Get(s.env.Store, noticeKey(p.address, pos), &n); s.Outbox.MayKeep(len(n.body), 1) != nil {
 			return false
 		}
-		s.Outbox.SendFields(proof.MessageID{}, name, n.body, n.fields)
+		if len(n.fields) == 0 {
+			s.Outbox.AddGap(pos, p.address, name)
+		} else {
+			s.Outbox.SendFields(proof.MessageID{}, name, n.body, n.fields)
+		}
 		at.cursor = pos
 	}
 	return true

@@ -43,8 +43,7 @@ func (s *Set) hasWordOn(p *person, name string, positions []uint64) bool {
 }
 
 func (s *Set) awaitsWord(name string) bool {
-	const least = 3 * time.Second
-	return s.env.Now()-s.oldMail[name].askedAt < least+8*s.Links.Budget().RoundTrip()
+	return s.env.Now()-s.oldMail[name].askedAt < s.patience()
 }
 
 // owesOldMail may be called on nil.

@@ -57,10 +57,12 @@ type Set struct {
 	started bool
 	errands errands
 	history history
+	former  former
 
 	checks    checks
 	wants     wants
 	questions questions
+	apart     apart
 	looks     map[string]*look // by address
 
 	claims  *recent.Map[claim, time.Duration] // when each hint last had the relays asked
@@ -80,6 +82,7 @@ func (s *Set) Open(env *env.Env, parts Parts) {
 	s.errands.owed, s.wants.byAddress, s.looks = make(map[string]bool), make(map[string]want), make(map[string]*look)
 	s.oldMail, s.claims, s.vouches = make(map[string]*oldMail), recent.New[claim, time.Duration](1024), recent.New[string, address.Set](1024)
 	record.Get(env.Store, historyKey, &s.history)
+	record.Get(env.Store, formerKey, &s.former)
 	s.loadUnchecked()
 }
 
@@ -107,7 +110,10 @@ func (s *Set) saveHistory() {
 }
 
 // Load follows the outbox's.
-func (s *Set) Load() { s.review(s.Own()) }
+func (s *Set) Load() {
+	s.review(s.Own())
+	s.NoteConfirmed()
+}
 
 // Start goes on with the work that needs a link.
 func (s *Set) Start() {

@@ -44,7 +44,10 @@ type subject struct {
 type answer struct {
 	relay roster.Key
 	cell  string
+	apart bool           // see apart.go
 	keys  []wire.SlotKey // by place
+
+	former []wire.KeyID // see former.go
 }
 
 func (a *answer) keysAt(place int) []wire.SlotKey {
@@ -119,6 +122,8 @@ func (s *Set) ask(q *question, ways []*links.Path, mustLook bool) {
 	q.via, q.sentAt, q.flying = ways[0], s.env.Now(), true
 	if all.failures > 0 {
 		q.via = ways[(slices.Index(ways, all.lastFailed)+1)%len(ways)]
+	} else if guest := lists.Find(ways, func(p *links.Path) bool { return !p.AtHome() }); guest != nil && s.apart.tries > 0 {
+		q.via = guest
 	}
 	// The entry relay's own cell comes first. It may have only that relay left, so after a round of the ways any other is asked.
 	if cells := s.env.Roster().Cells; all.failures >= len(ways) {
@@ -182,6 +187,9 @@ func (s *Set) giveUp(q *question) {
 
 // Welcomed follows a relay's Welcome, after which a question may have a way.
 func (s *Set) Welcomed() {
+	if s.apart.tries > 0 && slices.ContainsFunc(s.Links.Guests(), (*links.Path).Welcomed) {
+		s.askPastApart()
+	}
 	for _, q := range slices.Clone(s.questions.all) {
 		if q.flying && q.via.Closed() {
 			q.alarm.Stop()
@@ -218,7 +226,7 @@ func (s *Set) TakeSlots(p *links.Path, f *wire.Slots) {
 }
 
 func (a answer) agreesWith(other answer) bool {
-	return a.cell == other.cell && slices.Equal(a.keys, other.keys)
+	return a.cell == other.cell && slices.Equal(a.keys, other.keys) && slices.Equal(a.former, other.former)
 }
 
 // note keeps those of a frame's vouches that are true and new.
@@ -238,7 +246,7 @@ func (s *Set) note(q *question, entry roster.Key, f *wire.Slots) {
 		relay := cells[at].Relays[v.Seat].Key
 		isNew := !slices.ContainsFunc(q.answers, func(a answer) bool { return a.relay == relay })
 		if pair := s.env.Pairs.With(relay); isNew && pair != nil && pair.CheckSlots(q.frame.Addresses, f, v.Proof) {
-			q.answers = append(q.answers, answer{relay, cells[at].Name, f.Keys})
+			q.answers = append(q.answers, answer{relay, cells[at].Name, f.Apart, f.Keys, f.Former})
 		}
 	}
 }
@@ -272,18 +280,26 @@ func (s *Set) fetchCards(q *question, keys []wire.SlotKey) {
 func (s *Set) conclude(q *question, addresses ...string) {
 	for _, of := range addresses {
 		subject, isOpen := q.open[of]
-		var cells []string
+		var complete []*answer // that name no key which this device lacks
 		for i := 0; i < len(q.answers) && isOpen; i++ {
 			a := &q.answers[i]
 			if slices.ContainsFunc(a.keysAt(subject.place), func(k wire.SlotKey) bool { return !s.knows(of, k) }) {
 				continue
 			}
-			if isOpen = !slices.Contains(cells, a.cell); !isOpen {
-				delete(q.open, of)
-				s.prepare(of)
+			mate := lists.Find(complete, func(other *answer) bool {
+				return other.cell == a.cell && (subject.place > 0 || slices.Equal(other.former, a.former))
+			})
+			if complete, isOpen = append(complete, a), mate == nil; isOpen {
+				continue
+			}
+			if delete(q.open, of); subject.place == 0 {
+				s.hearFormer(a.former)
+			}
+			if s.prepare(of); a.apart || mate.apart {
+				s.hearApart(of, subject.asked)
+			} else {
 				s.hear(of, subject.asked)
 			}
-			cells = append(cells, a.cell)
 		}
 	}
 	if len(q.open) == 0 {

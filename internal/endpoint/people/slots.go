@@ -173,6 +173,9 @@ func (s *Set) review(of string) *person {
 		s.save(p)
 		s.owe(of)
 		s.Changed(of)
+		if of == s.Own() {
+			s.NoteConfirmed()
+		}
 	}
 	return p
 }

@@ -1,6 +1,7 @@
 package people
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -28,6 +30,18 @@ type unchecked struct {
 	shownFrom uint64 // from, as it is on disk
 	asked     uint64 // the outbox's position when the relays were last asked
 	heard     uint64 // and the same for their latest word, whose cards are all here
+
+	heardApart uint64 // and for that of a cell which is apart; see apart.go
+
+	writtenAt time.Duration // that last mail
+	awaited   []*awaitedCheck
+}
+
+// An awaitedCheck is what is to follow the check of a position.
+type awaitedCheck struct {
+	pos     uint64
+	then    func()
+	overdue host.Alarm
 }
 
 func (u *unchecked) Code(c *wire.Coder) { c.Uint(&u.from); c.Flags(&u.hasNotices) }
@@ -68,10 +82,10 @@ func (s *Set) Written(of string, pos uint64, inCrowd bool) {
 		s.checks.byAddress[of] = u
 	}
 	if u.from > min(u.last, pos) {
-		u.from, u.shownFrom, u.asked, u.heard = pos, min(u.shownFrom, pos), 0, 0
+		u.from, u.shownFrom, u.asked, u.heard, u.heardApart = pos, min(u.shownFrom, pos), 0, 0, 0
 		record.Put(s.env.Store, uncheckedKey(of), u)
 	}
-	u.last = max(u.last, pos)
+	u.last, u.writtenAt = max(u.last, pos), s.env.Now()
 	switch {
 	case inCrowd:
 		s.want(of, bulk)
@@ -128,6 +142,28 @@ func (s *Set) Hurry(of string) {
 	}
 }
 
+// AwaitCheck implements outbox.People.
+func (s *Set) AwaitCheck(of string, pos uint64, then func()) {
+	u := s.checks.byAddress[of]
+	if !s.IsChecking(of, pos) || !s.Links.Connected() {
+		then()
+		return
+	}
+	a := &awaitedCheck{pos: pos, then: then}
+	u.awaited = append(u.awaited, a)
+	a.overdue.Set(s.env.Host, max(max(u.writtenAt, s.checks.connectedAt)+s.patience(), s.env.Now()), func() { u.endWait(a) })
+	s.Hurry(of)
+}
+
+func (u *unchecked) endWait(a *awaitedCheck) {
+	a.overdue.Stop()
+	u.awaited = lists.Without(u.awaited, a)
+	a.then()
+}
+
+// patience is how long anything else waits for the relays' word.
+func (s *Set) patience() time.Duration { return 3*time.Second + 8*s.Links.Budget().RoundTrip() }
+
 func (s *Set) isUnchecked(of string, pos uint64) bool {
 	u := s.checks.byAddress[of]
 	return u != nil && u.from <= pos && pos <= u.last
@@ -139,22 +175,40 @@ func (s *Set) IsChecked(of string, pos uint64) bool {
 	return u == nil || pos < u.shownFrom || pos > u.last
 }
 
-// IsChecking reports whether a wait for a message should go on for its check. In a camp with no link it should not.
-func (s *Set) IsChecking(of string, pos uint64) bool { return !s.IsChecked(of, pos) && s.Checking() }
+// IsChecking reports whether a wait for a delivered message should go on for its check. It should not in a camp with no link,
+// or once a cell that is apart has said all that it knows.
+func (s *Set) IsChecking(of string, pos uint64) bool {
+	return !s.IsChecked(of, pos) && pos > s.checks.byAddress[of].heardApart && !s.Outbox.IsCutOffInCamp()
+}
 
 // Checking is IsChecking for any mail.
-func (s *Set) Checking() bool { return len(s.checks.byAddress) > 0 && !s.Outbox.IsCutOffInCamp() }
+func (s *Set) Checking() bool {
+	for _, u := range s.checks.byAddress {
+		if u.last > u.heardApart {
+			return !s.Outbox.IsCutOffInCamp()
+		}
+	}
+	return false
+}
+
+// WhyUnchecked implements outbox.People.
+func (s *Set) WhyUnchecked(of string) string {
+	const lacks = "the recipient's relays have it, but cannot yet say whether she has another device"
+	if cell := s.cellThatHoldsUp(of); cell != "" {
+		return fmt.Sprintf("%s: relays of release 5.0.0 need cell %s for that, and it is down", lacks, cell)
+	}
+	if u := s.checks.byAddress[of]; u != nil && u.heardApart >= u.from {
+		return lacks + ", since they are cut off from the other cells"
+	}
+	return ""
+}
 
 // hear takes two relays' word on an address, once this device has each card that they have named.
 func (s *Set) hear(of string, asked moment) {
 	all := &s.checks
 	s.retire(s.find(of), asked.closed)
-	if asked.isNoted && s.hasRoom() {
-		s.noteLooked(of, asked.atMs)
-	}
-	if asked.isNoted && asked.haste > routine {
-		s.awaitNextSlot(of)
-	}
+	s.noteAnswered(of, asked)
+	s.OtherCellAnswers()
 	if u := all.byAddress[of]; u != nil {
 		u.heard = max(u.heard, asked.pos)
 	}
@@ -162,6 +216,16 @@ func (s *Set) hear(of string, asked moment) {
 		all.ownHeard = max(all.ownHeard, asked.pos)
 	}
 	s.tryChecks(of)
+}
+
+// noteAnswered is for a Watch.
+func (s *Set) noteAnswered(of string, asked moment) {
+	if asked.isNoted && s.hasRoom() {
+		s.noteLooked(of, asked.atMs)
+	}
+	if asked.isNoted && asked.haste > routine {
+		s.awaitNextSlot(of)
+	}
 }
 
 // FollowRoster takes back the word of relays that have been removed. They may be a thief's, who has kept this device from the
@@ -231,10 +295,20 @@ func (s *Set) check(of string, upTo uint64) {
 		if u.shownFrom = max(from, min(upTo+1, u.from)); u.shownFrom > u.last && s.checks.byAddress[of] == u {
 			delete(s.checks.byAddress, of)
 		}
-		names := []string{of}
-		if p := s.find(of); p != nil {
-			names = p.names(^address.Set(0) &^ p.in(unused))
-		}
-		s.Outbox.FollowCheck(of, names, from, u.shownFrom-1)
+		s.followCheck(of, u, from, u.shownFrom-1)
 	})
+}
+
+// followCheck tells those who wait for the word on an address's mail from one position up to another.
+func (s *Set) followCheck(of string, u *unchecked, from, upTo uint64) {
+	names := []string{of}
+	if p := s.find(of); p != nil {
+		names = p.names(^address.Set(0) &^ p.in(unused))
+	}
+	s.Outbox.FollowCheck(of, names, from, upTo)
+	for _, a := range slices.Clone(u.awaited) {
+		if a.pos <= upTo {
+			u.endWait(a)
+		}
+	}
 }

@@ -109,12 +109,15 @@ func (s *Set) Polled(m *rows.Message) {
 
 // watchOwn counts a first device's start as a look, since a new name has no other.
 func (s *Set) watchOwn() {
-	isFirst := s.Cards.Own().Serial <= 1 && s.Own() == s.self()
+	isFirst := s.isFirstOfHerName()
 	if !isFirst || (time.Duration(s.nowMs()-s.history.beganMs)*time.Millisecond).Abs() >= ownEvery {
 		s.Watch(s.Own(), ownEvery, !isFirst && s.lookedMs(s.Own()) == 0)
 	}
 	s.env.After(&s.wants.hourly, ownEvery+time.Minute, s.watchOwn)
 }
+
+// isFirstOfHerName reports whether no device of the user's came before this one.
+func (s *Set) isFirstOfHerName() bool { return s.Cards.Own().Serial <= 1 && s.Own() == s.self() }
 
 func (s *Set) askSoon() {
 	if s.started && len(s.wants.byAddress) > 0 {

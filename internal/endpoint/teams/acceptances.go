@@ -25,11 +25,14 @@ type consent struct {
 	sponsor sponsor
 	// returner has shown that, and counts as a manager until the list comes. Only a manager is given her acceptance, and he could show any list that he has had.
 	returner string
+
+	byHand    bool // she has accepted it on this device
+	hasLapsed bool // its sponsor was stolen, so only that counts
 }
 
 func (c *consent) Code(w *wire.Coder) {
 	wire.List(w, &c.keepers, team.MaxMembers, func(name *string, w *wire.Coder) { w.Name(name) })
-	w.Flags(&c.earlier)
+	w.Flags(&c.earlier, &c.sponsor.hasStood, &c.byHand, &c.hasLapsed)
 	if c.sponsor.Code(w); w.More() {
 		w.Name(&c.returner)
 	}
@@ -75,7 +78,7 @@ func (s *Set) otherManagers(h *held) []string {
 
 // deposit sends the user's acceptance to each manager who lacks it, and reports whether the team's row has changed.
 func (s *Set) deposit(h *held) bool {
-	if h.state != report.Accepted || !h.open() || h.consent.sponsor.name != "" || !s.hooks.Screens() {
+	if h.state != report.Accepted || !h.open() || h.consent.sponsor.isOnTrial() || !s.hooks.Screens() {
 		return false
 	}
 	managers := s.otherManagers(h)
@@ -178,10 +181,10 @@ func (s *Set) TakeAcceptance(m *rows.Message, by wire.KeyID) {
 
 // acceptAgain leaves to the user a list that may be a thief's, as join does. Its managers may alarm her meanwhile.
 func (s *Set) acceptAgain(h *held, from string) {
-	if h.state == report.Left || h.state == report.Removed || (h.consent.earlier && h.open()) {
+	if h.state == report.Left || h.state == report.Removed || h.consent.hasLapsed || (h.consent.earlier && h.open()) {
 		return
 	}
-	h.consent.earlier, h.consent.sponsor, h.consent.returner = true, sponsor{}, from
+	h.consent.earlier, h.consent.returner, h.consent.sponsor.hasStood = true, from, h.consent.sponsor.name != ""
 	s.teams[h.ref.ID] = h
 	if slices.ContainsFunc(h.list.Heads(), s.hasEndedKey) {
 		s.save(h.state, h.list)

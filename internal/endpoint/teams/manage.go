@@ -188,7 +188,7 @@ func (s *Set) Accept(typed string) (report.Team, error) {
 	if !h.hearsay || h.state != report.Invited {
 		h.unsure, h.forgetful = false, h.forgetful || h.unsure
 	}
-	h.hearsay, h.consent.sponsor = false, sponsor{}
+	h.hearsay, h.consent.sponsor, h.consent.byHand, h.consent.hasLapsed = false, sponsor{}, true, false
 	s.save(report.Accepted, h.list)
 	if !h.open() {
 		s.askGuides(h)

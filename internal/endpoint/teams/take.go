@@ -208,7 +208,7 @@ func (s *Set) join(h *held, sender team.Source, list *team.List) {
 	case h.state == report.Removed && !h.hasFarewell() && !list.Manages(from): // release 2 left nothing to tell an old list by
 	case !list.Fits() || !s.mayCarry(list, report.Accepted) || (h.state != report.Accepted && !s.hasRoom(list)):
 		s.env.Log.Warn("ignored a new team, as this device has no room for it", "from", from)
-	case slices.ContainsFunc(list.Heads(), s.hasEndedKey):
+	case slices.ContainsFunc(list.Heads(), s.hasEndedKey), h.consent.hasLapsed:
 		s.claim(s.save(report.Invited, list))
 	case h.state == report.Accepted || from == s.self():
 		s.save(report.Accepted, list)

@@ -271,6 +271,7 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	if s.isManagedByAnother(h) && !s.reading.caughtUp && !s.reading.running {
 		s.read()
 	}
+	s.recallSponsor(h)
 	s.deposit(h)
 	s.store(h)
 	s.teams[list.ID], s.people = h, nil

@@ -105,8 +105,9 @@ type Outcome struct {
 	Unaware    []string // those that have not shown a further device's card, and may not name it to senders
 	Err        error    // why it did not take effect, or may not have
 
-	serving []string // the owners that have not shown it at all, or that the operator's own roster does not seat
-	swept   bool     // a read after the last write has found nothing else of the person
+	serving []string      // the owners that have not shown it at all, or that the operator's own roster does not seat
+	wait    time.Duration // before the device may have its pass; see waitForUnawareCell
+	swept   bool          // a read after the last write has found nothing else of the person
 }
 
 // problems gathers what is wrong with a long list, and keeps the first few.

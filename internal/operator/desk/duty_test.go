@@ -4,11 +4,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 )
@@ -90,8 +92,7 @@ func TestStatusSeesThatAnotherDeskRevokedTheLastDutyDevice(t *testing.T) {
 	s.wantWarning(s.here, "")
 }
 
-func TestKnownStatusSeesThatAnotherDeskRevokedTheDirectorysDevice(t *testing.T) {
-	known.Bug(t, "One desk can miss that another has revoked the directory", `says "", want "has no working device"`)
+func TestStatusSeesThatAnotherDeskRevokedTheDirectorysDevice(t *testing.T) {
 	s := newScene(t, 2)
 	_, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
 		register, err := d.PartialRegister(t.Context(), s.Bundle)
@@ -160,4 +161,32 @@ func TestDutyIsDoneOnceEachDeskHasToldThoseItNamed(t *testing.T) {
 		t.Error("it succeeds before she is told her own")
 	}
 	s.wantWarning(s.there, "NOT been told")
+}
+
+func TestAReportOfATheftIsShownBesideTheSeatsNextCard(t *testing.T) {
+	s := newDutyScene(t, 2)
+	stolen, since := s.addDevice(s.here, "security", ""), s.Time().Add(-240*time.Hour)
+	_, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
+		revoked, err := d.Revoke(t.Context(), s.Bundle, []string{stolen.Card.Name}, false)
+		return revoked, errors.Join(err, d.ReportTheft(t.Context(), s.Bundle, revoked, since))
+	})
+	s.Must(err)
+	next := s.addDevice(s.there, "security", "")
+	s.Run(sim.Soon)
+	var records []*card.Card
+	s.Finish(s.NewJob(roster.KeyOf(s.Enroller), func(j *sim.Job) {
+		s.Must(errors.Join(j.Visit(t.Context(), s.Bundle, s.Bundle.Roster.Cells[0].Relays[:1], func(_ int, ask desk.Ask) error {
+			answer, err := ask(nil, &wire.RecordsRequest{Names: []string{next.Card.Name}})
+			for _, data := range answer.Cards {
+				record, _ := card.Parse(data)
+				records = append(records, record)
+			}
+			return err
+		})...))
+	}))
+	all := holder.Judge(records, s.Bundle.Roster)
+	shown := holder.Judge(all.Summary(wire.KeyID{}), s.Bundle.Roster)
+	if key := stolen.Card.KeyID(); !shown.Holds(next.Card.KeyID()) || !shown.WasStolenBy(key, s.Time()) || shown.WasStolenBy(key, since.Add(-time.Hour)) || shown.WasStolenBy(next.Card.KeyID(), s.Time()) {
+		t.Errorf("a device is shown %+v", shown.Records())
+	}
 }

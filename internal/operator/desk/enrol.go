@@ -112,8 +112,12 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 	}
 	c.leaveWithKeepers()
 	c.leaveEverywhere()
+	began := c.Now()
 	for _, name := range names {
 		result := c.results[name]
+		if left := result.wait - c.Now().Sub(began); result.wait > 0 && left > 0 {
+			c.Sleep(left)
+		}
 		result.Card, result.Err = c.verdict(byName[name])
 		if result.Err == nil && leave.Replace {
 			result.Err = result.doubt()

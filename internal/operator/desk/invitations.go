@@ -267,7 +267,8 @@ func (d *Desk) InviteWith(ctx context.Context, b *roster.Bundle, names []string,
 			}
 			if record != nil {
 				invitations[i] = &invite.Invitation{Name: name, Secret: d.secret(record), Fingerprint: fingerprint,
-					Expires: record.Expires, Addresses: someAddresses(b.Roster, name, o.Usable), Web: record.Web}
+					Expires: record.Expires, Addresses: someAddresses(b.Roster, name, o.Usable), Web: record.Web,
+					BridgesOnly: !record.Web && views[name].BridgesOnly()}
 				if record.Web {
 					invitations[i].Site = b.Roster.Web.Site
 				}

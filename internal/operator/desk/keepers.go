@@ -1,10 +1,13 @@
 package desk
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -70,7 +73,42 @@ func (c *command) leaveEverywhere() {
 	s := c.visit(c.everywhere(all))
 	for name, records := range owed {
 		for cell, seated := range c.roster.Cells {
-			c.results[name].Unaware = append(c.results[name].Unaware, absent(seated, s.showing(cell, records))...)
+			showing := s.showing(cell, records)
+			c.results[name].Unaware = append(c.results[name].Unaware, absent(seated, showing)...)
+			if !showing.quorate() {
+				c.results[name].wait = c.waitForUnawareCell(records[0])
+			}
 		}
 	}
 }
+
+// errUnawareCell is for a call that must be repeated.
+var errUnawareCell = errors.New("a cell has not shown this further device's card, so the device joins only when that cell can no longer call her mail saved without it")
+
+// waitForUnawareCell is how long a person's further device must still wait for its pass. A cell that lacks its card may be cut
+// off and running, and goes on saying that she has no such device until it has found that out.
+func (c *command) waitForUnawareCell(joining *card.Card) (wait time.Duration) {
+	wait = wire.ApartWithin
+	_ = transact(c.folder, c.bundle, func(l *ledger) error { // without its row, the next try waits as long again
+		if !joining.Terms().Role.IsSlot() && len(l.cardsOf(joining.Name)) < 2 {
+			wait = 0
+			return nil
+		}
+		var row joiningRow
+		if wire.Unmarshal(l.get(joiningPrefix+joining.Name), &row) != nil || row.key != joining.KeyID() || row.due.Sub(c.Now()) > wait+time.Second {
+			row = joiningRow{joining.KeyID(), c.Now().Add(wait + time.Second).Truncate(time.Second)}
+			l.set(joiningPrefix+joining.Name, wire.Marshal(nil, &row))
+		}
+		wait = max(row.due.Sub(c.Now()), 0)
+		return nil
+	})
+	return wait
+}
+
+// A joiningRow says when such a device may have its pass.
+type joiningRow struct {
+	key wire.KeyID
+	due time.Time
+}
+
+func (r *joiningRow) Code(c *wire.Coder) { c.Fixed(r.key[:]); c.Time(&r.due) }

@@ -217,3 +217,25 @@ func TestAnInvitationIsUnfinishedUntilItsDeviceGetsItsPass(t *testing.T) {
 	s.Must(s.redeem(s.there, sim.Online, made, s.first).Err)
 	expect("used", false)
 }
+
+func TestAFurtherDeviceJoinsOnlyOnceACellThatLacksItsCardWouldKnowThatItIsCutOff(t *testing.T) {
+	s := newScene(t, 6)
+	r := s.Bundle.Roster
+	needed := append(r.Keepers(s.name+"--2"), r.Home(s.name))
+	unaware := slices.IndexFunc(r.Cells, func(cell roster.Cell) bool {
+		return !slices.ContainsFunc(needed, func(at int) bool { return r.Cells[at].Name == cell.Name })
+	})
+	partly := func(j *sim.Job) {
+		j.Reaches = func(relay *sim.Relay) bool { return relay.Cell != r.Cells[unaware].Name }
+	}
+	made, err := s.inviteInto(s.here, sim.Online, s.name, "")
+	s.Must(err)
+	laptop, began := s.NewDevice(made.Name, 2), s.Elapsed()
+	var last *desk.Redemption
+	for last = s.redeem(s.here, partly, made, laptop); last.Err != nil && s.Elapsed() < began+3*time.Minute; last = s.redeem(s.here, partly, made, laptop) {
+		s.Run(10 * time.Second)
+	}
+	if took := s.Elapsed() - began; last.Answer == nil || last.Again || took < wire.ApartWithin {
+		t.Errorf("after %v the call has come to %+v", took, last)
+	}
+}

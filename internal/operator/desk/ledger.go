@@ -33,6 +33,7 @@ const (
 	dutyPrefix       = "duty/"       // address, or everyone: the profile for its devices
 	untoldPrefix     = "untold/"     // address, or everyone: some of its devices may lack a change of their profile
 	lapsedPrefix     = "lapsed/"     // name: its device's profile rested on an enroller that was not active, when its entry was written
+	joiningPrefix    = "joining/"    // name: when its device may join, though a cell lacks its card
 	rosterPrefix     = "roster/"     // version: a roster that first listed an enroller
 )
 

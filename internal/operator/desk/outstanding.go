@@ -22,7 +22,7 @@ const AdviceOnProfiles = "run driftwood-ops adopt --from that enroller's folder 
 func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Relays) (warnings []string, err error) {
 	var noted, unwiped, unpublished, ordered, lapsed []string
 	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
-	var staffed map[string][]*card.Card
+	var staffed []post
 	noteEnds := make(map[string][]*card.Card) // of the notes that leave no known device
 	err = inspect(folder, b, func(l *ledger) error {
 		ordered = slices.DeleteFunc(l.names(orderPrefix), func(name string) bool { return l.entry(name).note != nil })

@@ -186,6 +186,7 @@ func (c *command) checkOwners(name string) error {
 func (c *command) answer(redemptions []*Redemption, callers []*caller) {
 	inParallel(len(redemptions), func(i int) {
 		if r := redemptions[i]; r != nil && r.Err == nil && r.Refusal == invite.Granted {
+			r.Again = r.Again && !callers[i].invited.passOwed
 			c.conclude(r, callers[i].request)
 		}
 	})
@@ -216,7 +217,9 @@ func (c *command) answer(redemptions []*Redemption, callers []*caller) {
 }
 
 func (c *command) conclude(r *Redemption, request *card.Request) {
-	r.Card, r.Err = c.verdict(request)
+	if r.Card, r.Err = c.verdict(request); r.Err == nil && c.results[r.Name].wait > 0 {
+		r.Card, r.Err = nil, errUnawareCell
+	}
 	switch r.Err {
 	case nil:
 		r.Served, r.Missing = c.results[r.Name].doubt(), c.results[r.Name].Missing

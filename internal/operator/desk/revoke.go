@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -82,6 +84,20 @@ func (d *Desk) revoke(ctx context.Context, b *roster.Bundle, names []string, wip
 	}
 	c.doubtEnds()
 	return c.outcomes(names), nil
+}
+
+// ReportTheft says since when the devices that some revocations have ended may have been in other hands. The teams that
+// people's devices have accepted on such a dispatcher's word since then become invitations again.
+func (d *Desk) ReportTheft(ctx context.Context, b *roster.Bundle, revoked []Outcome, since time.Time) error {
+	ends := make(map[string][]wire.KeyID)
+	for _, o := range revoked {
+		if o.Card != nil && o.Card.Terms().Role.Duty {
+			ends[o.Name] = o.Card.Terms().Ends
+		}
+	}
+	return d.signFor(ctx, b, slices.Sorted(maps.Keys(ends)), func(c *command, _ *ledger, e *entry) []*card.Card {
+		return holder.End(e.name, card.Terms{Ends: ends[e.name], Signed: c.Now(), StolenSince: since})
+	})
 }
 
 // keyEnds is the entry's records that end keys and do nothing else.

@@ -23,7 +23,7 @@ import (
 // reads them from whichever owners it asks anyway, and the ledger's rows only repeat the newest.
 
 // settingsName bears those marks.
-const settingsName = "driftwood--settings"
+const settingsName = holder.SettingsName
 
 // A setting is one kind of them.
 type setting struct {
@@ -37,7 +37,7 @@ var (
 	dutySetting = setting{wire.KeyID([]byte("duty-all")), dutyPrefix + Everyone, "duty", func(value []byte) bool {
 		return wire.Unmarshal(value, new(nameplate.Profile)) == nil
 	}}
-	directorySetting = setting{wire.KeyID([]byte("finder..")), directoryKey, "directory", func(value []byte) bool {
+	directorySetting = setting{holder.DirectoryMark, directoryKey, "directory", func(value []byte) bool {
 		return string(value) == noDirectory || roster.CheckName(string(value)) == nil
 	}}
 	settings = []setting{dutySetting, directorySetting}

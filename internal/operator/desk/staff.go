@@ -17,7 +17,8 @@ type Employee struct {
 	DisplayName  string // it is kept in the name's entry, so NoteEmployees leaves it alone
 	Job, Station string
 	Teams        []string
-	Synced       bool // otherwise only her id is known
+	HiredIn      string // the year, if an export has given it
+	Synced       bool   // otherwise only her id is known
 	Left         bool
 	Told         bool // an invitation has been written out for her, or she needed none
 
@@ -30,6 +31,9 @@ func (e *Employee) Code(c *wire.Coder) {
 	c.String(&e.Station, math.MaxInt32)
 	wire.List(c, &e.Teams, math.MaxInt32, func(name *string, c *wire.Coder) { c.String(name, math.MaxInt32) })
 	c.Flags(&e.Synced, &e.Left, &e.Told)
+	if c.More() {
+		c.String(&e.HiredIn, math.MaxInt32)
+	}
 }
 
 // Employees lists, in order, the names whose bearers have an id.

@@ -51,27 +51,35 @@ func warnUnstaffed(of string) string {
 		"Then give it one with driftwood-ops add-device --duty, or name other addresses", of)
 }
 
-// unstaffed has a warning for each such address, going by the ledger. It also returns the cards of the other duty addresses.
-func (l *ledger) unstaffed() (warnings []string, staffed map[string][]*card.Card) {
-	staffed = make(map[string][]*card.Card)
-	for _, of := range slices.Sorted(maps.Keys(l.callers())) {
+// A post is an address that must have a device, with those that the ledger knows.
+type post struct {
+	cards   []*card.Card
+	warning string // if they have all ended
+}
+
+// unstaffed has a warning for each such address, going by the ledger. It also returns the others.
+func (l *ledger) unstaffed() (warnings []string, staffed []post) {
+	add := func(of, warning string) {
 		if l.isUnstaffed(of) {
-			warnings = append(warnings, warnUnstaffed(of))
+			warnings = append(warnings, warning)
 		} else if cards := l.cardsOf(of); cards != nil {
-			staffed[of] = cards
+			staffed = append(staffed, post{cards, warning})
 		}
 	}
-	if of, _ := l.directory(); of != "" && l.isUnstaffed(of) {
-		warnings = append(warnings, fmt.Sprintf("the directory, %s, has no working device: invite it again, or run driftwood-ops directory --none", of))
+	for _, of := range slices.Sorted(maps.Keys(l.callers())) {
+		add(of, warnUnstaffed(of))
+	}
+	if of, _ := l.directory(); of != "" {
+		add(of, fmt.Sprintf("the directory, %s, has no working device that this desk knows of: run driftwood-ops directory %[1]s, which looks for others. Then invite it again, or run driftwood-ops directory --none", of))
 	}
 	return warnings, staffed
 }
 
-// unstaffedElsewhere needs no key. It has a warning for each duty address whose cards another desk has all ended.
-func unstaffedElsewhere(ctx context.Context, b *roster.Bundle, relays Relays, staffed map[string][]*card.Card) (warnings []string) {
+// unstaffedElsewhere needs no key. It has a warning for each of those whose cards another desk has all ended.
+func unstaffedElsewhere(ctx context.Context, b *roster.Bundle, relays Relays, staffed []post) (warnings []string) {
 	asked := make(map[string][]*card.Card)
-	for _, cards := range staffed {
-		for _, c := range cards {
+	for _, p := range staffed {
+		for _, c := range p.cards {
 			asked[c.Name] = []*card.Card{c}
 		}
 	}
@@ -83,9 +91,9 @@ func unstaffedElsewhere(ctx context.Context, b *roster.Bundle, relays Relays, st
 	for _, name := range slices.Concat(slices.Collect(maps.Values(lacking))...) {
 		denials[name]++
 	}
-	for _, of := range slices.Sorted(maps.Keys(staffed)) {
-		if !slices.ContainsFunc(staffed[of], func(c *card.Card) bool { return denials[c.Name] < quorum }) {
-			warnings = append(warnings, warnUnstaffed(of))
+	for _, p := range staffed {
+		if !slices.ContainsFunc(p.cards, func(c *card.Card) bool { return denials[c.Name] < quorum }) {
+			warnings = append(warnings, p.warning)
 		}
 	}
 	return warnings

@@ -224,7 +224,12 @@ func wordsOf(name string) []string {
 // isAnother reports whether a row may be of someone else than the person who had its id. Many people share a word of their names,
 // so one name must have all of the other's. While ids change too, a new name is no mere renaming.
 func (p *planner) isAnother(row staff.Employee, e *desk.Employee) bool {
-	if p.Renamed && !p.Renumbered || row.Name == e.Name || row.DisplayName == e.DisplayName || row.DisplayName == "" || e.DisplayName == "" {
+	switch {
+	case p.Renamed && !p.Renumbered || row.Name == e.Name:
+		return false
+	case wasHiredLater(row, e):
+		return true
+	case row.DisplayName == e.DisplayName || row.DisplayName == "" || e.DisplayName == "":
 		return false
 	}
 	short, long := wordsOf(e.DisplayName), wordsOf(row.DisplayName)
@@ -232,6 +237,11 @@ func (p *planner) isAnother(row staff.Employee, e *desk.Employee) bool {
 		short, long = long, short
 	}
 	return !slices.Equal(short, long) && (len(short) < 2 || slices.ContainsFunc(short, func(word string) bool { return !slices.Contains(long, word) }))
+}
+
+// wasHiredLater is all that tells a namesake from the person who had her id.
+func wasHiredLater(row staff.Employee, e *desk.Employee) bool {
+	return e.HiredIn != "" && row.HiredIn > e.HiredIn
 }
 
 // holdings lists what can be revoked of a person: her name, and her seats.
@@ -250,6 +260,9 @@ func (p *planner) own(row staff.Employee) (own []*desk.Employee) {
 			own = append(own, e)
 		case p.holdings(e) != nil && p.Renumbered:
 			p.doubt(row, `the id %s was that of %s (%s), and is now that of %s: give both their names from people.csv, in a column headed "device"`, row.ID, e.DisplayName, e.Name, row.DisplayName)
+		case p.holdings(e) != nil && wasHiredLater(row, e):
+			p.doubt(row, "the id %s was that of %s (%s), hired in %s, and is now that of someone hired in %s. If that is one person, add --renamed, and if not, revoke %s",
+				row.ID, e.DisplayName, e.Name, e.HiredIn, row.HiredIn, strings.Join(p.holdings(e), " and "))
 		case p.holdings(e) != nil:
 			p.doubt(row, "the id %s was that of %s (%s), and is now that of %s. If that is one person, add --renamed, and if not, revoke %s", row.ID, e.DisplayName, e.Name, row.DisplayName, strings.Join(p.holdings(e), " and "))
 		default:
@@ -333,6 +346,7 @@ func (p *planner) describe(e *desk.Employee, row staff.Employee) (changes []stri
 	} else if p.NameInDoubt[e.Name] {
 		p.DisplayNames[e.Name], changes = row.DisplayName, append(changes, "name: another desk may have changed it")
 	}
+	e.HiredIn = cmp.Or(row.HiredIn, e.HiredIn)
 	if isNew("job", e.Job, row.Job) {
 		e.Job = row.Job
 	}

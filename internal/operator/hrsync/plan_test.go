@@ -214,3 +214,27 @@ func TestAPlanSaysThatItLacksSomeoneWhoWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIDThatGoesToANamesakeIsSeenByHerYearOfHire(t *testing.T) {
+	sync := func(n Network, choices Choices, hired string) (*Plan, string) {
+		export, err := staff.ReadExport([]byte("id,name,status,Hire Date\n1,Amina Yusuf,active,"+hired+"\n"), staff.Hints{}, time.Time{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return planFor(export, n, choices)
+	}
+	n := office()
+	first, usual := sync(n, Choices{}, "2019-03-04")
+	n.Employees = first.Employees
+	for _, same := range []string{"4 Mar 2019", ""} {
+		if _, got := sync(n, Choices{}, same); got != usual {
+			t.Errorf("with the date %q the plan is %q", same, got)
+		}
+	}
+	if _, got := sync(n, Choices{}, "01/02/2027"); !strings.Contains(got, "hired in 2019") {
+		t.Errorf("for a newcomer the plan is %q", got)
+	}
+	if p, got := sync(n, Choices{Renamed: true}, "01/02/2027"); got != usual || p.Employees[0].HiredIn != "2027" {
+		t.Errorf("for one who has come back the plan is %q, with %+v", got, p.Employees)
+	}
+}

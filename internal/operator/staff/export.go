@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -25,8 +26,13 @@ var (
 	// One of these is the whole name only if the export has no column for the other part.
 	vagueNameColumns = []string{"name", "worker", "employee", "nom", "nombre"}
 	jobColumns       = []string{"job", "job title", "jobtitle", "business title", "position title", "position", "designation", "job profile", "job name", "role", "poste", "fonction", "puesto", "cargo"}
-	stationColumns   = []string{"station", "duty station", "work location", "location", "location name", "office", "base", "site", "lieu d'affectation", "lugar de destino"}
+	// A mere start date may be that of her latest contract.
+	hireColumns    = []string{"original hire date", "hire date", "date hired", "date of hire", "date joined", "joining date", "date d'embauche", "fecha de ingreso"}
+	stationColumns = []string{"station", "duty station", "work location", "location", "location name", "office", "base", "site", "lieu d'affectation", "lugar de destino"}
 )
+
+// wholeYear finds the one part of a date that every way of writing it has in common.
+var wholeYear = regexp.MustCompile(`\b(19|20)\d\d\b`)
 
 // Hints are what the operator says of an export whose headings or statuses are not the usual ones.
 type Hints struct {
@@ -41,6 +47,7 @@ type Employee struct {
 	Spelled                   string // the name that Read gives her, or ""
 	DisplayName, Job, Station string
 	Teams                     []string
+	HiredIn                   string // the year, or ""
 }
 
 // Line is where the row starts in its file.
@@ -69,6 +76,7 @@ type exportReader struct {
 	*List
 	employment                          *employment
 	device, names, jobs, stations, team []int
+	hired                               int // or -1
 }
 
 // ReadExport parses an export. One with any bad row, or an id in two different rows, is an error. The Export is nil then too, unless
@@ -138,6 +146,7 @@ func (r *exportReader) findColumns(hints Hints) (err error) {
 		e.told[strings.ToLower(status)] = gone
 	}
 	r.device, r.jobs, r.stations = find("", deviceColumns...), find(hints.Job, jobColumns...), find(hints.Station, stationColumns...)
+	r.hired = findColumn(r.Header, hireColumns...)
 	if r.names = find(hints.Name, fullNameColumns...); r.names == nil {
 		first := find("", slices.Concat(firstNameColumns, []string{"prénom", "prénoms", "nombre", "nombres"})...)
 		last := find("", slices.Concat(lastNameColumns, []string{"nom", "nom de famille", "apellidos", "apellido"})...)
@@ -314,6 +323,9 @@ func (r *exportReader) employee(row []string, line int) (e Employee, err error) 
 	var jobErr, stationErr error
 	e.Job, jobErr = value(e.Fields, r.jobs)
 	e.Station, stationErr = value(e.Fields, r.stations)
+	if r.hired >= 0 && r.hired < len(e.Fields) {
+		e.HiredIn = wholeYear.FindString(e.Fields[r.hired])
+	}
 	for _, column := range r.team {
 		err = cmp.Or(err, checkValue(e.Fields[column]))
 	}

@@ -25,6 +25,8 @@ type Terms struct {
 	SealedTo   wire.KeyID   // that device
 	Role       Role
 	Settings   uint64 // for other desks, a digest of everyone's duty addresses and the directory when the nameplate was signed, or zero
+
+	StolenSince time.Time // or zero; the devices that have the keys of Ends may have been in other hands from then on
 }
 
 // A Role is a name's part in an address; see package address. Each record that gives or takes the name repeats it.
@@ -41,7 +43,8 @@ func (t *Terms) Code(c *wire.Coder) {
 	wire.List(c, &t.Ends, MaxEnds, func(id *wire.KeyID, c *wire.Coder) { c.Fixed(id[:]) })
 	notice, named := t.Invites != 0, t.Nameplate != nil
 	slot, stamped := t.Role.IsSlot(), t.Settings != 0
-	c.Flags(&t.Wipe, &notice, &named, &slot, &t.Role.Duty, &stamped)
+	stolen := !t.StolenSince.IsZero()
+	c.Flags(&t.Wipe, &notice, &named, &slot, &t.Role.Duty, &stamped, &stolen)
 	c.Uint(&t.Withdrawal)
 	c.Time(&t.Signed)
 	if notice {
@@ -56,6 +59,9 @@ func (t *Terms) Code(c *wire.Coder) {
 	}
 	if stamped {
 		c.Uint(&t.Settings)
+	}
+	if stolen {
+		c.Time(&t.StolenSince)
 	}
 }
 

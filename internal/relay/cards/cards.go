@@ -57,6 +57,7 @@ type Directory struct {
 	unsyncedFillings int
 	witnesses        witnesses
 	carry            carryCheck
+	touch            touch
 
 	stock          stock
 	unsyncedStocks int

@@ -78,6 +78,7 @@ func (d *Directory) TakeOffered(from *mesh.Contact, f *wire.RecordsOffered) {
 		offer, earlier := *f, d.witnesses.offers[key]
 		offer.Complete, offer.HasSlots = offer.Complete || earlier.Complete, offer.HasSlots || earlier.HasSlots
 		d.witnesses.offers[key] = offer
+		d.noteOffered(key)
 	case from.Role() == mesh.Operator && f.Complete:
 		d.witnesses.desk = d.witnesses.desk || !d.Complete()
 		d.suppliers.desk = d.suppliers.desk || !d.StockedOnDisk()

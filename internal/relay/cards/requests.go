@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline.example/driftwood/internal/protocol/address"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -44,10 +45,10 @@ func (d *Directory) AnswerRequest(from *mesh.Contact, f *wire.RecordsRequest, re
 	})
 }
 
-// isOffDuty reports whether a record is a duty device's, and that device has lost its name. Anyone may ask, so it tells nothing of other staff.
+// isOffDuty reports whether a record is a duty device's or the directory's, and that device has lost its name. Anyone may ask, so it tells nothing of other staff.
 func (d *Directory) isOffDuty(data []byte) bool {
 	c := d.table.known(data)
-	return c != nil && c.Terms().Role.Duty && !d.View(c.Name).Holds(c.KeyID())
+	return c != nil && (c.Terms().Role.Duty || d.View(holder.SettingsName).NamesAsDirectory(address.Of(c))) && !d.View(c.Name).Holds(c.KeyID())
 }
 
 func (d *Directory) answerDesk(f *wire.RecordsRequest, answer *wire.Records) {

@@ -1,6 +1,8 @@
 package cards
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/address"
@@ -87,8 +89,34 @@ func (d *Directory) KeysInSlots(f *wire.SlotsRequest) (keys []wire.SlotKey) {
 	return keys
 }
 
+// FormerDevices lists the keys that have had a card for a slot of an address, and have lost it. The highest serials come first.
+func (d *Directory) FormerDevices(of string) (keys []wire.KeyID) {
+	var former []*card.Card
+	stored := d.table.slots[of]
+	for slot := 1; slot <= address.Slots && stored != 0; slot++ {
+		if !stored.Has(slot) {
+			continue
+		}
+		v := d.View(address.Name(of, slot))
+		for _, c := range v.Records() {
+			if !c.Revoked && c.HasKey() && address.Of(c) == of && v.Excludes(c.KeyID()) {
+				former = append(former, c)
+			}
+		}
+	}
+	slices.SortFunc(former, func(a, b *card.Card) int {
+		return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key[:], b.Key[:]))
+	})
+	for _, c := range former {
+		if len(keys) < wire.MostFormer && !slices.Contains(keys, c.KeyID()) {
+			keys = append(keys, c.KeyID())
+		}
+	}
+	return keys
+}
+
 // IsSole reports whether the relay knows that an address has no further device.
 func (d *Directory) IsSole(of string) bool {
 	holders := d.Slots(of)
-	return d.HasSlots() && !slices.ContainsFunc(holders[1:], func(c *card.Card) bool { return c != nil })
+	return d.HasSlots() && !d.IsApart() && !slices.ContainsFunc(holders[1:], func(c *card.Card) bool { return c != nil })
 }

@@ -119,6 +119,7 @@ func (d *Directory) sendWants() {
 
 // Housekeep reports cached cards. Now and then it repeats all wants, since keepers remember only so many.
 func (d *Directory) Housekeep() {
+	d.reviewTouch()
 	d.reportCached()
 	d.wants.askers = slices.DeleteFunc(d.wants.askers, asker.Closed)
 	if now := d.node.Host.Now(); now >= d.wants.repeatAt {

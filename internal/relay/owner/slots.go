@@ -29,7 +29,10 @@ func (o *Owner) serveSlots(from node.Origin, device roster.Key, f *wire.SlotsReq
 		return
 	}
 	if pair := o.pairs.With(device); pair != nil {
-		answer := &wire.Slots{Nonce: f.Nonce, Cell: f.Cell, Keys: o.cards.KeysInSlots(f)}
+		answer := &wire.Slots{Nonce: f.Nonce, Cell: f.Cell, Apart: o.cards.IsApart(), Keys: o.cards.KeysInSlots(f)}
+		if len(f.Addresses) > 0 {
+			answer.Former = o.cards.FormerDevices(f.Addresses[0])
+		}
 		answer.Vouches = []wire.Vouch{{Seat: o.node.Seat(), Proof: pair.Slots(f.Addresses, answer)}}
 		o.Reply(from, answer)
 	}

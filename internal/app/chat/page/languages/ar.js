@@ -477,6 +477,8 @@ export default {
   device: {
     "their device raises NO ALARM for you, since you are neither a dispatcher nor a manager of one of their teams":
       "جهازه لا يطلق إنذارًا لك، لأنك لست مناوبًا ولا مديرًا لأحد فرقه.",
+    "A device that you never confirmed has had your name and your mail, and is now revoked. If it was not yours, tell your operator now. This warning ends after a week.":
+      "جهاز لم تؤكده قط حمل اسمك وتلقى رسائلك، وقد أُلغي الآن. إن لم يكن جهازك فأبلغ المشغّل الآن. ينتهي هذا التحذير بعد أسبوع.",
     "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key:": "جهاز جديد يحمل اسمك ويتلقى رسائلك. إن لم يكن جهازك فأبلغ المشغّل الآن.",
     "it was erased here before it arrived, so it could not be sent again, and is given up": "مُحيت هذه الرسالة هنا قبل وصولها، فتعذّر إرسالها من جديد.",
     "this device was restored, copied or repaired, so the message may have been sent already":

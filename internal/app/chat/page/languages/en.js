@@ -476,6 +476,8 @@ export default {
   device: {
     "their device raises NO ALARM for you, since you are neither a dispatcher nor a manager of one of their teams":
       "Their device raises no alarm for you, since you are neither a dispatcher nor a manager of one of their teams.",
+    "A device that you never confirmed has had your name and your mail, and is now revoked. If it was not yours, tell your operator now. This warning ends after a week.":
+      "A device that you never confirmed has had your name and your mail, and is now revoked. If it was not yours, tell your operator now. This warning ends after a week.",
     "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key:": "A new device has your name, and gets your mail. If it is not yours, tell your operator now.",
     "it was erased here before it arrived, so it could not be sent again, and is given up": "This was erased here before it arrived, so it could not be sent again.",
     "the roster has expired, so this device sends nothing until it has a newer one": "The roster had expired. This leaves only if you try again, with a newer one.",

@@ -494,6 +494,8 @@ export default {
   device: {
     "their device raises NO ALARM for you, since you are neither a dispatcher nor a manager of one of their teams":
       "Su dispositivo no da la alarma por usted, porque usted no es de la guardia ni gestiona uno de sus equipos.",
+    "A device that you never confirmed has had your name and your mail, and is now revoked. If it was not yours, tell your operator now. This warning ends after a week.":
+      "Un dispositivo que usted nunca confirmó ha tenido su nombre y sus mensajes, y ya está revocado. Si no era suyo, avise ahora a su operador. Este aviso termina al cabo de una semana.",
     "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key:":
       "Un dispositivo nuevo tiene su nombre, y recibe sus mensajes. Si no es suyo, avise ya a su operador.",
     "it was erased here before it arrived, so it could not be sent again, and is given up":

@@ -490,6 +490,8 @@ export default {
   device: {
     "their device raises NO ALARM for you, since you are neither a dispatcher nor a manager of one of their teams":
       "Son appareil ne l'alerte pas, car vous n'êtes ni de la permanence ni gestionnaire de l'une de ses équipes.",
+    "A device that you never confirmed has had your name and your mail, and is now revoked. If it was not yours, tell your operator now. This warning ends after a week.":
+      "Un appareil que vous n’avez jamais confirmé a porté votre nom et reçu vos messages. Il est maintenant révoqué. Si ce n’était pas le vôtre, prévenez tout de suite votre opérateur. Cet avertissement cesse au bout d’une semaine.",
     "A new device has your name, and gets your mail. If it is not yours, tell your operator now. If it is, confirm its key:":
       "Un nouvel appareil porte votre nom, et reçoit vos messages. S'il n'est pas à vous, prévenez votre opérateur tout de suite.",
     "it was erased here before it arrived, so it could not be sent again, and is given up":
