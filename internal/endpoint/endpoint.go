@@ -176,7 +176,7 @@ func New(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e.assemble(config, counts)
-	e.finder = finder.Set{Env: e.env, Links: e.links, Cards: e.cards, Outbox: e.outbox, Persons: &e.people}
+	e.finder = finder.Set{Env: e.env, Links: e.links, Cards: e.cards, Outbox: e.outbox, Persons: &e.people, WasRestored: e.inbox.History().Restored}
 	e.screen = screen.Screen{Env: e.env, Cards: e.cards, Index: e.index, Teams: e.teams, Persons: &e.people, Duty: e.duty, Outbox: e.outbox}
 	e.screen.Release, e.screen.Changed = e.release, e.authorityChanged
 	e.screen.SiblingWentBack = func(name string) { e.restateTimers(e.people.Own(), name) }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,30 @@ func TestAPersonsSearchesAreCountedAcrossHerDevicesAndARestart(t *testing.T) {
 	w.Skip(24 * time.Hour)
 	w.Run(minute)
 	w.expectFound("GomaAden", minute)
+}
+
+func TestARestoreOfTheDirectoryGivesNobodyADaysSearchesMore(t *testing.T) {
+	w := startBureau(t)
+	w.hq[1].Destroy()
+	w.PublishCards(w.hq[1].Revoke())
+	spend := func() (answers int) {
+		for w.Run(minute); ; answers++ {
+			if got, _ := w.find(w.a, "aden", minute); got != "Aden" {
+				return answers
+			}
+		}
+	}
+	backup := sim.BackUpAndRestart(w.hq[0])
+	given := []int{spend()}
+	w.hq[0].Restore(backup)
+	given = append(given, spend())
+	for range 2 {
+		w.Skip(24 * time.Hour)
+		given = append(given, spend())
+	}
+	if most := finder.MostInADay; !slices.Equal(given, []int{most, most, 0, most}) {
+		t.Errorf("before the restore, after it, and on the next two days she was given %v", given)
+	}
 }
 
 func TestAFloodOfSearchesEarnsADaysAnswersAndOneRefusal(t *testing.T) {

@@ -44,6 +44,8 @@ type Set struct {
 	Cards   *directory.Directory
 	Outbox  *outbox.Outbox
 	Persons *people.Set
+	// WasRestored reports whether the device has found within a day that its store went back.
+	WasRestored func() bool
 
 	book     *Book // once it has been read from the store
 	searches map[id]*search

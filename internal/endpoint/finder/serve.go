@@ -18,9 +18,23 @@ import (
 type tally struct {
 	since    time.Time // by this device's clock
 	searches int
+	// A store that went back has forgotten up to a day's searches. So the next are an advance on the following day.
+	lastsTwoDays bool
 }
 
-func (t *tally) Code(c *wire.Coder) { c.Time(&t.since); wire.Int(c, &t.searches, math.MaxInt32) }
+func (t *tally) Code(c *wire.Coder) {
+	c.Time(&t.since)
+	wire.Int(c, &t.searches, math.MaxInt32)
+	if c.More() {
+		c.Flags(&t.lastsTwoDays)
+	}
+}
+
+func (t *tally) isOver(now time.Time) bool {
+	const day = 24 * time.Hour
+	age := now.Sub(t.since).Abs()
+	return age >= 2*day || age >= day && !t.lastsTwoDays
+}
 
 const (
 	// mostTried is how many matches a directory looks through for those who have joined.
@@ -40,9 +54,10 @@ func (s *Set) serve(m *rows.Message, search *note) {
 	}
 	var t tally
 	key, now, answer := record.Key(rows.SearchesTable, asker), s.Env.Host.Clock().Wall, &note{id: search.id, isAnswer: true}
-	if record.Get(s.Env.Store, key, &t); now.Sub(t.since).Abs() >= 24*time.Hour {
+	if record.Get(s.Env.Store, key, &t); t.isOver(now) {
 		t = tally{since: now}
 	}
+	t.lastsTwoDays = t.lastsTwoDays || s.WasRestored()
 	answer.spent, answer.noList = t.searches >= MostInADay, len(s.heldBook().Entries) == 0
 	if !answer.spent && !answer.noList {
 		t.searches++

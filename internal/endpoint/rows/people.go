@@ -13,7 +13,7 @@ const (
 	LookedTable  = 0xc5 // address whose slots have been looked up
 	ErrandTable  = 0xc6 // address for which work is left
 	ToldTable    = 0xc7 // name of a device that has written, if either end has further devices
-	RoundTable   = 0xc8 // one row
+	RoundTable   = 0xc8 // two rows on the device itself
 	SiblingTable = 0xc3 // of package app/rollcall: id, and name of another of the user's devices
 	HelpTable    = 0xc9 // of package duty: name of the device that has called
 	ChoiceTable  = 0xcb // of package screen: address that the user has blocked or accepted

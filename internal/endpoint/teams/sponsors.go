@@ -121,7 +121,7 @@ func (s *Set) CardChanged(name string) {
 	slices.SortFunc(lapsed, func(a, b *held) int { return cmp.Compare(a.ref.String(), b.ref.String()) })
 	for _, h := range lapsed {
 		if h.consent.sponsor.hasStood { // its managers have her device's signature by now, and could show that
-			h.consent.earlier, h.consent.hasLapsed = false, true
+			h.consent.earlier, h.consent.returner, h.consent.hasLapsed = false, "", true
 		}
 		h.consent.sponsor = sponsor{}
 		s.save(report.Invited, h.list)
