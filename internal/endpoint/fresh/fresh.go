@@ -10,6 +10,7 @@
 //	caution.go  slows those datagrams on a link that has fallen silent
 //	rush.go     rushes the dials that one relay's late answers have held back
 //	return.go   lets one roll stand in for the visits when a blackout ends
+//	chances.go  asks again the relays whose roster did not come
 //	guests.go   judges those dials, and finds another way in for a device without a proof
 //	mirrors.go  polls the mirrors
 //	linger.go   says how long a short command stays for the search

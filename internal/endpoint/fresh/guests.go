@@ -66,6 +66,33 @@ func (g *guests) review() {
 		}
 	}
 	g.links.Close(done...)
+	g.shed(keep)
+}
+
+// mostGuests may stay open for a roster that they have claimed and are not sending.
+const mostGuests = 4
+
+// shed closes any further ones, since each costs a relay a link, and the device its heartbeats. The oldest stay, which have had the
+// longest to bring it. An honest relay sends it at once, so the others have been visited if they have had time for a lost packet.
+func (g *guests) shed(keep *links.Path) {
+	var idle []*links.Path
+	for _, p := range g.links.Guests() {
+		if p.Opened() && g.links.Ahead(p) && p != keep && !p.Pinned() {
+			idle = append(idle, p)
+		}
+	}
+	var done []*links.Path
+	for _, p := range idle[min(mostGuests, len(idle)):] {
+		if until := p.AwaitedUntil(); g.env.Now() < until {
+			g.sweep.stepBy(until)
+			continue
+		}
+		if t := g.sweep.byKey[p.Relay().Key]; t != nil && t.guest == p && g.judge(t, 0) {
+			t.endDial(silent)
+		}
+		done = append(done, p)
+	}
+	g.links.Close(done...)
 }
 
 // takeBackRush ends the dials that have jammed the link, since the kernel's repeats of their packets would keep it

@@ -46,7 +46,8 @@ type target struct {
 	blind              bool          // or allowed for any link
 	owedUntil          time.Duration // a dial that it does not answer lasts until then at least
 
-	falseClaims         int // of a newer roster, in a row
+	falseClaims         int  // of a newer roster, in a row
+	refuted             bool // the last of them was shown to be false, and did not just fail to come
 	askAfter, dialAfter time.Duration
 }
 
@@ -69,7 +70,7 @@ func (t *target) endDial(next targetState) {
 	}
 }
 
-func (t *target) forgive() { t.falseClaims, t.askAfter, t.dialAfter = 0, 0, 0 }
+func (t *target) forgive() { t.falseClaims, t.refuted, t.askAfter, t.dialAfter = 0, false, 0, 0 }
 
 // blame notes a claim that brought no roster. Refuting one is dear, so it is done ever more seldom.
 func (t *target) blame(now time.Duration) {

@@ -161,7 +161,7 @@ func (s *sweep) nextAsk() visit {
 	queued, repeatWait, tries, cautious, rush := s.links.Queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed(), s.rush()
 	for _, t := range s.targets {
 		switch {
-		case s.probes.Pending(t.relay.Key):
+		case s.probes.Pending(t.relay.Key), t.getsChances() && t.state != unvisited:
 		case t.state == unvisited:
 			first = first.with(visit{t, t.clearAt + due})
 			if at, early := s.earlyAsk(t); early {
@@ -185,7 +185,7 @@ func (s *sweep) nextAsk() visit {
 		}
 		next.by = onReturn(next.target, next.by)
 	}
-	next = s.soonest(next, firstOf(quick, 0), s.cautiousAsk(), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
+	next = s.soonest(next, firstOf(quick, 0), s.cautiousAsk(), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass), s.nextRetry())
 	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil)
 	return next
 }
@@ -228,6 +228,9 @@ func (t *target) repeats(tries int) bool { return t.falseClaims == 0 && t.asks <
 func (s *sweep) repeats(t *target) bool { return t.repeats(s.tries()) }
 
 func (s *sweep) ask(t *target) {
+	if t.getsChances() {
+		s.retriedAt = s.env.Now()
+	}
 	t.state, t.asks, t.answered, s.askedAt = max(t.state, asked), t.asks+1, false, s.env.Now()
 	s.probes.Ask(*t.relay, t.asks-1)
 }

@@ -35,3 +35,12 @@ func (l *Set) chargeDial() {
 	l.budget.Owe(connectBytes)
 	l.budget.Occupy(dialBytes - connectBytes)
 }
+
+// roomToRedial is when a thin link has room for another dial to a home relay that is out of reach. With the kernel's repeats, dials to
+// three such relays would take half of it. So they wait for all that is unanswered, which puts the search first, but not for good.
+func (l *Set) roomToRedial(s *seat) time.Duration {
+	if a := &s.direct; l.budget.Thin() && a.failures > 1 && a.unreachable && !a.insisting {
+		return min(l.budget.FreeAt()+timers.ThinTurn, a.retryAt+timers.PresumedQueue)
+	}
+	return 0
+}

@@ -137,7 +137,7 @@ func (l *Set) Tend() {
 		if l.short {
 			s.spareUntil = 0
 		}
-		if due(way, &s.direct, max(s.spareUntil, s.heldUntil, l.banEnd(s), turn, l.connectingUntil(), l.spareTunnel(s), l.dialPause(s))) {
+		if due(way, &s.direct, max(s.spareUntil, s.heldUntil, l.banEnd(s), turn, l.connectingUntil(), l.spareTunnel(s), l.dialPause(s), l.roomToRedial(s))) {
 			l.dialHome(s)
 		}
 		if p := s.tunnel.path; p != nil && !p.Opened() && !slices.ContainsFunc(carriers, func(c *Path) bool { return c.relay.Key == p.via }) {

@@ -90,3 +90,8 @@ func (p *Path) receivingUntil() time.Duration {
 	}
 	return p.flowedAt + p.slowAnswer() + 2*p.segmentTime()
 }
+
+// AwaitedUntil is how long a roster that the relay has claimed may yet come, though a packet or two are lost.
+func (p *Path) AwaitedUntil() time.Duration {
+	return max(p.since, p.flowedAt) + p.segmentTime() + 2*p.set.budget.RetryTimeout() + p.set.budget.Queueing()
+}

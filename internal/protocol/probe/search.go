@@ -36,8 +36,10 @@ type Outcome int
 const (
 	// NothingNewer is the relay's own claim.
 	NothingNewer Outcome = iota
-	// Unproven means that it claimed a newer roster, which did not come or was not good.
+	// Unproven means that it claimed a newer roster, which was not good, or is too long for datagrams.
 	Unproven
+	// Unbrought means that the roster which it claimed did not come.
+	Unbrought
 )
 
 // Config is what a Search needs of its device.
@@ -57,6 +59,12 @@ type Config struct {
 	Short func(roster.Key) bool
 	// Asked is called as each question leaves, with what it takes on the link.
 	Asked func(relay roster.Relay, bytes int)
+	// Fetched, if set, is the same for each request for a piece.
+	Fetched func(relay roster.Relay, bytes int)
+	// Cleared, if set, is told of each answer to such a request, and when that left.
+	Cleared func(sentAt time.Duration, bytes int)
+	// Trust, if set, says whether a relay's claim is fetched at all, and whether it has brought nothing before.
+	Trust func(roster.Relay) (fetch, doubted bool)
 	// Timed is given the time in which each question was answered.
 	Timed func(roster.Relay, time.Duration)
 	// Learnt is given the time of the question. It is not called for a relay that stays silent.
@@ -77,13 +85,15 @@ type Search struct {
 	sending   host.Alarm
 	failed    int               // rounds of fetching, since the search last rested
 	trips     [16]time.Duration // of the latest answers
+	pieceAt   time.Duration     // when the latest piece came
 	rush
 	lead
 }
 
 type question struct {
-	relay roster.Relay
-	try   int
+	relay   roster.Relay
+	try     int
+	renewed bool // see renewLike
 }
 
 type sent struct {
@@ -99,6 +109,7 @@ type claim struct {
 	piece         int // bytes in each but the last
 	next          int // piece to ask for in this round
 	round         int
+	doubted       bool          // see onTrial
 	askedAt, trip time.Duration // of the question
 	wakeAt        time.Duration // when the round is over, once all of it is asked for
 }
@@ -110,7 +121,7 @@ func (s *Search) Ask(relay roster.Relay, try int) {
 			s.failed, s.rush = 0, rush{}
 			clear(s.trips[:])
 		}
-		s.questions = append(s.questions, question{relay, try})
+		s.questions = append(s.questions, question{relay: relay, try: try})
 		s.flush()
 	}
 }
@@ -135,6 +146,7 @@ func (s *Search) flush() {
 	now := s.Host.Now()
 	s.renewClaims()
 	s.endRounds()
+	s.endDrought()
 	s.skipRemoved()
 	// Once liars are suspected, every relay is asked before any more is fetched, since the honest one's update
 	// may be the smallest.
@@ -209,9 +221,9 @@ func (s *Search) endRounds() {
 			s.failed++
 		}
 		c.next = c.missingFrom(0)
-		if c.round == fetchRounds {
+		if c.round == fetchRounds || c.onTrial() && c.round == doubtedRounds {
 			s.drop(c)
-			s.Learnt(c.relay, Unproven, c.askedAt)
+			s.Learnt(c.relay, Unbrought, c.askedAt)
 		}
 	}
 }
@@ -245,34 +257,62 @@ func (s *Search) askForSize(q question) {
 		case answer.Size > largestUpdate:
 			s.Learnt(q.relay, Unproven, askedAt)
 		default:
-			c := &claim{question: q, rank: rank, size: answer.Size, piece: min(max(s.Rate(), leastPiece), maxPiece), askedAt: askedAt, trip: s.Host.Now() - askedAt}
-			c.pieces = make([][]byte, (c.size+c.piece-1)/c.piece)
-			s.claims = append(s.claims, c)
-			slices.SortStableFunc(s.claims, func(a, b *claim) int { return a.size - b.size })
-			s.flush()
+			s.takeClaim(&claim{question: q, rank: rank, size: answer.Size, askedAt: askedAt, trip: s.Host.Now() - askedAt})
 		}
 	})
+}
+
+func (s *Search) takeClaim(c *claim) {
+	fetch := true
+	if s.Trust != nil {
+		fetch, c.doubted = s.Trust(c.relay)
+	}
+	if !fetch {
+		return
+	}
+	c.piece = min(max(s.Rate(), leastPiece), maxPiece)
+	c.pieces = make([][]byte, (c.size+c.piece-1)/c.piece)
+	s.claims = append(s.claims, c)
+	slices.SortStableFunc(s.claims, func(a, b *claim) int { return a.size - b.size })
+	s.flush()
 }
 
 func (s *Search) askForPiece(c *claim) {
 	number, offset := c.next, c.next*c.piece
 	size := min(c.piece, c.size-offset)
 	rushed := s.rushes()
-	s.send(c.question, s.seal(c.question, wire.Probe{Rank: c.rank, Offset: offset}, size, false), func(answer wire.ProbeAnswer) {
+	e := s.seal(c.question, wire.Probe{Rank: c.rank, Offset: offset}, size, false)
+	sentAt, bytes := s.Host.Now(), packetHeaders+len(e.request)
+	if s.Fetched != nil {
+		s.Fetched(c.relay, bytes)
+	}
+	s.send(c.question, e, func(answer wire.ProbeAnswer) {
+		if s.Cleared != nil {
+			s.Cleared(sentAt, bytes)
+		}
 		if rushed {
 			s.awaitRush()
 		}
 		// A claim that was given up still counts, since its piece may have waited a minute in a queue.
 		if answer.Size == c.size && len(answer.Piece) >= size && c.rank == s.Rank() && c.pieces[number] == nil {
-			c.pieces[number] = answer.Piece[:size]
+			passed := c.onTrial()
+			c.pieces[number], s.pieceAt = answer.Piece[:size], s.Host.Now()
 			s.notePiece(c)
 			s.takeIfWhole(c)
+			if passed {
+				c.round, c.next = 0, c.missingFrom(0)
+				s.flush()
+			}
+		} else if answer.Size != c.size {
+			s.renewLike(c)
 		}
 	})
 	if rushed {
 		s.hurry(size)
 	}
-	c.next = c.missingFrom(number + 1)
+	if c.next = c.missingFrom(number + 1); c.onTrial() {
+		c.next = len(c.pieces)
+	}
 	// The piece crosses the link twice: once as padding.
 	c.wakeAt = s.freeAt + (s.freeAt - s.Host.Now()) + max(leastRound, 2*c.trip)
 }

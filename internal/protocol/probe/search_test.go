@@ -83,11 +83,12 @@ func TestTwoAnswersFromOneRelayMakeOneClaim(t *testing.T) {
 
 func TestAClaimIsGivenUpIfItIsHugeOrItsPiecesNeverCome(t *testing.T) {
 	for size, requests := range map[int]int{wire.MaxFrame: 1, 100: 1 + fetchRounds} {
+		outcome := map[int]Outcome{wire.MaxFrame: Unproven, 100: Unbrought}[size]
 		b := newBench()
 		b.ask(1)
 		b.sent[0].answer(make([]byte, size))
 		b.world.Run(time.Minute)
-		if len(b.sent) != requests || len(b.outcomes) != 1 || b.outcomes[0] != Unproven {
+		if len(b.sent) != requests || len(b.outcomes) != 1 || b.outcomes[0] != outcome {
 			t.Errorf("a claim of %d bytes took %d requests, and ended in %v", size, len(b.sent), b.outcomes)
 		}
 	}
