@@ -148,11 +148,12 @@ func (s *Search) flush() {
 	s.endRounds()
 	s.endDrought()
 	s.skipRemoved()
-	// Once liars are suspected, every relay is asked before any more is fetched, since the honest one's update
-	// may be the smallest.
-	if s.Room != nil && s.dueClaim() != nil && !s.suspicious() {
+	flowing := s.pieceAt != 0 && now < s.pieceAt+leastRound // so the link is clearing them at their own pace
+	if s.Room != nil && s.dueClaim() != nil && !s.suspicious() && !flowing {
 		s.freeAt = max(s.freeAt, min(s.Room(), now+time.Second))
 	}
+	// Once liars are suspected, every relay is asked before any more is fetched, since the honest one's update
+	// may be the smallest.
 	if c := s.dueClaim(); now >= s.freeAt && c != nil && (s.fetchTurn && !s.suspicious() || len(s.questions) == 0) {
 		s.fetchTurn = false
 		s.askForPiece(c)
