@@ -49,7 +49,7 @@ func (s *sweep) trust(relay roster.Relay) (fetch, doubted bool) {
 // fetched enters a request for a piece in the link's ledger, and charges a chance to its share.
 func (s *sweep) fetched(relay roster.Relay, bytes int) {
 	budget := s.links.Budget()
-	budget.Spend(bytes)
+	budget.Spend(bytes * pace.LeastRate / budget.SweepRate()) // the ledger goes by the thinnest link, and pieces by this one
 	if t := s.byKey[relay.Key]; t != nil && t.getsChances() {
 		rate := max(budget.SweepRate()/5>>(2*min(t.falseClaims-1, 16)), leastChanceRate)
 		s.paidUntil = max(s.paidUntil, s.env.Now()) + pace.Transfer(bytes, rate)

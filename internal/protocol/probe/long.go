@@ -1,6 +1,9 @@
 package probe
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// longUpdate is more bytes than fit a packet.
@@ -44,4 +47,30 @@ func (s *Search) heldUntil(c *claim) (until time.Duration) {
 		until = max(until, s.leadUntil())
 	}
 	return until
+}
+
+// A link's rate is often overrated, and its buffer drops what does not fit. So a long update is asked for only as fast as its pieces come.
+type window struct {
+	out  []time.Duration // when the requests left that no later answer has overtaken
+	came []time.Duration // when the answers did
+}
+
+// waits reports whether a claim has asked for all that it may, until a piece comes or its round ends.
+func (c *claim) waits(now time.Duration) bool {
+	const first = 3
+	switch {
+	case c.next == len(c.pieces):
+		return true
+	case c.onTrial():
+		return len(c.out) > 0
+	case c.size <= longUpdate:
+		return false
+	}
+	old, _ := slices.BinarySearch(c.came, now-c.trip)
+	return len(c.out) >= first+len(c.came)-old
+}
+
+func (w *window) answer(sentAt, now time.Duration) {
+	w.out = slices.DeleteFunc(w.out, func(at time.Duration) bool { return at <= sentAt })
+	w.came = append(w.came, now)
 }

@@ -62,7 +62,7 @@ type Config struct {
 	// Fetched, if set, is the same for each request for a piece.
 	Fetched func(relay roster.Relay, bytes int)
 	// Cleared, if set, is told of each answer to such a request, and when that left.
-	Cleared func(sentAt time.Duration, bytes int)
+	Cleared func(sentAt time.Duration)
 	// Trust, if set, says whether a relay's claim is fetched at all, and whether it has brought nothing before.
 	Trust func(roster.Relay) (fetch, doubted bool)
 	// Timed is given the time in which each question was answered.
@@ -111,7 +111,8 @@ type claim struct {
 	round         int
 	doubted       bool          // see onTrial
 	askedAt, trip time.Duration // of the question
-	wakeAt        time.Duration // when the round is over, once all of it is asked for
+	wakeAt        time.Duration // when the round is over, if it waits
+	window
 }
 
 // Ask adds a question. Each try goes to another of the relay's addresses.
@@ -148,8 +149,7 @@ func (s *Search) flush() {
 	s.endRounds()
 	s.endDrought()
 	s.skipRemoved()
-	flowing := s.pieceAt != 0 && now < s.pieceAt+leastRound // so the link is clearing them at their own pace
-	if s.Room != nil && s.dueClaim() != nil && !s.suspicious() && !flowing {
+	if s.Room != nil && s.dueClaim() != nil && !s.suspicious() {
 		s.freeAt = max(s.freeAt, min(s.Room(), now+time.Second))
 	}
 	// Once liars are suspected, every relay is asked before any more is fetched, since the honest one's update
@@ -166,7 +166,7 @@ func (s *Search) flush() {
 		s.sending.NoLater(s.Host, s.freeAt, s.flush)
 	}
 	for _, c := range s.claims {
-		if c.next == len(c.pieces) {
+		if c.waits(now) {
 			s.sending.NoLater(s.Host, c.wakeAt, s.flush)
 		} else if until := s.heldUntil(c); until > now {
 			s.sending.NoLater(s.Host, min(until, now+time.Second), s.flush) // the hold may end sooner
@@ -204,7 +204,7 @@ func (s *Search) suspicious() bool { return s.failed >= suspiciousAfter }
 // dueClaim gives a liar that withholds its pieces no second round before the others have had their first.
 func (s *Search) dueClaim() (due *claim) {
 	for _, c := range s.claims {
-		if c.next < len(c.pieces) && s.heldUntil(c) <= s.Host.Now() && (due == nil || s.suspicious() && c.round < due.round) {
+		if !c.waits(s.Host.Now()) && s.heldUntil(c) <= s.Host.Now() && (due == nil || s.suspicious() && c.round < due.round) {
 			due = c
 		}
 	}
@@ -214,14 +214,14 @@ func (s *Search) dueClaim() (due *claim) {
 // endRounds asks again for the pieces that are late, and gives up after a few rounds.
 func (s *Search) endRounds() {
 	for _, c := range slices.Clone(s.claims) {
-		if c.next < len(c.pieces) || s.Host.Now() < c.wakeAt {
+		if !c.waits(s.Host.Now()) || s.Host.Now() < c.wakeAt {
 			continue
 		}
 		c.round++
 		if len(c.pieces) == 1 { // a crowded link loses one piece of several all the time
 			s.failed++
 		}
-		c.next = c.missingFrom(0)
+		c.next, c.out = c.missingFrom(0), nil
 		if c.round == fetchRounds || c.onTrial() && c.round == doubtedRounds {
 			s.drop(c)
 			s.Learnt(c.relay, Unbrought, c.askedAt)
@@ -283,27 +283,24 @@ func (s *Search) askForPiece(c *claim) {
 	size := min(c.piece, c.size-offset)
 	rushed := s.rushes()
 	e := s.seal(c.question, wire.Probe{Rank: c.rank, Offset: offset}, size, false)
-	sentAt, bytes := s.Host.Now(), packetHeaders+len(e.request)
+	sentAt := s.Host.Now()
 	if s.Fetched != nil {
-		s.Fetched(c.relay, bytes)
+		s.Fetched(c.relay, packetHeaders+len(e.request))
 	}
 	s.send(c.question, e, func(answer wire.ProbeAnswer) {
 		if s.Cleared != nil {
-			s.Cleared(sentAt, bytes)
+			s.Cleared(sentAt)
 		}
 		if rushed {
 			s.awaitRush()
 		}
 		// A claim that was given up still counts, since its piece may have waited a minute in a queue.
 		if answer.Size == c.size && len(answer.Piece) >= size && c.rank == s.Rank() && c.pieces[number] == nil {
-			passed := c.onTrial()
 			c.pieces[number], s.pieceAt = answer.Piece[:size], s.Host.Now()
+			c.answer(sentAt, s.pieceAt)
 			s.notePiece(c)
 			s.takeIfWhole(c)
-			if passed {
-				c.round, c.next = 0, c.missingFrom(0)
-				s.flush()
-			}
+			s.flush()
 		} else if answer.Size != c.size {
 			s.renewLike(c)
 		}
@@ -311,9 +308,7 @@ func (s *Search) askForPiece(c *claim) {
 	if rushed {
 		s.hurry(size)
 	}
-	if c.next = c.missingFrom(number + 1); c.onTrial() {
-		c.next = len(c.pieces)
-	}
+	c.next, c.out = c.missingFrom(number+1), append(c.out, sentAt)
 	// The piece crosses the link twice: once as padding.
 	c.wakeAt = s.freeAt + (s.freeAt - s.Host.Now()) + max(leastRound, 2*c.trip)
 }
