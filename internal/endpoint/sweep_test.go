@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 func dials(visits []*visit) (count int) {
@@ -154,9 +155,15 @@ func TestFalseClaimsAreFollowedUpEverMoreSeldom(t *testing.T) {
 			play(t, sim.Config{Cells: 3}, func(s *stage) {
 				s.from.NoDatagrams = noDatagrams
 				visits := s.watch(lte, s.from)
-				s.from.Hold.Set(true)
-				s.Renew()
-				s.Publish()
+				if noDatagrams {
+					s.from.Hold.Set(true)
+					s.Renew()
+					s.Publish()
+				} else { // a roster that just does not come by datagram is the next test's
+					for _, r := range s.Seated() {
+						r.Turn("freeze", "forge")
+					}
+				}
 				s.Run(20 * minute)
 				*visits = nil
 				s.Run(30 * minute)
@@ -167,6 +174,29 @@ func TestFalseClaimsAreFollowedUpEverMoreSeldom(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The relays may be honest, so each is asked again by datagram in each minute. Only their dials grow rare.
+func TestClaimsThatBringNothingAreFollowedUpWithinAShareOfTheLink(t *testing.T) {
+	play(t, sim.Config{Cells: 3}, func(s *stage) {
+		visits, bytes := s.watch(lte, s.from), 0
+		s.from.Hold.Set(true)
+		s.Renew()
+		s.Publish()
+		s.Run(20 * minute)
+		*visits = nil
+		s.WatchDatagram = func(from, _ *world.Node, datagram []byte) {
+			if from == s.from.Node {
+				bytes += 28 + len(datagram)
+			}
+		}
+		const seconds = 30 * 60
+		s.Run(seconds * second)
+		*visits = slices.DeleteFunc(*visits, func(v *visit) bool { return strings.HasPrefix(v.relay, s.from.Home()[0].Cell) })
+		if dials(*visits) > 4 || bytes > 60*seconds {
+			t.Errorf("%d dials, and datagrams of %d bytes a second", dials(*visits), bytes/seconds)
+		}
+	})
 }
 
 // The relay answers datagrams, so the sweep has no cause to dial it, and is busy dialling the others.

@@ -23,6 +23,9 @@ func (t *target) getsChances() bool { return t.falseClaims > 0 && !t.refuted }
 
 // nextRetry spreads the questions, so that a chance is taken soon after the link has room for it.
 func (s *sweep) nextRetry() (next visit) {
+	if s.blocksDatagrams() {
+		return visit{}
+	}
 	relays := 0
 	for _, t := range s.targets {
 		if t.getsChances() && !s.probes.Pending(t.relay.Key) {
@@ -46,12 +49,10 @@ func (s *sweep) trust(relay roster.Relay) (fetch, doubted bool) {
 	return s.env.Now() >= s.paidUntil, true
 }
 
-// fetched enters a request for a piece in the link's ledger, and charges a chance to its share.
+// fetched charges a chance to its share.
 func (s *sweep) fetched(relay roster.Relay, bytes int) {
-	budget := s.links.Budget()
-	budget.Spend(bytes * pace.LeastRate / budget.SweepRate()) // the ledger goes by the thinnest link, and pieces by this one
 	if t := s.byKey[relay.Key]; t != nil && t.getsChances() {
-		rate := max(budget.SweepRate()/5>>(2*min(t.falseClaims-1, 16)), leastChanceRate)
+		rate := max(s.links.Budget().SweepRate()/5>>(2*min(t.falseClaims-1, 16)), leastChanceRate)
 		s.paidUntil = max(s.paidUntil, s.env.Now()) + pace.Transfer(bytes, rate)
 	}
 }

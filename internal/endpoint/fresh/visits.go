@@ -161,7 +161,7 @@ func (s *sweep) nextAsk() visit {
 	queued, repeatWait, tries, cautious, rush := s.links.Queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed(), s.rush()
 	for _, t := range s.targets {
 		switch {
-		case s.probes.Pending(t.relay.Key), t.getsChances() && t.state != unvisited:
+		case s.probes.Pending(t.relay.Key), t.getsChances() && t.state != unvisited && !s.blocksDatagrams():
 		case t.state == unvisited:
 			first = first.with(visit{t, t.clearAt + due})
 			if at, early := s.earlyAsk(t); early {

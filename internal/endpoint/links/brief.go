@@ -37,10 +37,10 @@ func (l *Set) chargeDial() {
 }
 
 // roomToRedial is when a thin link has room for another dial to a home relay that is out of reach. With the kernel's repeats, dials to
-// three such relays would take half of it. So they wait for all that is unanswered, which puts the search first, but not for good.
+// three such relays would take half of it. So they wait for all that is unanswered, and for the search, but not for good.
 func (l *Set) roomToRedial(s *seat) time.Duration {
 	if a := &s.direct; l.budget.Thin() && a.failures > 1 && a.unreachable && !a.insisting {
-		return min(l.budget.FreeAt()+timers.ThinTurn, a.retryAt+timers.PresumedQueue)
+		return min(max(l.budget.FreeAt()+timers.ThinTurn, l.room.yieldUntil), a.retryAt+timers.PresumedQueue)
 	}
 	return 0
 }

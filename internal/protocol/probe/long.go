@@ -51,8 +51,8 @@ func (s *Search) heldUntil(c *claim) (until time.Duration) {
 
 // A link's rate is often overrated, and its buffer drops what does not fit. So a long update is asked for only as fast as its pieces come.
 type window struct {
-	out  []time.Duration // when the requests left that no later answer has overtaken
-	came []time.Duration // when the answers did
+	out  []int           // the pieces that have been asked for, in that order, and that no answer has overtaken
+	came []time.Duration // when the answers came
 }
 
 // waits reports whether a claim has asked for all that it may, until a piece comes or its round ends.
@@ -70,7 +70,10 @@ func (c *claim) waits(now time.Duration) bool {
 	return len(c.out) >= first+len(c.came)-old
 }
 
-func (w *window) answer(sentAt, now time.Duration) {
-	w.out = slices.DeleteFunc(w.out, func(at time.Duration) bool { return at <= sentAt })
-	w.came = append(w.came, now)
+// noteAnswer has a long update's pieces that this one has overtaken asked for again at once. Only rounds that bring nothing count against it.
+func (c *claim) noteAnswer(number int, now time.Duration) {
+	c.out, c.came = c.out[slices.Index(c.out, number)+1:], append(c.came, now)
+	if c.size > longUpdate {
+		c.round, c.next = 0, c.missingFrom(0)
+	}
 }

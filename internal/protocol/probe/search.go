@@ -61,8 +61,6 @@ type Config struct {
 	Asked func(relay roster.Relay, bytes int)
 	// Fetched, if set, is the same for each request for a piece.
 	Fetched func(relay roster.Relay, bytes int)
-	// Cleared, if set, is told of each answer to such a request, and when that left.
-	Cleared func(sentAt time.Duration)
 	// Trust, if set, says whether a relay's claim is fetched at all, and whether it has brought nothing before.
 	Trust func(roster.Relay) (fetch, doubted bool)
 	// Timed is given the time in which each question was answered.
@@ -221,7 +219,8 @@ func (s *Search) endRounds() {
 		if len(c.pieces) == 1 { // a crowded link loses one piece of several all the time
 			s.failed++
 		}
-		c.next, c.out = c.missingFrom(0), nil
+		c.out = nil
+		c.next = c.missingFrom(0)
 		if c.round == fetchRounds || c.onTrial() && c.round == doubtedRounds {
 			s.drop(c)
 			s.Learnt(c.relay, Unbrought, c.askedAt)
@@ -229,8 +228,9 @@ func (s *Search) endRounds() {
 	}
 }
 
+// missingFrom returns the next piece that has neither come nor is on its way.
 func (c *claim) missingFrom(next int) int {
-	for next < len(c.pieces) && c.pieces[next] != nil {
+	for next < len(c.pieces) && (c.pieces[next] != nil || slices.Contains(c.out, next)) {
 		next++
 	}
 	return next
@@ -283,21 +283,17 @@ func (s *Search) askForPiece(c *claim) {
 	size := min(c.piece, c.size-offset)
 	rushed := s.rushes()
 	e := s.seal(c.question, wire.Probe{Rank: c.rank, Offset: offset}, size, false)
-	sentAt := s.Host.Now()
 	if s.Fetched != nil {
 		s.Fetched(c.relay, packetHeaders+len(e.request))
 	}
 	s.send(c.question, e, func(answer wire.ProbeAnswer) {
-		if s.Cleared != nil {
-			s.Cleared(sentAt)
-		}
 		if rushed {
 			s.awaitRush()
 		}
 		// A claim that was given up still counts, since its piece may have waited a minute in a queue.
 		if answer.Size == c.size && len(answer.Piece) >= size && c.rank == s.Rank() && c.pieces[number] == nil {
 			c.pieces[number], s.pieceAt = answer.Piece[:size], s.Host.Now()
-			c.answer(sentAt, s.pieceAt)
+			c.noteAnswer(number, s.pieceAt)
 			s.notePiece(c)
 			s.takeIfWhole(c)
 			s.flush()
@@ -308,7 +304,8 @@ func (s *Search) askForPiece(c *claim) {
 	if rushed {
 		s.hurry(size)
 	}
-	c.next, c.out = c.missingFrom(number+1), append(c.out, sentAt)
+	c.out = append(c.out, number)
+	c.next = c.missingFrom(number + 1)
 	// The piece crosses the link twice: once as padding.
 	c.wakeAt = s.freeAt + (s.freeAt - s.Host.Now()) + max(leastRound, 2*c.trip)
 }
@@ -324,7 +321,7 @@ func (s *Search) takeIfWhole(c *claim) {
 			}
 		}
 	}
-	update, own := bytes.Join(pieces, nil), c.missingFrom(0) == len(c.pieces)
+	update, own := bytes.Join(pieces, nil), len(c.came) == len(c.pieces)
 	if len(update) < c.size {
 		return
 	}
