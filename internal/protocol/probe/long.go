@@ -70,10 +70,12 @@ func (c *claim) waits(now time.Duration) bool {
 	return len(c.out) >= first+len(c.came)-old
 }
 
-// noteAnswer has a long update's pieces that this one has overtaken asked for again at once. Only rounds that bring nothing count against it.
-func (c *claim) noteAnswer(number int, now time.Duration) {
-	c.out, c.came = c.out[slices.Index(c.out, number)+1:], append(c.came, now)
+// noteAnswer has a long update's pieces that this one has overtaken asked for again at once, and only rounds that bring nothing count
+// against it. Each piece that has come has left room for another, however thin the link has been taken for.
+func (s *Search) noteAnswer(c *claim, number int) {
+	s.pieceAt = s.Host.Now()
+	c.out, c.came = c.out[slices.Index(c.out, number)+1:], append(c.came, s.pieceAt)
 	if c.size > longUpdate {
-		c.round, c.next = 0, c.missingFrom(0)
+		c.round, c.next, s.freeAt = 0, c.missingFrom(0), min(s.freeAt, s.pieceAt)
 	}
 }

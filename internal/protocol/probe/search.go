@@ -292,9 +292,9 @@ func (s *Search) askForPiece(c *claim) {
 		}
 		// A claim that was given up still counts, since its piece may have waited a minute in a queue.
 		if answer.Size == c.size && len(answer.Piece) >= size && c.rank == s.Rank() && c.pieces[number] == nil {
-			c.pieces[number], s.pieceAt = answer.Piece[:size], s.Host.Now()
-			c.noteAnswer(number, s.pieceAt)
+			c.pieces[number] = answer.Piece[:size]
 			s.notePiece(c)
+			s.noteAnswer(c, number)
 			s.takeIfWhole(c)
 			s.flush()
 		} else if answer.Size != c.size {
