@@ -65,7 +65,7 @@ func TestALongRosterComesFromOneRelay(t *testing.T) {
 	}
 }
 
-// P3. Two home relays tell each lie, so that the source is usually a liar. Only one sends junk, since three copies would take over 30 s of the link.
+// P3. Two home relays tell each lie, so that the source is usually a liar.
 func TestASourceThatLiesDoesNotKeepALongRosterFromADevice(t *testing.T) {
 	lies := map[string]func(*stage, host.Link, *wire.Roster){
 		"sends nothing": func(*stage, host.Link, *wire.Roster) {},
@@ -85,11 +85,7 @@ func TestASourceThatLiesDoesNotKeepALongRosterFromADevice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for _, l := range []link{{700 * milli, 10}, lte} {
 				turn := func(s *stage) {
-					liars := s.from.Home()[:2]
-					if name == "sends junk" {
-						liars = liars[:1]
-					}
-					for _, r := range liars {
+					for _, r := range s.from.Home()[:2] {
 						sim.Meddle(r, func(l host.Link, f wire.Frame) {
 							if update, ok := f.(*wire.Roster); ok && l.Peer() == s.from.Key {
 								lie(s, l, update)

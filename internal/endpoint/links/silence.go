@@ -160,9 +160,9 @@ func (p *Path) unanswered(asked, usual time.Duration, excused bool) {
 			excuse = max(excuse, asked+3*min(other.trip, 2*l.budget.RoundTrip())-now)
 		}
 	}
-	switch {
-	case p.receivingUntil() > now:
-		p.silence.Set(l.env.Host, p.receivingUntil(), func() { p.unanswered(asked, usual, excused) })
+	switch behind := max(p.receivingUntil(), l.behindSourceUntil(p)); {
+	case behind > now:
+		p.silence.Set(l.env.Host, behind, func() { p.unanswered(asked, usual, excused) })
 	case excuse > 0 && !excused:
 		l.env.After(&p.silence, excuse+l.budget.RetryTimeout(), func() { p.unanswered(asked, usual, true) })
 	case heard || now > l.replacedAt+timers.SlowAnswer:

@@ -147,3 +147,12 @@ func (l *Set) SourceBorneOutUntil() time.Duration {
 	}
 	return 0
 }
+
+// behindSourceUntil is how long another path's answer may wait behind the source's roster. That path is needed if the roster is false.
+func (l *Set) behindSourceUntil(p *Path) time.Duration {
+	s := &l.source
+	if s.path == nil || s.path == p || s.path.flowedAt == 0 {
+		return 0
+	}
+	return min(s.path.flowedAt, s.askedAt+timers.LongestSource) + p.segmentTime()
+}

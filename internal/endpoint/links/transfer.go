@@ -30,7 +30,8 @@ const mostRosterBytes = 64 << 10
 func (l *Set) HeardOfRoster(p *Path, frame wire.Frame) {
 	l.AskTheTime()
 	if _, brought := frame.(*wire.Roster); brought && p == l.source.path {
-		l.source.spent = true
+		l.source.spent, l.turns.heldUntil = true, 0 // if it is false, the next relay is needed
+		l.tending.NoLater(l.env.Host, l.env.Now(), l.Tend)
 	}
 	if f, brought := frame.(*wire.Roster); brought && p.paidFor != l.env.Roster().Version {
 		p.paidFor = l.env.Roster().Version
@@ -65,7 +66,7 @@ func (p *Path) lookAtTransfer() {
 		return
 	}
 	p.looked, p.flowedAt = arrived, now
-	if !p.Welcomed() && !slices.ContainsFunc(l.ranked, func(other *Path) bool { return other.Welcomed() && !l.Ahead(other) }) {
+	if spent := p == l.source.path && l.source.spent; !spent && !p.Welcomed() && !slices.ContainsFunc(l.ranked, func(other *Path) bool { return other.Welcomed() && !l.Ahead(other) }) {
 		until := p.claimedAt + min(pace.Transfer(mostRosterBytes, l.budget.DownRate()), timers.LongestHoldUp)
 		if p == l.source.path {
 			until = max(until, l.SourceBorneOutUntil())

@@ -76,6 +76,21 @@ func (s *Search) noteAnswer(c *claim, number int) {
 	s.pieceAt = s.Host.Now()
 	c.out, c.came = c.out[slices.Index(c.out, number)+1:], append(c.came, s.pieceAt)
 	if c.size > longUpdate {
-		c.round, c.next, s.freeAt = 0, c.missingFrom(0), min(s.freeAt, s.pieceAt)
+		c.round, c.next, s.freeAt = 0, s.missingFrom(c, 0), min(s.freeAt, s.pieceAt)
 	}
 }
+
+// missingFrom returns the next piece that has neither come nor is on its way. Honest relays all serve the same bytes, so the claims of
+// one long update share their pieces, until a mixture of them has turned out false.
+func (s *Search) missingFrom(c *claim, next int) int {
+	shared := func(other *claim) bool {
+		return other.isLike(c) && (other.pieces[next] != nil || len(c.came) == 0 && c.round == 0 && slices.Contains(other.out, next))
+	}
+	shares := c.size > longUpdate && !c.doubted && s.spoilt != c.rank
+	for next < len(c.pieces) && (c.pieces[next] != nil || slices.Contains(c.out, next) || shares && slices.ContainsFunc(s.claims, shared)) {
+		next++
+	}
+	return next
+}
+
+func (c *claim) isLike(other *claim) bool { return c.size == other.size && c.piece == other.piece }

@@ -84,6 +84,7 @@ type Search struct {
 	failed    int               // rounds of fetching, since the search last rested
 	trips     [16]time.Duration // of the latest answers
 	pieceAt   time.Duration     // when the latest piece came
+	spoilt    uint64            // the rank at which pieces from several relays last made no roster
 	rush
 	lead
 }
@@ -220,20 +221,12 @@ func (s *Search) endRounds() {
 			s.failed++
 		}
 		c.out = nil
-		c.next = c.missingFrom(0)
+		c.next = s.missingFrom(c, 0)
 		if c.round == fetchRounds || c.onTrial() && c.round == doubtedRounds {
 			s.drop(c)
 			s.Learnt(c.relay, Unbrought, c.askedAt)
 		}
 	}
-}
-
-// missingFrom returns the next piece that has neither come nor is on its way.
-func (c *claim) missingFrom(next int) int {
-	for next < len(c.pieces) && (c.pieces[next] != nil || slices.Contains(c.out, next)) {
-		next++
-	}
-	return next
 }
 
 func (s *Search) drop(c *claim) {
@@ -279,6 +272,9 @@ func (s *Search) takeClaim(c *claim) {
 }
 
 func (s *Search) askForPiece(c *claim) {
+	if next := s.missingFrom(c, c.next); next < len(c.pieces) { // another claim may have got that far meanwhile
+		c.next = next
+	}
 	number, offset := c.next, c.next*c.piece
 	size := min(c.piece, c.size-offset)
 	rushed := s.rushes()
@@ -305,7 +301,7 @@ func (s *Search) askForPiece(c *claim) {
 		s.hurry(size)
 	}
 	c.out = append(c.out, number)
-	c.next = c.missingFrom(number + 1)
+	c.next = s.missingFrom(c, number+1)
 	// The piece crosses the link twice: once as padding.
 	c.wakeAt = s.freeAt + (s.freeAt - s.Host.Now()) + max(leastRound, 2*c.trip)
 }
@@ -316,7 +312,7 @@ func (s *Search) takeIfWhole(c *claim) {
 	pieces := slices.Clone(c.pieces)
 	for _, other := range s.claims {
 		for i := range pieces {
-			if pieces[i] == nil && other.size == c.size && other.piece == c.piece {
+			if pieces[i] == nil && other.isLike(c) {
 				pieces[i] = other.pieces[i]
 			}
 		}
@@ -326,6 +322,10 @@ func (s *Search) takeIfWhole(c *claim) {
 		return
 	}
 	taken := s.Take(update)
+	if !taken && !own {
+		s.spoilt = c.rank
+		c.next = s.missingFrom(c, 0)
+	}
 	if !taken && (!own || !slices.Contains(s.claims, c)) {
 		return
 	}
