@@ -168,6 +168,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [loop-and-sockets](loop-and-sockets.md): The protocol's loop is a mutex, and a link is one parked goroutine.
 - [poller](poller.md): A relay on Linux reads all its links from one poller.
 - [rounds-and-wake-ups](rounds-and-wake-ups.md): A busy relay works in rounds of 1 ms, and an idle one wakes less often.
+- [a-fleets-pace](a-fleets-pace.md): How long a relay lets work gather, and the packets that TCP need not send.
 - [relay-speed](relay-speed.md): Refills, starts and a cell's rate against their limits, and what stands in the way.
 - [young-letters](young-letters.md): A text for a connected device has one row and no queue, until it is late.
 - [starting-from-summaries](starting-from-summaries.md): A start reads one row for each queue, and checks the index afterwards.
