@@ -19,15 +19,7 @@ import (
 
 // reportTimes are when devices are told of the answers so far, counted from when the call left. A slow
 // relay costs each device one more packet, which is far less than a visit to that relay.
-var reportTimes = [wire.MaxRolls]time.Duration{mostAnswerWait, 4 * time.Second, 12 * time.Second}
-
-// Gathering requests and waiting for answers share wire.RollWait. The packets of the calls go by the square of the relays,
-// so from manyCells on, the gathering gets whatever the answers have lately not needed.
-const (
-	leastAnswerWait, mostAnswerWait = 300 * time.Millisecond, wire.RollWait - wire.FreshnessWait
-
-	manyCells = 8
-)
+var reportTimes = [wire.MaxRolls]time.Duration{wire.RollWait - wire.FreshnessWait, 4 * time.Second, 12 * time.Second}
 
 // A Caller gathers its devices' requests, and puts them to every relay in one frame.
 type Caller struct {
@@ -38,7 +30,6 @@ type Caller struct {
 	forming *call
 	leaving host.Alarm
 	sentAt  time.Duration // of the last call
-	took    time.Duration // for all answers, lately
 	open    []*call       // that await answers
 	calls   uint64
 
@@ -54,8 +45,7 @@ type call struct {
 	plain     wire.Places        // those that have answered without calling the roster current
 	trips     []time.Duration    // of the answers so far, the quickest first
 	sentAt    time.Duration
-	dueAt     time.Duration // when the first request must have a reply
-	news      bool          // there is something to report
+	news      bool // there is something to report
 	reporting host.Alarm
 }
 
@@ -67,7 +57,7 @@ type request struct {
 
 // New returns the Caller of the relay that has the key. Ready reports whether that relay has caught up.
 func New(n *node.Node, m *mesh.Mesh, key ed25519.PrivateKey, ready func() bool) *Caller {
-	return &Caller{node: n, mesh: m, took: mostAnswerWait, witness: newWitness(n, key, ready)}
+	return &Caller{node: n, mesh: m, witness: newWitness(n, key, ready)}
 }
 
 // Ask takes a device's request, and reports whether it will reply. It does so within wire.RollWait.
@@ -80,7 +70,7 @@ func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Ro
 	}
 	if c.forming == nil {
 		c.forming = c.newCall(f.Version)
-		c.leaving.Set(c.node.Host, c.forming.dueAt-c.answerWait(), c.send)
+		c.leaving.Set(c.node.Host, c.node.Host.Now()+wire.FreshnessWait, c.send)
 	}
 	at := len(c.forming.Askers)
 	if f.Proving {
@@ -95,21 +85,9 @@ func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Ro
 	return true
 }
 
-func (c *Caller) answerWait() time.Duration {
-	if len(c.node.Roster().Cells) < manyCells {
-		return mostAnswerWait
-	}
-	return min(max(3*c.took, leastAnswerWait), mostAnswerWait)
-}
-
-// noteAnswers takes the time that a call has needed so far. A slow one is forgotten only over several more.
-func (c *Caller) noteAnswers(call *call) {
-	c.took = max(min(c.node.Host.Now()-call.sentAt, mostAnswerWait), c.took*3/4)
-}
-
 func (c *Caller) newCall(version uint64) *call {
 	c.calls++
-	return &call{RollQuery: wire.RollQuery{Number: c.calls, Version: version}, dueAt: c.node.Host.Now() + wire.RollWait}
+	return &call{RollQuery: wire.RollQuery{Number: c.calls, Version: version}}
 }
 
 func (c *Caller) send() {
@@ -136,9 +114,7 @@ func (c *Caller) put(call *call) {
 		}
 	}
 	c.open = append(c.open, call)
-	times := reportTimes
-	times[0] = min(times[0], max(call.dueAt-call.sentAt, leastAnswerWait))
-	c.reportAt(call, times[:])
+	c.reportAt(call, reportTimes[:])
 	if _, seated := call.awaited[nil]; seated { // last, since the answer may come at once
 		c.witness.answer(c.node.Key, &call.RollQuery, func(f *wire.RollAnswer) { c.TakeAnswer(nil, f) })
 	}
@@ -150,7 +126,6 @@ func (c *Caller) reportAt(call *call, times []time.Duration) {
 		return
 	}
 	call.reporting.Set(c.node.Host, call.sentAt+times[0], func() {
-		c.noteAnswers(call)
 		call.report(c.node.Host.Now())
 		c.reportAt(call, times[1:])
 	})
@@ -184,7 +159,6 @@ func (c *Caller) TakeAnswer(from *mesh.Peer, f *wire.RollAnswer) {
 		}
 	}
 	if len(call.awaited) == 0 {
-		c.noteAnswers(call)
 		call.report(c.node.Host.Now())
 		c.end(call)
 	}
