@@ -81,6 +81,7 @@ func (h *Host) arm(now time.Duration) {
 	ts.armed, ts.armedAt = true, now+wait
 	if ts.alarm == nil {
 		ts.alarm = time.AfterFunc(wait, func() {
+			growStack(0)
 			h.Do(func() {
 				ts.armed = false
 				h.ring()

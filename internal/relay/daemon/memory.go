@@ -15,7 +15,7 @@ const (
 	tunePeriod     = time.Second / 2
 	leastPercent   = 33
 	mostPercent    = 300
-	headroomTime   = 4         // seconds of allocation
+	headroomTime   = 16        // seconds of allocation
 	mostHeadroom   = 192 << 20 // unless that is less than leastPercent
 	fullHeap       = 320 << 20 // beyond which it may grow by only one second's allocation
 	quietRate      = 4 << 20   // bytes allocated a second
@@ -25,7 +25,7 @@ const (
 
 // sizeHeap tunes the collector until the context ends, unless GOGC is set. One fixed setting would
 // either waste memory on a relay of idle connections or waste CPU on a busy one. So the heap may
-// grow by a few seconds' allocation, and what a burst left behind is given back when it ends.
+// grow by some seconds' allocation, and what a burst left behind is given back when it ends.
 //
 // Handshakes earn no room: their links last, and would keep a grown heap full of holes.
 func (d *daemon) sizeHeap(ctx context.Context) {
@@ -45,12 +45,17 @@ func (d *daemon) sizeHeap(ctx context.Context) {
 		wasted := min(allocated, (handshakes-min(handshakes, lastHandshakes))*handshakeWaste)
 		last, lastHandshakes, rate = now, handshakes, (7*rate+(allocated-wasted)*aSecond)/8
 		debug.SetGCPercent(gcPercent(now.live, rate))
-		if allocated*aSecond < quietRate && now.held > tidied+max(leastSlack, tidied/4) {
+		if isWorthTidying(now.held, tidied, allocated*aSecond) {
 			debug.FreeOSMemory()
 			tidied = readHeap().held
 		}
 		tidied = min(tidied, now.held)
 	}
+}
+
+// isWorthTidying leaves the room that the present rate earns, which would only be taken again.
+func isWorthTidying(held, tidied, rate uint64) bool {
+	return rate < quietRate && held > tidied+max(leastSlack, tidied/4, headroomTime*rate*5/4)
 }
 
 func gcPercent(live, rate uint64) int {
