@@ -44,3 +44,18 @@ The fixes up to a4ce34ba ran next, on the same machines, with a profiler on. LTE
 At 400 devices a device greets 10 times, so late answers nearly double the work. **The return is an overload that feeds itself.** Half of the devices still lacked three links after 25 s.
 
 **A device in the dark is busy too.** It dialled 2.4 times a second, and spent 2.2 ms of each second deciding whom to try next. That filled three quarters of the devices' machines before the return began.
+
+## The second table: after the first changes
+
+One run on other machines of the same sizes, of ff18498c with the changes to short texts that landed just after it. It passed the checker.
+
+| Phase | Half | 90% | 99% | Last | Relays' machines until 90% | Devices' machines | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | --- | --- | --- |
+| Connected, on any link | 1.8 s | | 17 s | 62 s | | | |
+| Her waiting mail has moved, on any link | 6.8 s | 12 s | 32 s | 69 s | 28, 44, 1, 9, 18 | 38, 26, 0, 1, 35 | 2 kbit/s (96%) |
+| The same, on LTE | 5.4 s | 7.8 s | 11 s | 16 s | the same | the same | |
+| A short text from LTE to LTE that is due in the first 10 s | 0.78 s | 4.4 s | 8.5 s | 15 s | | | |
+| The burned cell is safe again | | | | 3.4 s | | | |
+
+The overload no longer fed itself. The relays' machines were full for eight seconds, at 66,000 packets and 340 Mbit a second each, and then calm. A device still made 12 dials and 7 greetings,
+and its mail at 2 kbit/s took 49 s at the median, where the link needs 10. So the next work was packets, and the thinnest links.
