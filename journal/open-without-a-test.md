@@ -87,7 +87,7 @@ Independent tests left these. Those that were only read may be no bugs.
 | While both managers get mail without pause, a restored phone waits over a minute to post. A manager whose reading of her mailbox was cut short vouches for no list, so it must ask again. Any idle member's answer ends the wait, and so does `team accept`. | A delay, and no wrong answer. The simulation gave 68 s at 20 texts a second, and under 1 s at 5 a second or with an idle member. Real runs gave 100 s twice. |
 | When a command makes way for `run`, any other waiting command can take the folder first. Behind 12 or more of them, on a disk that stalled for seconds, `run` started 57 s late. The commands sent and fetched mail meanwhile. | `FAULTS=all cases/load`, seed 1030132, once. A delay, and no wrong answer. |
 | A relay's link to a cellmate stayed silent for 70 s after that one's line was no longer throttled, while the link the other way worked. `status --check` warned, rightly, and no mail was late. | `FAULTS=all cases/load`, seed 1010102, once. A silent link is kept for three minutes if its peer shows that it runs. Whether TCP or the relay held it up is not known, so the rig now keeps each relay's sockets when this happens. |
-| A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept. Five later runs did not show it. |
+| A roll call of 10,000 real devices slowed to ten answers a second, with a seventh of them missing. | [One run](letters-to-many.md) on four busy cores, with a change that was not kept. Five later runs did not show it. Nor did one after the fixes to acks and lines, with a relay killed: all 10,000 came in 145 s, with the link full throughout. |
 | Three large refills of the benchmark ended when a relay refused a light device's letter for a missing predecessor. | [The figures' runs](figures-5.0.0.md). Not traced |
 | Firefox's own process crashed once as the web app was reloaded, on an overloaded machine. | Not traced |
 | With one owner gone and another whose takeover is incomplete, a restored phone takes under two letters a second. After worse faults, mail stood still for two minutes. | Three `Harsh` seeds of [the storms](storms-5.0.0.md#traced-and-left-as-they-are) |
