@@ -69,6 +69,9 @@ func (s *sweep) visit() {
 			s.ask(t)
 			scale.Asked(s.env.Identity.Name, t.relay, s.env.Keeper.NewestRank())
 		}
+		if s.mayHaveSlowed() {
+			s.links.HoldChunks()
+		}
 		s.askedAt += time.Duration(scale.Factor*len(volley)-1) * s.askGap()
 		ask = s.nextAsk()
 		if first {
@@ -152,7 +155,7 @@ func (s *sweep) nextAsk() visit {
 	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
 	// no time for so many dials, and so allows only for the datagrams.
 	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.handshakeGap()
-	now, alive, onReturn := s.env.Now(), s.links.Alive(), s.asksOnReturn()
+	alive, onReturn := s.links.Alive(), s.asksOnReturn()
 	if s.links.Budget().Thin() {
 		due, gap = timers.ThinSweepDue, s.askGap()
 	} else if alive && !s.returning() {
@@ -168,7 +171,8 @@ func (s *sweep) nextAsk() visit {
 				quick = quick.with(visit{t, at})
 			}
 		case t.repeats(tries) && queued:
-			quick = quick.with(visit{t, onReturn(t, now+time.Second)})
+			// One at a time, whose answer shows that the queue has gone.
+			quick = quick.with(visit{t, onReturn(t, max(t.askedAt+repeatWait, s.askedAt+timers.LongestTrip))})
 		case t.repeats(tries) && cautious:
 			quick = quick.with(visit{t, onReturn(t, max(t.askedAt+repeatWait, rush.due(t)))})
 		case t.repeats(tries):

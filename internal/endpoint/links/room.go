@@ -29,6 +29,8 @@ type room struct {
 	clearing    host.Alarm // rings if no answer has made room for them
 	yieldUntil  time.Duration
 	yieldPaidAt time.Duration // when mail will have had its share of the time since
+
+	chunksWaitUntil time.Duration // see HoldChunks
 }
 
 type waiter struct {
@@ -62,7 +64,9 @@ func (l *Set) HasRoom(kind budget.Mail, alarm *host.Alarm, resume func()) bool {
 		alarm.NoLater(l.env.Host, r.yieldUntil, resume)
 		return false
 	}
-	if l.budget.HasRoom(kind) {
+	if kind == budget.Chunks && now < r.chunksWaitUntil {
+		alarm.NoLater(l.env.Host, r.chunksWaitUntil, resume)
+	} else if l.budget.HasRoom(kind) {
 		return true
 	}
 	if !slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.alarm == alarm }) {
@@ -84,6 +88,9 @@ func (l *Set) checkAll() {
 func (l *Set) Cleared(sentAt time.Duration, bytes int) {
 	r, now := &l.room, l.env.Now()
 	l.budget.Answered(sentAt, bytes)
+	if now < sentAt+timers.LongestTrip { // so the link has no queue
+		r.chunksWaitUntil = 0
+	}
 	r.clearing.Stop()
 	for _, w := range r.waiters {
 		w.alarm.NoLater(l.env.Host, now, w.resume)
@@ -137,3 +144,7 @@ func (l *Set) YieldToSearch() {
 		r.yieldUntil = until
 	}
 }
+
+// HoldChunks follows a datagram to a link that has fallen silent. If it has slowed, each chunk that comes would ask for another, and
+// the answers would be dropped behind them. So chunks wait for a while, or until something is answered promptly.
+func (l *Set) HoldChunks() { l.room.chunksWaitUntil = l.env.Now() + 2*timers.LongestTrip }
