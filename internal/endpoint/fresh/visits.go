@@ -155,7 +155,7 @@ func (s *sweep) nextAsk() visit {
 	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
 	// no time for so many dials, and so allows only for the datagrams.
 	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.handshakeGap()
-	alive, onReturn := s.links.Alive(), s.asksOnReturn()
+	now, alive, onReturn := s.env.Now(), s.links.Alive(), s.asksOnReturn()
 	if s.links.Budget().Thin() {
 		due, gap = timers.ThinSweepDue, s.askGap()
 	} else if alive && !s.returning() {
@@ -171,8 +171,7 @@ func (s *sweep) nextAsk() visit {
 				quick = quick.with(visit{t, at})
 			}
 		case t.repeats(tries) && queued:
-			// One at a time, whose answer shows that the queue has gone.
-			quick = quick.with(visit{t, onReturn(t, max(t.askedAt+repeatWait, s.askedAt+timers.LongestTrip))})
+			quick = quick.with(visit{t, onReturn(t, now+time.Second)})
 		case t.repeats(tries) && cautious:
 			quick = quick.with(visit{t, onReturn(t, max(t.askedAt+repeatWait, rush.due(t)))})
 		case t.repeats(tries):

@@ -53,9 +53,6 @@ func (g *gauge) observeDatagram(trip time.Duration, alive bool) {
 	if late && (!alive || thin || g.env.Now() < g.queuedUntil) {
 		g.budget.NoteJam()
 	}
-	if !late {
-		g.queuedUntil = 0
-	}
 	if !alive || thin && late {
 		g.presumedSlow = false
 		g.setRoundTrip(trip)
