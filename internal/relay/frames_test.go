@@ -31,7 +31,7 @@ var (
 // inThreeSites returns a network that has each cell's relays in three sites, 20 to 40 ms apart, and all its devices on one class of link.
 func inThreeSites(t *testing.T, l fieldLink, devices int) (*sim.Network, *traffic) {
 	const milli = time.Millisecond
-	n, _, _ := sim.Script(t, sim.Config{Cells: 8, Devices: devices})
+	n, _, _ := sim.Script(t, sim.Config{Cells: 12, Devices: devices})
 	sites := make(map[*world.Node]int)
 	for i, r := range n.Relays {
 		sites[r.Node] = (i + i/3) % 3
@@ -160,47 +160,61 @@ func TestWhatACalmTextCosts(t *testing.T) {
 	})
 }
 
-// Four devices in five return together. Each has written two texts to each of four others, of whom two are strangers, and
-// the devices that stayed have done the same.
-func TestWhatABacklogCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {10, 5.2, 7, 3.2}, threeG: {10, 5.5, 7, 3.2}, satellite: {10.5, 7.2, 7.5, 4.5}}
-	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) {
-		n, seen := inThreeSites(t, l, 40)
-		write := func(steps ...int) (mail []*sim.Message) {
-			for _, step := range steps {
-				for i, d := range n.Devices {
-					mail = append(mail, d.Send(n.Devices[(i+step)%len(n.Devices)], 100))
-				}
-				n.Run(5 * second)
+// returnWithBacklogs has four devices in five return together. Each has written two texts to each of four others, of whom two are
+// strangers, and the devices that stayed have done the same. For the first 15 s each relay reads all its frames late.
+func returnWithBacklogs(t *testing.T, l fieldLink, late time.Duration, most cost) {
+	n, seen := inThreeSites(t, l, 40)
+	write := func(steps ...int) (mail []*sim.Message) {
+		for _, step := range steps {
+			for i, d := range n.Devices {
+				mail = append(mail, d.Send(n.Devices[(i+step)%len(n.Devices)], 100))
 			}
-			return mail
+			n.Run(5 * second)
 		}
-		write(1, 3)
-		n.Run(minute)
-		isAway := func(node *world.Node) bool {
-			d, isDevice := node.Role.(*sim.Device)
-			return isDevice && slices.Index(n.Devices, d)%5 != 0
+		return mail
+	}
+	write(1, 3)
+	n.Run(minute)
+	isAway := func(node *world.Node) bool {
+		d, isDevice := node.Role.(*sim.Device)
+		return isDevice && slices.Index(n.Devices, d)%5 != 0
+	}
+	blackout := n.Block(func(a, b *world.Node) bool { return isAway(a) || isAway(b) })
+	n.Run(minute)
+	mail := write(1, 3, 7, 11, 1, 3, 7, 11)
+	n.Run(20 * second)
+	isReceived := func(m *sim.Message) bool { return m.Received }
+	mail = slices.DeleteFunc(mail, isReceived)
+
+	began, distance := n.Elapsed(), n.Distance
+	n.Distance = func(from, to *world.Node) time.Duration {
+		if _, isRelay := to.Role.(*sim.Relay); isRelay {
+			return distance(from, to) + max(min(late, began+15*second-n.Elapsed()), 0)
 		}
-		blackout := n.Block(func(a, b *world.Node) bool { return isAway(a) || isAway(b) })
-		n.Run(minute)
-		mail := write(1, 3, 7, 11, 1, 3, 7, 11)
-		n.Run(20 * second)
-		mail = slices.DeleteFunc(mail, func(m *sim.Message) bool { return m.Received })
-		seen.reset()
-		blackout.Heal()
-		began, waiting, waits := n.Elapsed(), slices.Clone(mail), []time.Duration(nil)
-		for len(waiting) > 0 && n.Elapsed() < began+2*minute {
-			n.Run(10 * time.Millisecond)
-			waiting = slices.DeleteFunc(waiting, func(m *sim.Message) bool { return m.Received })
-			for len(waits) < len(mail)-len(waiting) {
-				waits = append(waits, n.Elapsed()-began)
-			}
-		}
-		if len(waiting) > 0 {
+		return distance(from, to)
+	}
+	seen.reset()
+	blackout.Heal()
+	var waits []time.Duration
+	for waiting := slices.Clone(mail); len(waiting) > 0; n.Run(10 * time.Millisecond) {
+		if n.Elapsed() > began+2*minute {
 			t.Fatalf("%d texts have not come", len(waiting))
 		}
-		n.Run(10*second + 5*l.trip)
-		t.Logf("half have come after %v, and all after %v", waits[len(waits)/2], waits[len(waits)-1])
-		seen.check(t, len(mail), most)
-	})
+		for waiting = slices.DeleteFunc(waiting, isReceived); len(waits) < len(mail)-len(waiting); {
+			waits = append(waits, n.Elapsed()-began)
+		}
+	}
+	n.Run(20*second + 5*l.trip)
+	t.Logf("half have come after %v, and all after %v", waits[len(waits)/2], waits[len(waits)-1])
+	seen.check(t, len(mail), most)
+}
+
+func TestWhatABacklogCosts(t *testing.T) {
+	most := map[fieldLink]cost{lte: {10, 5.2, 7, 3.2}, threeG: {10, 5.5, 7, 3.2}, satellite: {10.5, 7.2, 7.5, 4.5}}
+	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) { returnWithBacklogs(t, l, 0, most) })
+}
+
+func TestWhatABacklogAtLateRelaysCosts(t *testing.T) {
+	most := map[fieldLink]cost{lte: {99, 99, 99, 99}, threeG: {99, 99, 99, 99}, satellite: {99, 99, 99, 99}}
+	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) { returnWithBacklogs(t, l, second, most) })
 }

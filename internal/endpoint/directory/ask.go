@@ -42,12 +42,19 @@ type asking struct {
 	first  *links.Path   // of the first try, until there is an answer
 	copied bool          // the latest is a copy
 	alarm  host.Alarm
+	owed   []owed
 
 	questioned []*links.Path // all that were asked; only they will tell of a later card
 	lagging    bool          // one gave the name to a key that has ended, and so owes no news of it
 
 	denied                  []*links.Path // the relays that last denied it
 	deniedAt, firstDeniedAt time.Duration
+}
+
+// owed is a question that one relay has lately been asked, and has not answered.
+type owed struct {
+	by    *links.Path
+	since time.Duration
 }
 
 type step uint8
@@ -112,7 +119,7 @@ func (d *Directory) ask() {
 			s.since = d.env.Now()
 		}
 		p := d.links.Nth(s.tries)
-		s.question(p)
+		s.question(p, d.env.Now())
 		d.inBurst++
 		s.step, s.flight, s.asked, s.copied = flying, d.window.Launch(answerBytes, d.env.Now()), []*links.Path{p}, false
 		s.tries++
@@ -146,7 +153,13 @@ func (d *Directory) roomForCard(name string) bool {
 	return d.env.Store.Take(int64(d.window.Flying()/answerBytes+1)*roomForOne) || name == d.env.Identity.Name || d.Known(name)
 }
 
-func (s *search) question(p *links.Path) {
+// question does not repeat itself to a relay that is only late, since its link loses nothing.
+func (s *search) question(p *links.Path, now time.Duration) {
+	s.owed = slices.DeleteFunc(s.owed, func(o owed) bool { return now >= o.since+timers.SameLookup })
+	if slices.ContainsFunc(s.owed, func(o owed) bool { return o.by == p }) {
+		return
+	}
+	s.owed = append(s.owed, owed{p, now})
 	p.Send(&wire.Lookup{Name: s.name})
 	s.questioned = append(slices.DeleteFunc(s.questioned, func(old *links.Path) bool { return old == p || old.Closed() }), p)
 }
@@ -155,7 +168,7 @@ func (d *Directory) askSecond(s *search) {
 	second := links.Another(d.links.Ranked(), s.first)
 	isHurried := s.haste > ForOne || len(s.waiters) > 0 || !d.hooks.HasOnlyBacklog(s.name)
 	if s.step == flying && isHurried && second != nil && d.links.Budget().Unanswered() < budget.BlindBytes && d.links.Budget().MayCopy(d.window.Flying()-answerBytes) {
-		s.question(second)
+		s.question(second, d.env.Now())
 		d.links.Budget().Charge(budget.Copies, answerBytes)
 		s.asked, s.copied = append(s.asked, second), true
 		s.tries++
@@ -187,6 +200,7 @@ func (d *Directory) await(s *search) {
 
 // answered learns from how soon an answer came, and through which relay.
 func (d *Directory) answered(s *search, p *links.Path) {
+	s.owed = slices.DeleteFunc(s.owed, func(o owed) bool { return o.by == p })
 	if s.step != flying {
 		return
 	}
@@ -261,7 +275,7 @@ func (d *Directory) wakeAll() {
 }
 
 func (d *Directory) askAfresh(s *search) {
-	s.tries, s.questioned, s.lagging = 0, nil, false
+	s.tries, s.questioned, s.owed, s.lagging = 0, nil, nil, false
 	d.askForCard(s)
 }
 

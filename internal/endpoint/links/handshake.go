@@ -110,6 +110,7 @@ func (p *Path) observeWelcome() {
 	if !p.inRush() {
 		p.set.budget.ObserveWelcome(p.set.uncrowded(took), p.openedIn)
 	}
+	p.set.observeLateness(p, took)
 	p.set.turns.end(p)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -42,6 +43,22 @@ func (o *Overload) TakeSlowDown(p *Path, f *wire.SlowDown) {
 		o.budget.Hold(max(min(p.slowUntil, w.confirmsUntil), min(w.from.slowUntil, confirmsUntil)))
 	}
 	o.warnings = append(o.warnings, warning{p, confirmsUntil})
+}
+
+// observeLateness takes a very late Welcome for such a word. When a fleet returns, relays are late with all their frames long
+// before any request waits in their lines. No lost packet takes so long, and a thin link has its own ways to hold back.
+func (l *Set) observeLateness(p *Path, took time.Duration) {
+	const lasts = 8 // times as long as the Welcome was late
+	late := took - 4*l.budget.RoundTrip() - l.budget.TurnLength()
+	if late <= timers.LateWelcome || l.budget.Thin() {
+		return
+	}
+	l.overload.TakeSlowDown(p, &wire.SlowDown{Wait: min(lasts*late, wire.MaxSlowDown)})
+	// An ack waits at one relay, and again at its cellmates. Those do not know that they are late, and would step in.
+	if pr := l.preferences; p.AtHome() && l.env.Now() < l.budget.HeldUntil() && l.env.Now() >= pr.patientUntil {
+		pr.patience, pr.patientUntil = min(3*took, wire.MaxSlowDown), l.budget.HeldUntil()
+		pr.tell()
+	}
 }
 
 // A warning is a relay's latest SlowDown.

@@ -26,6 +26,8 @@ type preferences struct {
 	substitute *Path
 	// watchfulUntil is when standbys may rest again. One that fell silent in its rest may have been forgotten by an address translator.
 	watchfulUntil time.Duration
+	// patience is the least retry timeout to tell, while the home relays are known to be late.
+	patience, patientUntil time.Duration
 }
 
 // mayRest reports whether the standbys can do with fewer heartbeats, which are a third of an idle device's bytes. The lead's
@@ -54,7 +56,7 @@ func (pr *preferences) mailLead() *Path {
 }
 
 // TellPreference tells each home relay its rank, the retry timeout and the downlink's rate, if one
-// has changed enough to be worth the bytes. Only a new rank or a longer timeout is told at once.
+// has changed enough to be worth the bytes. Only a new rank or a doubled timeout is told at once.
 // Otherwise jitter would make a busy device send more of these than letters.
 func (l *Set) TellPreference() { l.preferences.tell() }
 
@@ -71,6 +73,13 @@ func (pr *preferences) tellBelow(share float64) {
 	// Only handshakes and look-ups time the downlink, and two lost packets would make it seem thin for
 	// good. It is hardly ever slower than the uplink.
 	now := wire.Prefer{RetryTimeout: min(pr.budget.AckTimeout(), wire.MaxRetryTimeout), Rate: pr.budget.BestRate(), Alarms: true}
+	if pr.env.Now() < pr.patientUntil {
+		now.RetryTimeout = max(now.RetryTimeout, pr.patience)
+	}
+	rise := 5.0 / 4
+	if share == 0 { // or a timeout that grows with each late answer would cost three frames each time
+		rise = 2
+	}
 	lead, standbyRank := pr.mailLead(), now.Rank
 	for _, p := range *pr.ranked {
 		if p.seat == nil {
@@ -90,7 +99,7 @@ func (pr *preferences) tellBelow(share float64) {
 		now.Resting = now.Rank > 0 && pr.mayRest()
 		was := p.prefer
 		if was == nil || was.Rank != now.Rank || was.Resting != now.Resting || now.Rank == 1 && (was.CopyDelay == 0) != (now.CopyDelay == 0) ||
-			now.RetryTimeout > was.RetryTimeout*5/4 || now.RetryTimeout.Seconds() < was.RetryTimeout.Seconds()*share ||
+			now.RetryTimeout.Seconds() > was.RetryTimeout.Seconds()*rise || now.RetryTimeout.Seconds() < was.RetryTimeout.Seconds()*share ||
 			share > 0 && (now.Rate > 4*was.Rate || now.Rate < was.Rate/2 || (now.CopyDelay-was.CopyDelay).Abs() > was.CopyDelay/4) {
 			p.prefer, pr.toldAt = new(now), pr.env.Now()
 			pr.budget.Occupy(requestBytes)
