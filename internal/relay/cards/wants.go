@@ -46,9 +46,9 @@ func (d *Directory) Want(name string) {
 	d.want(name, func(p *mesh.Peer, f wire.Frame) { p.Send(f) })
 }
 
-// WantDenied is Want for a name that its owners have just denied. The other keepers are unlikely to know better, so the
-// question waits to share a packet. It would otherwise cost nine, and most first contacts ask one.
-func (d *Directory) WantDenied(name string) { d.want(name, (*mesh.Peer).SendSoon) }
+// WantLazily is Want for a name that its owners have just denied, or are late with. The other keepers are unlikely to know
+// better, so the question waits to share a packet. It would otherwise cost nine.
+func (d *Directory) WantLazily(name string) { d.want(name, (*mesh.Peer).SendSoon) }
 
 func (d *Directory) want(name string, send func(*mesh.Peer, wire.Frame)) {
 	if _, asked := d.wants.asked.Get(name); !asked {

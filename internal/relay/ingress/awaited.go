@@ -42,8 +42,8 @@ type awaited struct {
 // await remembers a session's look-up of a name, if that has no device.
 func (s *session) await(name string) { s.awaitBy(s.in.cards.Want, name) }
 
-// awaitDenied is await for a name that its owners have just denied.
-func (s *session) awaitDenied(name string) { s.awaitBy(s.in.cards.WantDenied, name) }
+// awaitLazily is await for a name that its owners have just denied, or are late with.
+func (s *session) awaitLazily(name string) { s.awaitBy(s.in.cards.WantLazily, name) }
 
 func (s *session) awaitBy(want func(string), name string) {
 	if s.in.cards.View(name).Holder != nil {

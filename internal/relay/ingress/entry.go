@@ -26,7 +26,8 @@ type gather struct {
 	from  *mesh.Peer
 	first []wire.Vouch
 
-	unadopted bool // an answer to a lookup has said so, which the next must not hide
+	asking    *asking // nil unless it is a look-up
+	unadopted bool    // an answer to that has said so, which the next must not hide
 }
 
 // Enter implements admit.Device. A device speaks only for the mail of its own name.
@@ -98,24 +99,29 @@ func (s *session) showAnswers(route *wire.Route, refs ...wire.Ref) (shown bool) 
 // fanOut passes a request to the three relays of a cell. With all, each answer is passed back as
 // it comes.
 func (s *session) fanOut(cell int, frame wire.Frame, all bool) {
-	forward := &wire.Forward{Ticket: s.ticket << 1, Device: s.card.Key, Frame: frame}
-	if all {
-		forward.Ticket |= 1
-	}
+	forward := s.forwardOf(frame, all)
 	for _, p := range s.in.mesh.Cell(cell) {
-		if p == nil || p.Swamped() {
-			continue
-		}
-		s.expect(p, frame)
-		forwardTo(p, forward)
+		s.forwardTo(p, forward)
 	}
 	if cell == s.in.node.Cell() {
 		s.in.owner.Serve(node.Origin{Ticket: forward.Ticket}, forward.Device, frame)
 	}
 }
 
-// forwardTo lets a request wait for others that go the same way, if it needs no hurry.
-func forwardTo(p *mesh.Peer, forward *wire.Forward) {
+func (s *session) forwardOf(frame wire.Frame, all bool) *wire.Forward {
+	forward := &wire.Forward{Ticket: s.ticket << 1, Device: s.card.Key, Frame: frame}
+	if all {
+		forward.Ticket |= 1
+	}
+	return forward
+}
+
+// forwardTo lets a request wait for others that go the same way, if it needs no hurry. It does nothing for nil, this relay's own seat.
+func (s *session) forwardTo(p *mesh.Peer, forward *wire.Forward) {
+	if p == nil || p.Swamped() {
+		return
+	}
+	s.expect(p, forward.Frame)
 	if f, ok := forward.Frame.(*wire.FreshnessRequest); ok && f.Untimed {
 		p.SendSoon(forward)
 	} else if f, ok := forward.Frame.(*wire.Upload); ok && f.Backlog {
@@ -155,19 +161,20 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		pass = oneVouch(f.Vouches) && (all || in.pairUp(freshnessKey(s.ticket, f.Request), from, &f.Vouches)) && !s.holdForRoll(f)
 	case *wire.Unknown:
 		key := lookupKey(s.ticket, f.Name)
-		if g, ok := in.gathering.Get(key); ok {
+		if g, ok := in.gathering.Get(key); ok && g.asking != nil {
+			g.asking.takeDenial()
 			g.unadopted = g.unadopted || f.Unadopted
 			frame = &wire.Unknown{Name: f.Name, Unadopted: g.unadopted}
 		}
 		pass = in.pairUp(key, from, &[]wire.Vouch{{}})
 		if pass {
-			s.awaitDenied(f.Name)
+			s.awaitLazily(f.Name)
 		}
 		if in.cards.View(f.Name).Known() {
 			frame = in.cards.Answer(f.Name) // it has come meanwhile
 		}
 	case *wire.Cards:
-		pass = in.cards.CheckAnswer(f) && s.isNews(f)
+		pass = in.cards.CheckAnswer(f) && s.isNews(from, f)
 		if pass {
 			s.payForRecords(from, f)
 			s.await(string(card.NameIn(f.Cards[0])))

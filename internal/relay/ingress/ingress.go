@@ -65,6 +65,7 @@ type Ingress struct {
 	surveys    []*survey
 	passed     *recent.Map[uint64, time.Duration] // when
 	gathering  *recent.Map[gatherKey, *gather]
+	quickest   map[int]quickest // by cell
 	bundled    *recent.Map[gatherKey, bundled]
 	shown      *recent.Map[showing, time.Duration] // when
 }
@@ -81,6 +82,7 @@ func New(c Config) *Ingress {
 		copied:    loadCopied(c.Node),
 		passed:    recent.New[uint64, time.Duration](rememberedAnswers),
 		gathering: recent.New[gatherKey, *gather](rememberedRequests),
+		quickest:  make(map[int]quickest),
 		bundled:   recent.New[gatherKey, bundled](rememberedLetters),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),
 	}

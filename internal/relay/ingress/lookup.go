@@ -27,9 +27,12 @@ func (s *session) enterLookup(f *wire.Lookup) {
 	// Most names that other cells keep do have a device, so those are awaited only once their owners have
 	// answered, or have left the device to ask again. The name's other keepers are then asked too.
 	_, repeated := in.gathering.Get(lookupKey(s.ticket, f.Name))
-	if !asks || repeated || in.cards.Keeps(f.Name) || in.lacksHome(f.Name) {
+	if !asks || in.cards.Keeps(f.Name) || in.lacksHome(f.Name) {
 		s.await(f.Name)
+	} else if repeated {
+		s.awaitLazily(f.Name)
 	}
+	mayAskOne := !repeated && !s.carried && in.cards.Complete()
 	if asks && in.cards.CanAnswer(f.Name, in.ready()) {
 		cell, asks = in.anotherKeeper(f.Name)
 	}
@@ -37,8 +40,9 @@ func (s *session) enterLookup(f *wire.Lookup) {
 		s.contact.Send(in.cards.Answer(f.Name))
 		return
 	}
-	in.gathering.Put(lookupKey(s.ticket, f.Name), new(gather))
-	s.fanOut(cell, f, false)
+	g := &gather{asking: &asking{since: in.node.Host.Now()}}
+	in.gathering.Put(lookupKey(s.ticket, f.Name), g)
+	s.askOwners(cell, f, g.asking, mayAskOne)
 }
 
 // anotherKeeper is for an owner that would deny a name, whose card may have reached other cells first. It reports

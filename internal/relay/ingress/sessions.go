@@ -296,7 +296,10 @@ func (in *Ingress) FollowDevice(c *mesh.Contact) {
 }
 
 // FollowRoster reviews every session.
-func (in *Ingress) FollowRoster() { in.eachSession((*session).review) }
+func (in *Ingress) FollowRoster() {
+	clear(in.quickest)
+	in.eachSession((*session).review)
+}
 
 // AnnounceReady tells every device that the relay has caught up, and starts their feeds. As after a Hello, the answer to
 // the greeting goes first, since a device of release 4.0.0 takes a ready welcome to mean that it has had that.

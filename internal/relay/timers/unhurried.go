@@ -6,7 +6,12 @@ import "time"
 const (
 	// LateAnswer is how long a recipient's answer waits for a packet, if it is a repeat or its letter was part of a backlog.
 	LateAnswer = 400 * time.Millisecond
-	// QuickestOwnerSlack, beyond a quarter more than its last time, is how long one owner alone is asked for a card.
-	// QuickestOwner is the longest that one may have taken, to be asked alone.
-	QuickestOwnerSlack, QuickestOwner = 5 * time.Millisecond, 40 * time.Millisecond
+)
+
+// Look-ups.
+const (
+	// QuickestOwnerLife is how long one owner is asked alone, if it has given a card within QuickestOwner.
+	QuickestOwner, QuickestOwnerLife = 25 * time.Millisecond, 30 * time.Second
+	// QuickestOwnerSlack, beyond twice its time, is how long it has before the others are asked.
+	QuickestOwnerSlack = 10 * time.Millisecond
 )
