@@ -95,7 +95,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		}
 	case *wire.Acknowledge:
 		if c.Role() == mesh.SeatedRelay {
-			r.ingress.TakeSpread(f)
+			r.ingress.TakeSpread(c, f)
 		}
 	case *wire.SlowDown:
 		if c.Role() == mesh.SeatedRelay {

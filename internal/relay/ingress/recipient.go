@@ -5,6 +5,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
@@ -23,8 +24,8 @@ func (s *session) takeAnswer(f *wire.Acknowledge) {
 
 // TakeSpread takes an answer that another owner passes on. A relay that is behind with that owner's link gets the
 // answers to its own notices first, so only this repeat can show that they were needless.
-func (in *Ingress) TakeSpread(f *wire.Acknowledge) {
-	if !in.owner.TakeSpread(f) {
+func (in *Ingress) TakeSpread(from *mesh.Contact, f *wire.Acknowledge) {
+	if _, seat, _ := in.node.Roster().Find(from.Link().Peer()); !in.owner.TakeSpread(seat, f) {
 		return
 	}
 	for _, s := range in.sessions[f.Answer.To] {

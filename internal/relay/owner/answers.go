@@ -26,29 +26,22 @@ func (o *Owner) passOn(f *wire.Acknowledge, origins []node.Origin) {
 			mate.Send(f)
 		}
 	}
-	if len(origins) == 0 {
-		return
-	}
 	delivered := &wire.Delivered{Answer: f.Answer}
-	if origins[0].Backlog {
-		o.replyWithin(origins[0], delivered, timers.LateAnswer)
-		return
-	}
-	o.Reply(origins[0], delivered)
-	if o.node.Overloaded() {
-		return // nearly every sender has then tried a second way, and its first still works
-	}
-	// The answer goes back by the sender's other way a moment later. Sent together, both could be lost in one
-	// fade of the radio, and TCP would then hold up the next text on every way.
-	for _, second := range origins[1:] {
-		o.node.Host.After(wire.CopyDelay, func() { o.Reply(second, delivered) })
+	for i, origin := range origins {
+		switch {
+		case i > 0 && !origin.IsCarried(): // see TakeSpread
+		case origin.Backlog:
+			o.replyWithin(origin, delivered, timers.LateAnswer)
+		default:
+			o.Reply(origin, delivered)
+		}
 	}
 }
 
-// TakeSpread takes an answer that another owner passes on. It may have overtaken its letter. This owner tells the sender
-// too, so that the other's disk cannot hold that up, and so that all three disks have the answer at once. It reports whether
-// the answer is a true one that this relay had already.
-func (o *Owner) TakeSpread(f *wire.Acknowledge) (repeated bool) {
+// TakeSpread takes an answer that the owner in a seat passes on. It may have overtaken its letter. The next owner tells the
+// sender too, by her other way if she has two, so that neither one disk nor one entry relay can hold that up. It does so with
+// the next packet that goes there. TakeSpread reports whether the answer is a true one that this relay had already.
+func (o *Owner) TakeSpread(seat int, f *wire.Acknowledge) (repeated bool) {
 	a := &f.Answer
 	signer := o.cardOf(a.To, a.ToKey)
 	if signer == nil || !o.node.Owns(a.To) {
@@ -60,8 +53,12 @@ func (o *Owner) TakeSpread(f *wire.Acknowledge) (repeated bool) {
 		return false
 	}
 	taken := o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date})
-	if len(taken.Origins) > 0 && !taken.Origins[0].Backlog && !o.sparesRepeats(taken.Origins[0]) {
-		o.Reply(taken.Origins[0], &wire.Delivered{Answer: *a})
+	if ways := taken.Origins; len(ways) > 0 && !ways[0].Backlog && !o.sparesRepeats(ways[len(ways)-1]) {
+		if o.node.Seat() == (seat+1)%3 {
+			o.replyWithin(ways[len(ways)-1], &wire.Delivered{Answer: *a}, timers.LateAnswer)
+		} else {
+			o.mesh.ReceiptOnDisk(func() {}) // so that all three disks have it at once
+		}
 	}
 	return !taken.New
 }
