@@ -146,9 +146,12 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 
 // serve takes what a device has sent through another relay.
 func (r *Relay) serve(from node.Origin, f *wire.Forward) {
-	if passing, isPassing := f.Frame.(*wire.Passing); isPassing {
-		r.ingress.TakePassing(from, passing)
-	} else {
+	switch inner := f.Frame.(type) {
+	case *wire.Passing:
+		r.ingress.TakePassing(from, inner)
+	case *wire.Receipts:
+		r.ingress.TakeShare(inner)
+	default:
 		r.owner.Serve(from, f.Device, f.Frame)
 	}
 }

@@ -29,13 +29,32 @@ type pendingCopy struct {
 	sentAt time.Duration // the original
 }
 
+// seatsOfCopies names the home relays whose copies will leave before the first can have answered. That one shares its receipts with them.
+func (x *transmitter) seatsOfCopies(s *stream, first *links.Path) (seats [3]bool) {
+	link, rank := x.links.Budget(), 0
+	for _, p := range x.ways(s) {
+		if p == first || !p.Welcomed() {
+			continue
+		}
+		rank++
+		delay := link.CopyDelayAt(rank)
+		if rank > len(x.copies) || !link.TwoWays() || delay == 0 || delay > link.RoundTrip()+wire.CopyDelay/2 {
+			break
+		}
+		if _, seat, _ := x.env.Roster().Find(p.Relay().Key); first.AtHome() && p.AtHome() {
+			seats[seat] = true
+		}
+	}
+	return seats
+}
+
 func (x *transmitter) planCopies(s *stream, frame *wire.Upload) {
 	if !x.links.Budget().TwoWays() {
 		return
 	}
 	f := &s.flights[len(s.flights)-1]
 	f.copy = new(*frame)
-	f.copy.Copy, f.copy.Backlog = true, false
+	f.copy.Copy, f.copy.Backlog, f.copy.CopiedVia = true, false, [3]bool{}
 	if f.backlog { // it is copied only with a later text, which may not overtake it
 		return
 	}

@@ -122,7 +122,7 @@ func (x *transmitter) phaseEnd(s *stream, phase phase) time.Duration {
 		return min(x.window.Due(s.flights[0].Flight, patience), w.latest.heardAt+patience)
 	case phase == sending && len(s.flights[0].copies) > 0:
 		return x.window.Due(s.flights[0].Flight, timeout) + s.flights[0].copiedAt - s.flights[0].At
-	case phase == sending && s.hasBacklog():
+	case phase == sending && s.isStreaming(len(s.flights)):
 		// Its letters share TLS records, as their receipts do with mail, and none of a record is read before all has come.
 		first := s.flights[0].Flight
 		first.Size = max(first.Size, wire.MaxPart)

@@ -64,17 +64,21 @@ func (x *transmitter) uploadSingly(d departure) {
 	retrying := x.depart(d)
 	frame.All, frame.AsksSole = retrying || x.links.Suspicious(), x.outbox.parts.People.MayBeSole(s.to)
 	frame.Backlog = !retrying && x.outbox.isBacklog(m)
+	size := len(frame.Letter.Seal)
+	mayCopy := size <= pace.SmallSealed && !retrying && s.cramped == 0 && m.row.TextSize() <= pace.Small && !s.isStreaming(len(s.flights)+1)
+	if mayCopy && !frame.Backlog {
+		frame.CopiedVia = x.seatsOfCopies(s, p)
+	}
 	if retrying {
 		x.repeat(p, frame)
 	} else {
 		p.Send(frame)
 	}
-	size := len(frame.Letter.Seal)
 	// The claims go beside the letter, and a team's photos have thousands, so they take room in the window too.
 	s.flights = append(s.flights, flight{Flight: x.window.Launch(size+uploadOverhead+len(m.claims)*claimBytes, x.env.Now()), pos: m.pos, path: p, backlog: frame.Backlog})
 	if size > pace.SmallSealed {
 		x.links.Budget().NoteBulk()
-	} else if !retrying && s.cramped == 0 && m.row.TextSize() <= pace.Small && !s.hasBacklog() {
+	} else if mayCopy {
 		x.planCopies(s, frame)
 	}
 	if len(s.flights) == 1 {
@@ -86,9 +90,9 @@ func (x *transmitter) uploadSingly(d departure) {
 	}
 }
 
-// hasBacklog reports whether the stream is sending as fast as its window lets it. The link then has no time to spare.
-func (s *stream) hasBacklog() bool {
-	return len(s.flights) > pace.SmallAtOnce && s.after(s.sent) != nil
+// isStreaming reports whether the stream, with so many letters in flight, sends as fast as its window lets it. The link then has no time to spare.
+func (s *stream) isStreaming(flights int) bool {
+	return flights > pace.SmallAtOnce && s.after(s.sent) != nil
 }
 
 // rewind uploads again from a position on. One owner's receipt for an unconfirmed letter stays good.

@@ -212,7 +212,7 @@ type Tags [3]Tag
 // code lists the tags behind one number, which also holds the frame's other flags.
 func (t *Tags) code(c *Coder, flags ...*bool) {
 	var present [len(t)]bool
-	var all [12]*bool
+	var all [14]*bool
 	for seat := range t {
 		present[seat] = t[seat] != Tag{}
 		all[seat] = &present[seat]

@@ -18,6 +18,10 @@ type Upload struct {
 	AsksSole bool
 	// Backlog says that the letter has waited long beside others. No standby copies it, and it and its answers may wait for others.
 	Backlog bool
+	// CopiedVia has the seats of the entry relay's cell through which copies will soon follow.
+	CopiedVia [3]bool
+	// Vouched, which only an entry relay sets, says that the sender has two receipts. An owner that has the letter does not answer.
+	Vouched bool
 }
 
 // BacklogGap is the longest that such a letter waits at its entry relay, and BacklogAnswers the same for its receipts.
@@ -26,7 +30,8 @@ const BacklogGap, BacklogAnswers = 50 * time.Millisecond, 30 * time.Millisecond
 func (f *Upload) Code(c *Coder) {
 	f.Letter.Code(c)
 	hasBefore, hasCard, hasFormer := f.Before != nil, len(f.Card) > 0, f.Former != nil
-	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard, &hasFormer, &f.AsksSole, &f.Backlog)
+	f.Tags.code(c, &f.All, &f.Copy, &hasBefore, &hasCard, &hasFormer, &f.AsksSole, &f.Backlog,
+		&f.CopiedVia[0], &f.CopiedVia[1], &f.CopiedVia[2], &f.Vouched)
 	optional(c, &f.Before, hasBefore)
 	if hasCard {
 		c.Bytes(&f.Card)
@@ -38,9 +43,18 @@ func (f *Upload) Code(c *Coder) {
 type Receipts struct {
 	Ref     Ref
 	Vouches []Vouch
+	// Attests pass only between relays. An owner gives one for each seat of the upload's CopiedVia. The entry relay
+	// passes two receipts to such a cellmate in a Forward, and their attests then go by the owners' seats.
+	Attests Tags
 }
 
-func (f *Receipts) Code(c *Coder) { c.subjectRef(&f.Ref); List(c, &f.Vouches, 3, (*Vouch).Code) }
+func (f *Receipts) Code(c *Coder) {
+	c.subjectRef(&f.Ref)
+	List(c, &f.Vouches, 3, (*Vouch).Code)
+	if (c.reading && c.More()) || f.Attests != (Tags{}) {
+		f.Attests.code(c)
+	}
+}
 
 // Syncing is an owner's word that it has a letter, and that its disk is slow. The sender may go on, but the letter is not saved.
 // Between relays it has no Return around it, since release 4.0.0 would take that for the owner's one answer.

@@ -26,6 +26,9 @@ type gather struct {
 	from  *mesh.Peer
 	first []wire.Vouch
 
+	copiedVia [3]bool   // of a letter; see shared.go
+	attests   wire.Tags // that came with the first
+
 	asking    *asking // nil unless it is a look-up
 	unadopted bool    // an answer to that has said so, which the next must not hide
 }
@@ -64,11 +67,14 @@ func (s *session) enterUpload(f *wire.Upload) {
 	if s.in.node.Overloaded() && s.showAnswers(&f.Letter.Route, letter.RefOf(&f.Letter)) {
 		return
 	}
+	f.Card, f.Vouched, s.inBacklog = nil, false, f.Backlog
+	if f.Copy && !f.All && s.answerCopy(cell, f) {
+		return
+	}
 	_, bundled := s.findBundled(f.Letter.ID)
 	if !f.All && !bundled {
-		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), new(gather))
+		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), &gather{copiedVia: f.CopiedVia})
 	}
-	f.Card, s.inBacklog = nil, f.Backlog
 	if s.owesCard(cell) || f.All {
 		f.Card = s.card.Bytes()
 	}
@@ -156,7 +162,9 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	pass := true
 	switch f := frame.(type) {
 	case *wire.Receipts:
-		pass = oneVouch(f.Vouches) && !s.foldReceipt(from, f) && (all || in.pairUp(letterKey(s.ticket, f.Ref.ID), from, &f.Vouches))
+		attests := f.Attests
+		f.Attests = wire.Tags{}
+		pass = oneVouch(f.Vouches) && !s.foldReceipt(from, f) && (all || s.pairReceipts(from, f, attests))
 	case *wire.FreshnessProofs:
 		pass = oneVouch(f.Vouches) && (all || in.pairUp(freshnessKey(s.ticket, f.Request), from, &f.Vouches)) && !s.holdForRoll(f)
 	case *wire.Unknown:

@@ -66,6 +66,7 @@ type Ingress struct {
 	passed     *recent.Map[uint64, time.Duration] // when
 	gathering  *recent.Map[gatherKey, *gather]
 	quickest   map[int]quickest // by cell
+	shares     *recent.Map[wire.ID, share]
 	bundled    *recent.Map[gatherKey, bundled]
 	shown      *recent.Map[showing, time.Duration] // when
 }
@@ -83,6 +84,7 @@ func New(c Config) *Ingress {
 		passed:    recent.New[uint64, time.Duration](rememberedAnswers),
 		gathering: recent.New[gatherKey, *gather](rememberedRequests),
 		quickest:  make(map[int]quickest),
+		shares:    recent.New[wire.ID, share](rememberedShares),
 		bundled:   recent.New[gatherKey, bundled](rememberedLetters),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),
 	}

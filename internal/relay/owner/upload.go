@@ -64,17 +64,19 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 		return wire.None
 	case outcome.Refused != wire.None:
 		return outcome.Refused
+	case f.Vouched && !outcome.New: // its sender has two receipts
+		return wire.None
 	case outcome.Answer != nil:
 		o.Reply(from, &wire.Delivered{Answer: outcome.Answer.Answer})
 		o.tellIfSyncing(from, device, ref)
 		return wire.None
 	case young:
-		o.vouch(from, device, place, f.AsksSole)
+		o.vouch(from, device, place, termsOf(f))
 		return wire.None
 	case outcome.New && f.Copy:
 		o.mail.CameAsCopy(place)
 	}
-	o.giveReceipt(from, device, place, f.AsksSole)
+	o.giveReceipt(from, device, place, termsOf(f))
 	return wire.None
 }
 
@@ -202,7 +204,7 @@ func (o *Owner) serveOffer(from node.Origin, device roster.Key, f *wire.Offer) {
 		o.Reply(from, want)
 	}
 	if f.Unsaved && !lastHeld.IsZero() {
-		o.giveReceipt(from, device, q.Place(lastHeld), false)
+		o.giveReceipt(from, device, q.Place(lastHeld), terms{})
 		o.hurryRepair(q)
 	} else if f.Unsaved && !lastAnswered.IsZero() {
 		o.tellIfSyncing(from, device, lastAnswered)
@@ -219,7 +221,7 @@ func (o *Owner) hurryRepair(q *mailbox.Queue) {
 
 // giveReceipt waits for the disk even for a letter that was here already, since a write can be
 // read before it is synced. A crash before the callback leaves a letter that nobody was promised.
-func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Place, asksSole bool) {
+func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Place, asked terms) {
 	q := o.mail.Queue(place.To, place.From)
 	e, held := q.Find(place.Ref)
 	if !held {
@@ -231,12 +233,12 @@ func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Pla
 		return
 	}
 	if o.mail.KnowsEveryRecord() && q.Mailbox().Owned() && !q.FollowsOrphan(e) {
-		o.vouch(to, device, place, asksSole)
+		o.vouch(to, device, place, asked)
 	}
 }
 
 // vouch is for a letter that is here, with all those before it.
-func (o *Owner) vouch(to node.Origin, device roster.Key, place mailbox.Place, asksSole bool) {
+func (o *Owner) vouch(to node.Origin, device roster.Key, place mailbox.Place, asked terms) {
 	pair := o.pairs.With(device)
 	if pair == nil {
 		return
@@ -244,17 +246,18 @@ func (o *Owner) vouch(to node.Origin, device roster.Key, place mailbox.Place, as
 	// The proof is made now, while the pair's key is in the processor's cache.
 	version := o.node.Version()
 	vouch := wire.Vouch{Seat: o.node.Seat(), Version: version}
-	if asksSole && o.cards.IsSole(place.To.Name) && o.cards.IsSole(place.From) {
+	if asked.sole && o.cards.IsSole(place.To.Name) && o.cards.IsSole(place.From) {
 		vouch.Proof = pair.SoleReceipt(place.Ref, version, o.mesh.Stamps())
 	} else {
 		vouch.Proof = pair.Receipt(place.Ref, version, o.mesh.Stamps())
 	}
 	receipts := &wire.Receipts{Ref: place.Ref, Vouches: []wire.Vouch{vouch}}
+	receipts.Attests = o.attest(to, asked.copiedVia, device, receipts)
 	o.mesh.ReceiptOnDisk(func() {
 		if version == o.node.Version() {
 			o.Reply(to, receipts)
 		} else {
-			o.giveReceipt(to, device, place, asksSole)
+			o.giveReceipt(to, device, place, asked)
 		}
 	})
 	o.tellIfSyncing(to, device, place.Ref)

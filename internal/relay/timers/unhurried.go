@@ -6,6 +6,8 @@ import "time"
 const (
 	// LateAnswer is how long a recipient's answer waits for a packet, if it is a repeat or its letter was part of a backlog.
 	LateAnswer = 400 * time.Millisecond
+	// SharedReceipts is how long the receipts that a cellmate has shared may answer a copy.
+	SharedReceipts = 2 * time.Second
 )
 
 // Look-ups.
