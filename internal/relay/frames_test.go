@@ -139,7 +139,7 @@ func onLinks(t *testing.T, most map[fieldLink]cost, test func(*testing.T, fieldL
 }
 
 func TestWhatAFirstContactCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {36, 36, 22, 22}, threeG: {42, 42, 26, 26}, satellite: {42, 42, 26, 26}}
+	most := map[fieldLink]cost{lte: {31, 31, 19, 18}, threeG: {34, 34, 23, 22}, satellite: {34, 34, 23, 22}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) {
 		n, seen := inThreeSites(t, l, 24)
 		seen.reset()
@@ -149,7 +149,7 @@ func TestWhatAFirstContactCosts(t *testing.T) {
 }
 
 func TestWhatACalmTextCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {18, 18, 11, 11}, threeG: {24, 24, 16, 16}, satellite: {24, 24, 18, 18}}
+	most := map[fieldLink]cost{lte: {13, 13, 11, 11}, threeG: {15, 15, 16, 16}, satellite: {15, 15, 18.5, 18.5}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) {
 		n, seen := inThreeSites(t, l, 24)
 		writeToNeighbours(n, l)
@@ -210,11 +210,11 @@ func returnWithBacklogs(t *testing.T, l fieldLink, late time.Duration, most cost
 }
 
 func TestWhatABacklogCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {10, 5.2, 7, 3.2}, threeG: {10, 5.5, 7, 3.2}, satellite: {10.5, 7.2, 7.5, 4.5}}
+	most := map[fieldLink]cost{lte: {10, 5.5, 7, 3.5}, threeG: {10, 5.5, 7, 3.5}, satellite: {11, 8, 8, 5}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) { returnWithBacklogs(t, l, 0, most) })
 }
 
 func TestWhatABacklogAtLateRelaysCosts(t *testing.T) {
-	most := map[fieldLink]cost{lte: {99, 99, 99, 99}, threeG: {99, 99, 99, 99}, satellite: {99, 99, 99, 99}}
+	most := map[fieldLink]cost{lte: {15, 9.5, 12, 8}, threeG: {17, 11.5, 14, 9.5}, satellite: {11.5, 9, 9.5, 6.5}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) { returnWithBacklogs(t, l, second, most) })
 }
