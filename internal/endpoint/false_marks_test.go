@@ -70,16 +70,16 @@ func TestAFolderThatWasPutBackKeepsTheMarksOfMailThatBeatTheSecondOwner(t *testi
 		m := s.from.Send(s.to, 100)
 		s.AwaitSaved(minute, m)
 		s.Run(minute)
-		s.Confine(lagging, s.to)
-		s.Sever(s.to, lagging)
+		apart, severed := s.Confine(lagging, s.to), s.Sever(s.to, lagging)
 		s.to.Start()
 		sim.AwaitDelivered(s.Network, m)
-		s.Cuts = nil
+		severed.Heal()
 		for _, r := range others {
 			r.Pause()
 		}
 		s.to.PutBack(backup)
 		s.AwaitReceived(minute, m)
+		apart.Heal() // not before, or the ack that waits on a cellmate's link might come first
 		for _, r := range others {
 			r.Resume()
 		}

@@ -107,6 +107,8 @@ func (pr *preferences) tellBelow(share float64) {
 			if was != nil && was.Resting && !now.Resting {
 				p.wake()
 			}
+		} else if now.RetryTimeout > was.RetryTimeout*5/4 {
+			pr.telling.NoLater(pr.env.Host, pr.toldAt+timers.PreferenceRest, pr.tell)
 		}
 	}
 }

@@ -156,7 +156,7 @@ func (p *Path) unanswered(asked, usual time.Duration, excused bool) {
 	heard := false
 	for _, other := range l.ranked {
 		heard = heard || other.heardAt > asked || other.since > l.replacedAt
-		if other.timedAt > asked && other.trip > usual {
+		if other.timedAt > asked && other.trip > usual+usual/8 { // less is a long link's jitter
 			excuse = max(excuse, asked+3*min(other.trip, 2*l.budget.RoundTrip())-now)
 		}
 	}

@@ -34,6 +34,8 @@ type Acknowledge struct {
 	Answer Answer
 	Date   Date // of the letter that was answered, by which an owner finds its row; 0 if there is none
 	Tags   Tags // the owner that the recipient tells needs none
+	// Stalled, from an owner, says that its disk is slow, so that the others must tell the sender.
+	Stalled bool
 }
 
 func (f *Acknowledge) Code(c *Coder) {
@@ -44,7 +46,7 @@ func (f *Acknowledge) Code(c *Coder) {
 	} else if c.reading {
 		f.Date = c.about.date
 	}
-	f.Tags.code(c)
+	f.Tags.code(c, &f.Stalled)
 }
 
 // Postpone tells an owner that the recipient has these letters, and cannot take them yet. The owner takes them out of

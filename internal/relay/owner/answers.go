@@ -20,7 +20,7 @@ func (o *Owner) RecipientAnswered(f *wire.Acknowledge) (news bool) {
 }
 
 func (o *Owner) passOn(f *wire.Acknowledge, origins []node.Origin) {
-	f.Tags[o.node.Seat()] = wire.Tag{}
+	f.Tags[o.node.Seat()], f.Stalled = wire.Tag{}, o.sync.isStalled(o.node.Host.Now())
 	for _, mate := range o.mesh.Cell(o.node.Cell()) {
 		if mate != nil {
 			mate.Send(f)
@@ -53,12 +53,22 @@ func (o *Owner) TakeSpread(seat int, f *wire.Acknowledge) (repeated bool) {
 		return false
 	}
 	taken := o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date})
-	if ways := taken.Origins; len(ways) > 0 && !ways[0].Backlog && !o.sparesRepeats(ways[len(ways)-1]) {
-		if o.node.Seat() == (seat+1)%3 {
-			o.replyWithin(ways[len(ways)-1], &wire.Delivered{Answer: *a}, timers.LateAnswer)
-		} else {
-			o.mesh.ReceiptOnDisk(func() {}) // so that all three disks have it at once
-		}
+	if len(taken.Origins) == 0 {
+		return !taken.New
+	}
+	way, delivered := taken.Origins[0], &wire.Delivered{Answer: *a}
+	if taken.WasYoung && !f.Stalled { // a queue's other way may be long out of use
+		way = taken.Origins[len(taken.Origins)-1]
+	}
+	switch {
+	case o.sparesRepeats(way):
+	case f.Stalled:
+		o.Reply(way, delivered)
+	case way.Backlog:
+	case o.node.Seat() == (seat+1)%3:
+		o.replyWithin(way, delivered, timers.LateAnswer)
+	default:
+		o.mesh.ReceiptOnDisk(func() {}) // so that all three disks have it at once
 	}
 	return !taken.New
 }

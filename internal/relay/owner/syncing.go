@@ -20,6 +20,10 @@ type syncWatch struct {
 	took    time.Duration // the last
 }
 
+func (w *syncWatch) isStalled(now time.Duration) bool {
+	return w.took >= timers.StalledSync || w.waiting && now-w.since >= timers.StalledSync
+}
+
 // tellIfSyncing is for a letter whose receipt or answer has begun to wait.
 func (o *Owner) tellIfSyncing(to node.Origin, device roster.Key, ref wire.Ref) {
 	w, now := &o.sync, o.node.Host.Now()
@@ -27,7 +31,7 @@ func (o *Owner) tellIfSyncing(to node.Origin, device roster.Key, ref wire.Ref) {
 		w.waiting, w.since = true, now
 		o.node.Store.Sync(func() { w.waiting, w.took = false, o.node.Host.Now()-w.since })
 	}
-	if max(now-w.since, w.took) < timers.StalledSync || o.node.Store.Failing() != nil || to.IsCarried() {
+	if !w.isStalled(now) || o.node.Store.Failing() != nil || to.IsCarried() {
 		return
 	}
 	pair := o.pairs.With(device)
