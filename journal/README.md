@@ -97,6 +97,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [half-broken-networks](half-broken-networks.md): One package makes every connection, and copes with proxies, small packets and bad name servers.
 - [radio-wake-ups](radio-wake-ups.md): A longer keep-alive was tried and removed. The target for wake-ups is missed.
 - [resting-standbys](resting-standbys.md): A metered device asks its standbys for fewer heartbeats, but not on a slow link.
+- [spared-frames](spared-frames.md): A backlog takes one way, cellmates share receipts, and one owner is asked for a card.
 - [first-copies](first-copies.md): A text's first copy has a share of its own, and the user hears of two receipts before `saved`.
 - [saved-beside-the-silent](saved-beside-the-silent.md): `saved` still waits for a silent relay or mirror, since no quicker rule was safe.
 - [a-link-that-may-have-slowed](a-link-that-may-have-slowed.md): What is unanswered drains at 2 kbit/s, and the search and mail take turns by that.
