@@ -333,6 +333,11 @@ func TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce(t *testing.T) {
 				if _, ok := f.(*wire.Delivered); ok && !sim.OfKeyLetter(f) {
 					sent = append(sent, s.Elapsed())
 				}
+				if forward, ok := f.(*wire.Forward); ok {
+					if _, isShare := forward.Frame.(*wire.Receipts); isShare {
+						return // so that the owners hear of both ways
+					}
+				}
 				l.Send(f)
 			}
 		}

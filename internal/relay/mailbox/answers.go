@@ -33,10 +33,9 @@ type Arrival struct {
 
 // Taken is what became of an answer that was handed to the store.
 type Taken struct {
-	New      bool          // it was not kept before, or a letter has ceased to wait
-	Origins  []node.Origin // the ways back to the sender, the latest first, if a letter has ceased to wait
-	WasYoung bool          // so those are its own ways, and not the last two of its sender
-	Refused  wire.Reason   // why it was not kept, if the relay had no room. One that is merely too old has None.
+	New     bool          // it was not kept before, or a letter has ceased to wait
+	Origins []node.Origin // the ways back to the sender, the latest first, if a letter has ceased to wait
+	Refused wire.Reason   // why it was not kept, if the relay had no room. One that is merely too old has None.
 }
 
 // TakeAnswer keeps an answer, and deletes or sets aside the letters that it answers. It is the only way in which a true letter

@@ -231,7 +231,7 @@ func (s *Store) ackYoung(m *Mailbox, book *ledger, a *wire.Answer, date wire.Dat
 	s.keep(book, &Kept{Answer: *a, Under: a.Day, Counts: true}, true)
 	s.node.Counters.Acked++
 	m.reader.YoungAcked(y)
-	return Taken{New: true, Origins: y.origins.known(), WasYoung: true}, true
+	return Taken{New: true, Origins: y.origins.known()}, true
 }
 
 // pairFor is Pair, but it leaves a name's letters young if the answer ends none of them, as when an ack comes twice or overtakes

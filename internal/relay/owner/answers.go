@@ -26,21 +26,28 @@ func (o *Owner) passOn(f *wire.Acknowledge, origins []node.Origin) {
 			mate.Send(f)
 		}
 	}
+	if len(origins) == 0 {
+		return
+	}
 	delivered := &wire.Delivered{Answer: f.Answer}
-	for i, origin := range origins {
-		switch {
-		case i > 0 && !origin.IsCarried(): // see TakeSpread
-		case origin.Backlog:
-			o.replyWithin(origin, delivered, timers.LateAnswer)
-		default:
-			o.Reply(origin, delivered)
-		}
+	if origins[0].Backlog {
+		o.replyWithin(origins[0], delivered, timers.LateAnswer)
+		return
+	}
+	o.Reply(origins[0], delivered)
+	if o.node.Overloaded() {
+		return // nearly every sender has then tried a second way, and its first still works
+	}
+	// The answer goes back by the sender's other way a moment later. Sent together, both could be lost in one
+	// fade of the radio, and TCP would then hold up the next text on every way.
+	for _, second := range origins[1:] {
+		o.node.Host.After(wire.CopyDelay, func() { o.replyWithin(second, delivered, timers.LateAnswer) })
 	}
 }
 
 // TakeSpread takes an answer that the owner in a seat passes on. It may have overtaken its letter. The next owner tells the
-// sender too, by her other way if she has two, so that neither one disk nor one entry relay can hold that up. It does so with
-// the next packet that goes there. TakeSpread reports whether the answer is a true one that this relay had already.
+// sender too, with the next packet that goes that way, so that one owner cannot hold that up. TakeSpread reports whether the
+// answer is a true one that this relay had already.
 func (o *Owner) TakeSpread(seat int, f *wire.Acknowledge) (repeated bool) {
 	a := &f.Answer
 	signer := o.cardOf(a.To, a.ToKey)
@@ -57,9 +64,6 @@ func (o *Owner) TakeSpread(seat int, f *wire.Acknowledge) (repeated bool) {
 		return !taken.New
 	}
 	way, delivered := taken.Origins[0], &wire.Delivered{Answer: *a}
-	if taken.WasYoung && !f.Stalled { // a queue's other way may be long out of use
-		way = taken.Origins[len(taken.Origins)-1]
-	}
 	switch {
 	case o.sparesRepeats(way):
 	case f.Stalled:
