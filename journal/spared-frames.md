@@ -15,8 +15,9 @@ Frames between relays, and then on devices' links, for each text. A backlog's fi
 | A calm text | LTE | 3G | 30 kbit/s |
 | --- | ---: | ---: | ---: |
 | Before | 17.5; 10.4 | 23.4; 14.7 | 23.4; 17.0 |
-| Two owners send `Delivered`, once each | 15.6; 10.4 | 21.5; 14.6 | 21.5; 16.9 |
+| Two owners send `Delivered`, and not three | 15.6; 10.4 | 21.5; 14.6 | 21.5; 16.9 |
 | Cellmates share receipts | 11.7; 10.3 | 13.9; 14.1 | 13.8; 16.6 |
+| The first of those owners uses both of the sender's ways again (see below) | 12.1; 10.5 | 14.2; 14.6 | 14.0; 17.0 |
 
 | A first contact | LTE | 3G |
 | --- | ---: | ---: |
@@ -59,14 +60,15 @@ If the receipts are not there in time, or any of the relays runs 5.0.0, the copy
 ## Wrong guesses
 
 - The second `Delivered` first went by the sender's older way. For a busy pair that way can be long out of use, so its entry relay had no credit left, and dropped it. Beside a slow disk the p99 until
-  `delivered` rose from 0.3 to 5.6 s. Only a young letter's own ways are trusted now, and an owner whose disk has stalled has both cellmates tell the sender at once.
+  `delivered` rose from 0.3 to 5.6 s. Then only the latest way was used, and a sender missed most of 200 refusals, since that way had carried one poll.
+  So the first owner uses both ways as it did, and one whose disk has stalled has both cellmates tell the sender at once.
 - An entry relay can call any letter a backlog, which stops the standbys' copies. So owners attest no such letter, and its copy then brings theirs back.
 - The quickest owner was first used only if it had answered within 30 ms. That switched it off in a fleet's return, when it matters most.
 
 ## What it costs
 
 - A failing lead costs a backlog one retry timeout at each end. A backlog is two or more texts that have waited 5 s and four timeouts. Calls for help and roll calls never are.
-- An entry relay that passes receipts on, and withholds `Delivered`, can delay that word until the sender's poll, after 4 s. So can an owner that passes an ack to only one cellmate.
+- An entry relay that shares receipts, and withholds `Delivered`, can delay that word until the sender's poll after 4 s, for about one text in three. So can an owner that passes an ack to only one cellmate.
 - If the owner that is asked for cards fails, one look-up at each entry relay waits for twice that owner's usual time and 10 ms, which is 60 ms at most in a calm network.
 - A device whose home relays both welcome it very late sends no copies for up to 8 s.
 

@@ -37,10 +37,15 @@ type standIn struct {
 	failures  int
 	retryAt   time.Duration
 	owed      int // calls that it has been asked for, and has not brought
+	earned    int // how many more than the fewest it may be asked for
+	askedAt   time.Duration
 }
 
 // mostCalled bounds the passages to the device. Its senders close theirs soon after the last answer.
 const mostCalled = 4096
+
+// fewestCalls are asked for on any link.
+const fewestCalls = 2
 
 func newListening() listening { return listening{accepted: recent.New[acceptance, *party](mostCalled)} }
 
@@ -157,12 +162,13 @@ func (s *Service) fail(st *standIn) {
 }
 
 // askForCalls keeps about a second's worth on their way. They queue behind the mail that earlier ones have brought, which sets their pace.
+// The link may have slowed since its rate was measured, so only calls that come promptly earn more.
 func (s *Service) askForCalls(st *standIn) {
 	const bytesForEach = 1500 // two stand-ins' calls, and a text
-	most := min(max(s.Links.Budget().DownRate()/bytesForEach, 2), wire.MaxCalls)
+	most := min(max(s.Links.Budget().DownRate()/bytesForEach, fewestCalls), fewestCalls+st.earned, wire.MaxCalls)
 	if st.path != nil && st.path.Ready() && st.owed <= most/2 {
 		st.path.Send(&wire.Passing{Kind: wire.Listen, Alarms: true, Window: most - st.owed})
-		st.owed = most
+		st.owed, st.askedAt = most, s.env.Now()
 	}
 }
 
@@ -173,6 +179,11 @@ func (s *Service) takeCall(from *links.Path, f *wire.Passing) (wanted bool) {
 		return false
 	}
 	st.owed--
+	if s.env.Now() < st.askedAt+time.Second+s.Links.Budget().RoundTrip() {
+		st.earned = min(st.earned+1, wire.MaxCalls)
+	} else {
+		st.earned /= 2
+	}
 	defer s.askForCalls(st)
 	key := acceptance{f.Route, f.Call}
 	sender, known := s.accepted.Get(key)
