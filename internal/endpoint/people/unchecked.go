@@ -57,6 +57,10 @@ type checks struct {
 	expected    []expectation // oldest first
 	connectedAt time.Duration
 	overdue     host.Alarm
+
+	hurried   map[string]bool // see Hurry
+	hurries   pace.Ration
+	nextHurry host.Alarm
 }
 
 // An expectation is mail that its receipts will most likely check.
@@ -127,7 +131,12 @@ func (s *Set) awaitReceipts() {
 		if !s.isUnchecked(e.address, e.pos) {
 			continue
 		}
-		if due := max(e.since, all.connectedAt) + time.Second + 2*s.Links.Budget().RetryTimeout(); due > s.env.Now() {
+		since := max(e.since, all.connectedAt)
+		due := since + time.Second + 2*s.Links.Budget().RetryTimeout()
+		if s.Links.Lead().Queued(since) { // the letter waits in a relay's line, as a question would
+			due += wire.MaxSlowDown
+		}
+		if due > s.env.Now() {
 			all.overdue.NoLater(s.env.Host, due, s.awaitReceipts)
 			return
 		}
@@ -135,11 +144,39 @@ func (s *Set) awaitReceipts() {
 	}
 }
 
-// Hurry implements outbox.People.
+// Hurry implements outbox.People. In an overload all receipts are late, and a question for each text would be a fifth of the relays'
+// work. So these questions are rationed. One serves every address, and later receipts often make it needless.
 func (s *Set) Hurry(of string) {
-	if u := s.checks.byAddress[of]; u != nil && u.from <= u.last && u.asked < u.last && !s.isWanted(of) {
+	all := &s.checks
+	if !s.needsQuestion(of) {
+		return
+	}
+	if all.hurried == nil {
+		all.hurried = make(map[string]bool)
+	}
+	all.hurried[of] = true
+	if !all.nextHurry.IsSet() {
+		s.env.After(&all.nextHurry, 0, s.askHurried)
+	}
+}
+
+func (s *Set) needsQuestion(of string) bool {
+	u := s.checks.byAddress[of]
+	return u != nil && u.from <= u.last && u.asked < u.last && !s.isWanted(of)
+}
+
+func (s *Set) askHurried() {
+	const gap, atOnce = time.Second, 2
+	all := &s.checks
+	maps.DeleteFunc(all.hurried, func(of string, _ bool) bool { return !s.needsQuestion(of) })
+	if len(all.hurried) > 0 && !all.hurries.Take(s.env.Now(), gap, atOnce) {
+		s.env.After(&all.nextHurry, gap/4, s.askHurried)
+		return
+	}
+	for _, of := range slices.Sorted(maps.Keys(all.hurried)) {
 		s.want(of, prompt)
 	}
+	all.hurried = nil
 }
 
 // AwaitCheck implements outbox.People.

@@ -33,7 +33,10 @@ func (s *session) pairReceipts(from *mesh.Peer, f *wire.Receipts, attests wire.T
 	if !in.pairUp(key, from, &f.Vouches) {
 		return false
 	}
-	for seat := 0; seat < len(attests) && in.node.Seated(); seat++ {
+	if !in.node.Seated() || in.node.CellOverloaded() { // its cellmates then drop copies
+		return true
+	}
+	for seat := range attests {
 		mate, none := in.mesh.Cell(in.node.Cell())[seat], wire.Tag{}
 		if g.copiedVia[seat] && mate != nil && g.attests[seat] != none && attests[seat] != none {
 			shared := &wire.Receipts{Ref: f.Ref, Vouches: f.Vouches}
