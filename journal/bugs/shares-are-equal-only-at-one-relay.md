@@ -41,3 +41,7 @@ pace: in such an overload it moves about a tenth less than before. Short rests d
 This has run only in the simulation.
 
 **Tests.** `TestQuietSendersWhoShareOneRelayDoNotWaitForBusyOnesAtTheOthers` and `TestARelayThatFeignsALineCannotIdleItsCell`.
+
+**A second fix.** The cost of the rests was judged against the overload's best second, which was often one in which the senders had not got up to speed: 135 letters, where the cell could take 390.
+A liar then kept the cell at two thirds, in two seeds of eight. Now the fourth second of rests, and every twentieth after it, has none. Beside the liar 257 to 324 move in a second, where it was 212 to 303.
+In one seed of sixteen, 10 quiet senders' texts of 900 were then late, where the test allows 9.

@@ -23,6 +23,8 @@ const (
 	// A relay is asked to rest for one whose senders are this many times as many, and each get this many times less.
 	inequality = 2
 	restBan    = 10 * sharePeriod
+	// After so many periods of rests, and then now and again, one has none.
+	trialAfter, trialEvery = 3, 20
 )
 
 // shares is an owner's count of the present period.
@@ -32,6 +34,7 @@ type shares struct {
 	period       host.Alarm
 	stored, best int // in this period, and in the overload's best
 	wasted       int // letters that the rests have cost beyond those that they helped
+	rested       int // periods in which some relay has rested
 	bannedUntil  time.Duration
 }
 
@@ -94,13 +97,21 @@ func (g *Gate) reviewShares() {
 		}
 	}
 	if resting {
-		s.wasted = max(s.wasted+s.best-s.stored-helped, 0)
+		s.wasted, s.rested = max(s.wasted+s.best-s.stored-helped, 0), s.rested+1
 	}
+	// The best period may be from before the senders had got up to speed, and rests would then hide what they cost.
+	isTrial := resting && s.rested%trialEvery == trialAfter
 	if s.wasted > s.best/2 { // one period alone varies too much
 		s.wasted, s.bannedUntil = 0, now+restBan
 	}
 	for _, e := range s.entries {
 		switch {
+		case isTrial && e.link == nil:
+			g.TakeRest(nil, 0)
+			continue
+		case isTrial:
+			e.link.Send(&wire.SlowDown{Wait: time.Millisecond})
+			continue
 		case now < s.bannedUntil:
 			e.rest = 0
 		case slices.ContainsFunc(waiting, e.outdoes):
