@@ -130,8 +130,9 @@ class Brief:
             for i, (life, t, m) in enumerate(came):
                 for earlier, then, first in [c for j, c in enumerate(came) if j != i and (c[1], j) < (t, i) and self.name(c[0]) == self.name(life)]:
                     limit = "it came again, marked" if m.get("may_repeat") and len(self.folders(key[1])) + len(self.faults("damage", at=[life])) > 1 else None
-                    if not limit and earlier != life and not self.ack_had_time(earlier, then, first):
-                        limit = "it came unmarked to a later folder, and the first may have lost its ack"
+                    by_hand = any(self.lives[folder].get("how") in ("copy", "put-back") for folder in (earlier, life))  # only its acks tell such a folder that it went back
+                    if not limit and earlier != life and by_hand and not self.ack_had_time(earlier, then, first):
+                        limit = "it came unmarked to a folder that was copied by hand, and the first may have lost its ack"
                     self.judge(limit, "P2 twice, and not marked", (key, earlier, then, self.ended[earlier], life, t, self.said[key]))
             if "cancelled" in self.said[key]:
                 sender = self.requests[key[0]]["life"]

@@ -26,9 +26,13 @@ class Staff(Brief):
         """A note to herself goes to her other devices, if she has any."""
         return person(self.name(self.requests[key[0]]["life"])) == key[1] and len({self.name(life) for life in self.folders(key[1])}) > 1
 
+    def covered(self):
+        """The messages for which a wait for `saved` was over."""
+        return {key for key, _, _, row in self.views if row["state"] in ("saved", "delivered") and not row.get("unsaved")}
+
     def every_device(self):
         """Each device gets what was written after it joined, or names a gap if a restore lost that."""
-        covered = {key for key, _, _, row in self.views if row["state"] in ("saved", "delivered") and not row.get("unsaved")}  # a wait for `saved` was over
+        covered = self.covered()
         saved = {(key, c["device"]) for key, _, _, row in self.views for c in row.get("copies") or [] if c["state"] in ("saved", "delivered")}
         for key in self.stored:
             q, said = self.requests[key[0]], self.said[key]
@@ -62,11 +66,13 @@ class Staff(Brief):
                     self.broken["a copy is called delivered, and is not in that device's inbox"].append((key, life, t, c))
             if row["state"] == "saved" and (lacking := [c for c in row.get("copies") or [] if c["state"] == "queued" and not c.get("own") and not self.was_revoked(c["device"], t)]):
                 self.broken["saved, while a copy is only queued"].append((key, life, t, lacking))
+        written = {(life, row["id"]) for _, life, _, row in self.views}
         for e in [e for e in self.of["outbox"] if e["last"]]:
             living = {name for life in self.final for name in (self.name(life), person(self.name(life)))}
             for row in [row for row in e["rows"] if row.get("state") in ("queued", "saved") and row["to"] in living]:
-                if row.get("no_device") and any(self.name(life) not in map(self.name, self.final) for life in self.folders(person(row["to"]))):
-                    continue  # it is for a slot that stayed empty, and `every_device` asks whether her others have it
+                is_text = (e["life"], row["id"]) in written
+                if row.get("no_device") and not is_text and any(self.name(life) not in map(self.name, self.final) for life in self.folders(person(row["to"]))):
+                    continue  # a notice, or part of a roll call, waits for that slot's next device
                 self.broken["still undelivered at rest"].append((e["life"], {k: row.get(k) for k in ("pos", "to", "state", "reason", "sent", "copies", "automatic", "size")}))
 
     def sent_elsewhere(self):
@@ -102,9 +108,11 @@ class Staff(Brief):
         for e in [e for e in self.of["inbox"] if e["last"]]:
             for m in [m for m in e["rows"] if any(f["state"] != "complete" for f in m.get("attachments", []))]:
                 sender = self.requests[m["tag"]]["life"]
-                limit = "a file's sender has ended" if self.ended[sender] < NEVER and "saved" not in self.said[m["tag"], person(self.name(e["life"]))] else \
-                    "a lost store had answered for a file, which the restored one shows as lost" if m["pos"] in self.inherited[e["life"]] and all(
-                        f["state"] in ("complete", "lost") for f in m["attachments"]) else None
+                unsaved = self.ended[sender] < NEVER and (m["tag"], person(self.name(e["life"]))) not in self.covered()
+                had = {n for old in self.line(e["life"])[1:] for seen in self.of["inbox"] if seen["life"] == old for row in seen["rows"] if row.get("id") == m["id"]
+                       for n, f in enumerate(row["attachments"]) if f["state"] == "complete"}
+                fetched = m["pos"] in self.inherited[e["life"]] and all(f["state"] == "complete" or f["state"] == "lost" and n in had for n, f in enumerate(m["attachments"]))
+                limit = "a file's sender ended before it was saved" if unsaved else "a lost store had fetched a file, which the restored one shows as lost" if fetched else None
                 self.judge(limit, "a file never came", (e["life"], m["pos"], m["tag"], sender, [(f["state"], f.get("reason")) for f in m["attachments"]]))
 
     def homes(self, name, since, until):
@@ -276,4 +284,5 @@ class Staff(Brief):
         for e in self.of["died"] + self.of["unready"] + [e for e in self.of["op"] if e["code"] and "--wait" in e["args"]]:
             self.broken["a program ended, or the network did not settle"].append(e)
         for e in self.of["log"]:
-            self.limits["a log has errors"].append(e)
+            disks = self.faults("power", "empty-disk", "old-disk", "lost-cell")
+            self.judge("a log has errors, after a disk's fault" if disks else None, "a log has errors", e)
