@@ -67,7 +67,7 @@ func (l *listing) all() []listed {
 func (p *peer) listed() listed {
 	row := listed{name: p.name, state: p.state, shown: p.state, key: wire.EndedKey(p.key[:]), further: p.address != "", alarmedMs: p.alarmedMs, change: p.change}
 	if !p.revoked {
-		row.doubt = p.doubt()
+		row.doubt = p.doubtForOthers()
 	}
 	return row
 }

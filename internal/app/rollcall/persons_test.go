@@ -44,6 +44,20 @@ func TestOneAnswerDoesForAllHerDevices(t *testing.T) {
 	s.Await("her laptop to ask again", time.Minute, func() bool { return s.at(laptop).Owed })
 }
 
+func TestHerLaptopsSafeCountsThoughHerNewPhoneHasYetToAnswer(t *testing.T) {
+	s := newScene(t)
+	laptop := s.withLaptop()
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	next := s.her.Replace()
+	s.her.Destroy()
+	s.PublishCards(next.Card)
+	next.Start()
+	s.awaitRow(rollcall.Reached, rollcall.NewPhone)
+	s.Must(s.answerOn(laptop, rollcall.Safe))
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+}
+
 func TestOnlyItsOwnDeviceEndsACallForHelp(t *testing.T) {
 	s := newScene(t)
 	laptop := s.withLaptop()

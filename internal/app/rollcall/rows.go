@@ -258,11 +258,18 @@ func (p *peer) counting() *answer {
 
 // doubt says why the answer that counts may not be her latest.
 func (p *peer) doubt() Doubt {
-	switch counting := p.answers.counting(); {
+	if counting := p.answers.counting(); counting != nil && counting.by != p.key && !p.revoked && !p.answers.contested() {
+		return NewPhone
+	}
+	return p.doubtForOthers()
+}
+
+// doubtForOthers says why this device may hide a call for help. That its answer is a replaced phone's is no cause, so her
+// other device's "safe" counts as it did while that phone was only revoked.
+func (p *peer) doubtForOthers() Doubt {
+	switch {
 	case p.answers.contested():
 		return OrderUnknown
-	case counting != nil && counting.by != p.key && !p.revoked:
-		return NewPhone
 	case p.unsure:
 		return MailLost
 	case p.mailWaits:

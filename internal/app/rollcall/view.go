@@ -316,7 +316,7 @@ func (row *Person) addDevices(c *call, rows []*peer) {
 			a.Device = p.name
 			row.Answers = append(row.Answers, a)
 		}
-		if !p.revoked {
+		if !p.revoked && row.State != Safe {
 			row.Doubt = cmp.Or(row.Doubt, c.doubtOf(p))
 		}
 	}
