@@ -452,8 +452,24 @@ These changes came afterwards. `PLANT=1` sees all 29 of its faults, of which fou
 | A block holds on all her devices. | A device may go by a choice made on another. It must, once it shows something that she wrote there afterwards. | Yes: such a block was not checked. |
 | Mail enters the inbox when its block is undone, marked. | It may have one new position, if the old one was never in the inbox and is gone. It must be marked, and an acceptance must have been made before it entered. Its place among its sender's mail is not judged. | Yes: at rest no mail may stay out after an undo. |
 | A blocked person's timers wait. | A device whose user may still block the last setter need not have his timer. | No. After an undo it must, as before. |
+| A device that is found after its mail was erased names a gap. | It may lack such a text, which may be `abandoned`. The text must have been erased before any word of `saved`, and before its sender listed that device, and the gap must be there. | No. With no gap it is still K1. |
+| Mail for a revoked device waits for its next. | That kind now takes only notices, parts of roll calls, and notes to herself. | Yes: a waiting text for someone who has a device is a new kind. |
+
+A call for help is `delivered` once one desk has it, and must ring at the second three minutes after it was made. If a caller is destroyed at that word with a desk's copy unsaved,
+the rig now waits those three minutes before its last listing. The rule is unchanged, and failed at seed 8983545, when seats passed a call on only after ten minutes.
 
 A blocked message can be deleted with its conversation between two looks of the rig. That allowance now covers a block made on any of her devices.
+
+## Four excuses of `load-of-people` (K65)
+
+| It excused | Now |
+| --- | --- |
+| An unmarked repeat at any later folder whose forerunner may have lost its ack | Only at a folder that was copied or put back by hand. A restored or new phone marks all older mail. |
+| Any lost file of an inherited message at a restored device | Only a file that a lost store was seen to have whole. |
+| A missing file whose sender ended without showing `saved` | Not if it had shown `delivered` without `unsaved`. |
+| Any mail that waits for a revoked device, and any error in a log | No text may wait, and an error is a fault unless a disk was hit. |
+
+Two excuses stay, since they are beyond the promises: a whole cell that is lost together with the sender, and a cancel that never left a lost store.
 
 ## A repeat behind a message that has no time
 

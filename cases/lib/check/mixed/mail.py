@@ -49,7 +49,8 @@ class Mail(Record):
                             a.marks,
                         )
             for gap in life.final["gaps"] if life.working and not life.changed else []:
-                if all(o.working and not o.changed for o in self.devices[person(gap["from"])]):
+                is_due = any(person(gap["from"]) == m.sender.person and self.is_named_as_gap(m, life) for m in self.messages.values())
+                if not is_due and all(o.working and not o.changed for o in self.devices[person(gap["from"])]):
                     self.bad("a gap between devices that never changed", life.folder, gap)
 
     def needless_marks(self, a: Arrival) -> set[str]:
@@ -118,6 +119,13 @@ class Mail(Record):
                     if life.working and life.name != sender.name and life.joined < m.asked and m.tag not in life.got and not self.may_be_unread(m, life, m.to):
                         self.missing(m, life, having, "her own message does not show on her other device")
 
+    def is_named_as_gap(self, m: Message, life: Life) -> bool:
+        """Whether a message was erased before it was saved, and before its sender had found a device of hers, which names a gap for it."""
+        if m.to != life.person or m.tag in life.got or m.erased >= m.saved or life.changed:
+            return False
+        known = {c["device"] for _, _, row in m.states if not row.get("erased") for c in row.get("copies", [{"device": m.to}])}
+        return life.name not in known and any(person(gap["from"]) == m.sender.person for gap in life.final.get("gaps", []))
+
     def was_promised(self, m: Message, life: Life) -> bool:
         """A message that is delivered and `unsaved` is promised only to the devices whose copies are saved."""
         return m.saved < NEVER or "delivered" in m.seen and m.copies.get(life.name, {}).get("state") not in ("queued", None)
@@ -143,7 +151,7 @@ class Mail(Record):
             len(having),
         )
         gone = not sender.working
-        if gone and not self.was_promised(m, life):
+        if gone and not self.was_promised(m, life) or self.is_named_as_gap(m, life):
             return
         if life.kind == "restored" and (any(m.tag in old.got for old in self.line(life)[1:]) or own and m.asked < life.born):
             if (
@@ -292,7 +300,7 @@ class Mail(Record):
                             row.get("copies"),
                         )
                     break
-            if "abandoned" in m.seen:
+            if "abandoned" in m.seen and not any(self.is_named_as_gap(m, o) for o in self.devices[m.to]):
                 self.bad("a message was abandoned, though no phone changed" if steady else "known K2: abandoned after a change of phone", m.tag, m.to, m.erased)
         for life in [life for life in self.lives.values() if life.working]:
             if (
@@ -310,7 +318,7 @@ class Mail(Record):
                         "a state went back when the text was erased"
                         if empty and row.get("erased") and row.get("copies")
                         else "known: mail waits for a revoked device, while another of hers works"
-                        if empty
+                        if empty and (row["id"] not in self.tag_of or row["to"] == life.person)
                         else "a message still waits after the rest",
                         life.folder,
                         self.tag_of.get(row["id"]),
