@@ -458,6 +458,9 @@ These changes came afterwards. `PLANT=1` sees all 29 of its faults, of which fou
 A call for help is `delivered` once one desk has it, and must ring at the second three minutes after it was made. If a caller is destroyed at that word with a desk's copy unsaved,
 the rig now waits those three minutes before its last listing. The rule is unchanged, and failed at seed 8983545, when seats passed a call on only after ten minutes.
 
+The rig revoked what it took for her only device with `revoke NAME`. If her laptop was being restored just then, that was revoked too, and the record did not say so.
+Seed 2175572 gave 100 false reports that way. The rig now gives `--only`.
+
 A blocked message can be deleted with its conversation between two looks of the rig. That allowance now covers a block made on any of her devices.
 
 ## Four excuses of `load-of-people` (K65)

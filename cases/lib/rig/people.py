@@ -25,6 +25,8 @@ exec {new}/driftwood "$@"
 class People(Run):
     """Its own kinds of fault are outage, lost-cell, wakes, add-device and false-rosters."""
 
+    revoking = ("--only",)  # another of her devices may be joining or being restored, and the record has only this one as revoked
+
     def __init__(self, seed, seconds, cells, devices, faults, *args, browsers=False, old=""):
         self.old = [f"n{seed}x{i:02}" for i in (8, 9, 11, 14, 20)] if old else []
         if old:

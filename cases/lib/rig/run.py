@@ -173,6 +173,8 @@ class Life:
 
 
 class Run:
+    revoking = ()  # more flags for the command
+
     def __init__(self, seed=1, seconds=120, cells=3, devices=36, faults=(), rate=40, couriers=10, pace=1.0, rest=150):
         self.rnd, self.seconds, self.faults, self.rate, self.pace, self.rest = random.Random(seed), seconds, set(faults), rate, pace, rest
         self.record, self.tags, self.began = [], itertools.count(1), now()
@@ -915,7 +917,7 @@ class Run:
         by_order = kind == "wipe" and self.rnd.random() < 0.5
         if kind == "revoke" or by_order:
             with self.desk_lock:
-                code, said = self.operator("driftwood-ops", "revoke", *desk(), life.name, *["--wipe"] * by_order)
+                code, said = self.operator("driftwood-ops", "revoke", *desk(), *self.revoking, life.name, *["--wipe"] * by_order)
             self.note("revoked", life=life.folder, code=code, said=said)
         elif kind == "wipe":
             code, _ = self.operator("driftwood", "wipe", "--dir", life.folder, "--yes")
