@@ -63,6 +63,7 @@ func (e *Endpoint) cardChanged(name string) {
 		e.index.Changed(e.cards.AddressOf(name))
 		if contact.Key != "" {
 			e.teams.NewDevice(e.cards.AddressOf(name), name)
+			e.env.Host.After(0, func() { e.tellNewPhoneOfTimer(name) })
 		}
 	}
 }

@@ -117,6 +117,44 @@ func TestNoticesFromHerPhoneMarkNoTextFromHerLaptop(t *testing.T) {
 	}
 }
 
+func TestHerNextPhoneIsToldOfATimerOnceItsSetterHearsOfIt(t *testing.T) {
+	for name, isSetMeanwhile := range map[string]bool{"it is set while she has no phone": true, "he finds her phone by a post": false} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			w.Must(w.setTimer(w.b, w.a.Address(), minute))
+			w.a.Destroy()
+			if isSetMeanwhile {
+				w.PublishCards(w.a.Revoke())
+				w.Must(w.setTimer(w.b, w.a.Address(), 2*minute))
+				w.Must(w.setTimer(w.b, w.a.Address(), time.Hour))
+			}
+			next, want := w.replace(w.a), time.Hour
+			if !isSetMeanwhile {
+				w.post(w.b, "good morning")
+				want = minute
+			}
+			w.Run(5 * minute)
+			if text := w.write(next, w.b, "text", report.Terms{}); text.ExpiresIn != want {
+				t.Errorf("her first text lives for %v", text.ExpiresIn)
+			}
+		})
+	}
+}
+
+func TestKnownASavedTextShowsOnHerLaptopThoughItsCellWasDown(t *testing.T) {
+	known.Bug(t, "Her own text can be missing on her other device", "has \\[\\] with")
+	w := startCrew(t)
+	phone, laptop := w.spreadOut()
+	w.expectConversation(laptop, w.outsider)
+	down := w.PowerDown(laptop.Home()...)
+	laptop.Kill()
+	w.writeAndVanish(phone, w.outsider, "text")
+	w.Run(5 * minute)
+	down.Heal()
+	w.Heal()
+	w.expectConversation(laptop, w.outsider, "text")
+}
+
 func TestKnownHerNextPhoneHasTheTimersOfHerLast(t *testing.T) {
 	known.Bug(t, "A new phone lacks the timers of the phone that it replaces", "her first text lives for 0s")
 	w := startCrew(t)

@@ -9,8 +9,12 @@ The same fault would keep a text that should have expired.
 
 **Fix.** The same question now brings back her timers, also those that have been ended.
 
+**A phone that replaces her only one** (seed 8356154) was told nothing either. A timer that was set while she had no phone was dropped, as a notice that the next phone is told afresh, and nothing told it afresh.
+That notice now waits, and a device restates its timer whenever it finds that a colleague's name has a new key. So the status of someone who sets a timer for a leaver counts one unsaved message for good.
+The test is `TestHerNextPhoneIsToldOfATimerOnceItsSetterHearsOfIt`.
+
 **What is left.** With no other device, she hears of the timer only with the colleague's next message, or his answer to hers. So her first text stays on her own phone.
 A version that asked each sender of lost mail mended that, and was removed ("Ask only her other devices for lost timers"). It had every restored phone write to up to 100 people, most of whom have never set a timer.
-A phone that replaces her only one is in the same state (seed 8348144), and knows nobody to ask. The reminder cannot erase that text afterwards, or anyone could erase old mail by claiming an old timer.
+A new phone of which he has yet to hear is in the same state (seed 8348144), and knows nobody to ask. The reminder cannot erase that text afterwards, or anyone could erase old mail by claiming an old timer.
 
 **Tests.** `TestARestoredDeviceHearsFromHerLaptopOfATimerThatItsLostStoreHadTaken`, and for what is left `TestKnownHerNextPhoneHasTheTimersOfHerLast`.

@@ -14,10 +14,13 @@ func isTransient(row *rows.Message) bool {
 	return kind.Kind != 0 && !kind.Listed && (row.Fields.Has(label.Unread) || !row.Cancelled)
 }
 
-// dropPerished keeps notices for a name without a phone from waiting for good.
+// dropPerished keeps notices for a name without a phone from waiting for good. But a conversation's timer waits for
+// her next phone, since this device would otherwise not hear of that before she writes.
 func (o *Outbox) dropPerished(s *stream) {
 	for _, m := range s.all() {
-		if m.row.Fields.Hidden().Perishes && !m.left && o.parts.Cards.HasNoPhone(s.to) && o.isChecked(m.pos, &m.row) {
+		timer, setsOne := m.row.Fields.Timer()
+		isAwaited := setsOne && timer.Team == "" && !m.row.Fields.Has(label.OwnCopy) && o.parts.Cards.Known(s.to)
+		if m.row.Fields.Hidden().Perishes && !isAwaited && !m.left && o.parts.Cards.HasNoPhone(s.to) && o.isChecked(m.pos, &m.row) {
 			o.cancel(m)
 		}
 	}
