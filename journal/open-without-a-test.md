@@ -33,7 +33,6 @@ Those of `Musters` and `Watches` are in [one-rule-for-a-calls-notes](one-rule-fo
 - Phones at 2 kbit/s whose cell is retired can miss the minute, or never connect again: 34 and 2 of 400 in a run on real programs. It is not traced.
 - Two home relays that both send junk for a long roster made a device miss the minute at one seed of 36.
 - [A load of people with several devices](which-devices.md) still breaks rules of its checker, some untraced. `saved` does not wait for her own copies.
-- A console or monitor that looks while a site's first release is being copied raises the alarm that stays. `try --web` met that, and now signs its site before it starts the console.
 - A call's alarm is lost if its three owners are down at once. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
 - `Households` 18430080 failed at 19dfffb8, and [is not traced](changed-scripts.md).

@@ -442,11 +442,16 @@ func TestBesideOldRelaysHeIsToldWhichCellHoldsUpSaved(t *testing.T) {
 	if now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); now.State != report.Queued || !strings.Contains(now.Reason, "need cell "+unrelated[0].Cell) {
 		t.Errorf("it is %s, because %q", now.State, now.Reason)
 	}
+	phone.Start()
+	w.awaitState(w.outsider, sent.Pos, report.Delivered)
+	if now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); !now.Unsaved || !strings.Contains(now.Reason, "need cell "+unrelated[0].Cell) {
+		t.Errorf("once her phone has it, it is %+v", now)
+	}
 	outage.Heal()
 	for _, r := range unrelated {
 		r.Start()
 	}
-	w.Await("it to be saved", 3*minute, func() bool { now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); return now.State == report.Saved })
+	w.Await("it to be saved", 3*minute, func() bool { now, _ := w.outsider.Endpoint.Outgoing(sent.Pos); return now.HasCome(report.Saved) })
 }
 
 func TestASavedTextStaysSavedBehindAFileThatIsCheckedAgain(t *testing.T) {

@@ -13,6 +13,13 @@ This was shown only in the simulation.
 | The first letter stays | Built. It stops a thief who comes second. |
 | [The claim's date decides, and a refused cover gives way](a-file-was-saved-without-its-key.md) | Built. It stops a rival with another date, and mends this case if the sender is still there. |
 | Keep every letter with that id | Not built. No quota counts covers, and a claim is handed on with one. |
+| Keep a few, and give no receipt past those | Not built. It passes the test, but a lying relay can show the true letter to one owner alone. The others then have only the thief's, and the text's ack. |
+| The claim's receipt names the cover | Not built. The sender must go on taking plain receipts from owners of 5.0.0, and a lying entry relay can ask any owner for one. |
+| The claim names the letter | Not possible beside 5.0.0, whose owners refuse a claim with any further signed field. |
+| The recipient keeps the letter, and gives it back to an owner that has another | Not built. It leaves the seconds between her ack and the owner's notice, and puts every such letter on her disk. |
 | The ack names the letter | Not built. It needs a new form of answer. |
+
+The thief has all that the sender has, so only the recipient can say which letter is true, or else the sender must be shown which one is kept. Both need a signed text that 5.0.0 would refuse.
+So the fix is a claim that names its letter's digest, which owners hold only beside that very letter. A roster line can turn it on once every relay is upgraded, as for letters to many. Until then the restored phone names a gap.
 
 **Test.** `TestKnownAThiefWhoComesFirstCannotReplaceASavedFilesLetter`. It passes without the thief's offer.

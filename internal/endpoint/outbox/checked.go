@@ -147,7 +147,7 @@ func (o *Outbox) noteEnded(pos uint64, row *rows.Message) {
 func (o *Outbox) markUnsaved(sent report.Outgoing, row *rows.Message, counted []report.Outgoing) report.Outgoing {
 	isQueued := func(one report.Outgoing) bool { return one.State == report.Queued }
 	if sent.State == report.Delivered && row.Lead == 0 && (o.parts.People.IsChecking(row.Person(), sent.Pos) || slices.ContainsFunc(counted, isQueued)) && !o.IsCutOffInCamp() {
-		sent.Unsaved, sent.Reason = true, cmp.Or(sent.Reason, unsavedReason)
+		sent.Unsaved, sent.Reason = true, cmp.Or(sent.Reason, o.parts.People.WhyUnchecked(row.Person()), unsavedReason)
 	}
 	return sent
 }

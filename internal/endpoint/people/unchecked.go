@@ -230,7 +230,7 @@ func (s *Set) Checking() bool {
 
 // WhyUnchecked implements outbox.People.
 func (s *Set) WhyUnchecked(of string) string {
-	const lacks = "the recipient's relays have it, but cannot yet say whether she has another device"
+	const lacks = "the relays cannot yet say whether the recipient has another device"
 	if cell := s.cellThatHoldsUp(of); cell != "" {
 		return fmt.Sprintf("%s: relays of release 5.0.0 need cell %s for that, and it is down", lacks, cell)
 	}
