@@ -127,7 +127,7 @@ func (s *Set) repeatForHer(c *call) {
 		return
 	}
 	if wait := s.speaksIn(c); wait > 0 {
-		s.tendWithin(wait)
+		s.tendWithin(max(wait, 2*time.Second)) // a flood of calls shares a few passes
 		return
 	}
 	seats := s.seats(c.addresses())
