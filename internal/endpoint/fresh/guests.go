@@ -96,12 +96,16 @@ func (g *guests) shed(keep *links.Path) {
 }
 
 // takeBackRush ends the dials that have jammed the link, since the kernel's repeats of their packets would keep it
-// so for minutes. They do not count as made. Nor do blind ones once the link is back, which would all get through together.
+// so for minutes. They do not count as made. Nor do blind ones once the link is back, which would all get through together,
+// or those that would take a thin link from its first handshake at home.
 func (g *guests) takeBackRush() {
 	for _, t := range g.sweep.targets {
 		switch p := t.guest; {
 		case p == nil || p.Opened():
 		case t.rushed && g.links.Budget().Jammed():
+			t.endDial(asked)
+			g.links.Close(p)
+		case !p.Begun() && t.falseClaims == 0 && g.sweep.returning() && g.sweep.goesByDatagram() && g.links.HomeComing():
 			t.endDial(asked)
 			g.links.Close(p)
 		case t.blind && !p.Begun() && g.links.Connected():

@@ -121,14 +121,14 @@ func (s *sweep) dialsOnReturn() retiming {
 	if !s.returning() {
 		return asUsual
 	}
-	now, byDatagram, lastDial, expected := s.env.Now(), s.links.Budget().Thin() && s.trusted(), s.lastFirstDial(), s.rollExpected()
+	now, byDatagram, lastDial, expected := s.env.Now(), s.goesByDatagram(), s.lastFirstDial(), s.rollExpected()
 	return func(t *target, usual time.Duration) time.Duration {
 		switch {
 		case t.falseClaims > 0:
 			return usual
 		case t.inFirstMinute(now):
 			return max(usual, min(t.clearAt+lastDial, s.calmUntil))
-		case byDatagram: // a thin link's few dials keep no promise, and would hold up its first link
+		case byDatagram:
 			return max(usual, s.calmUntil)
 		case t.state == silent: // the kernel went on repeating the dial before for as long
 			return usual + timers.AfterBlackout
@@ -136,6 +136,9 @@ func (s *sweep) dialsOnReturn() retiming {
 		return max(usual, expected)
 	}
 }
+
+// goesByDatagram reports whether the link is thin and passes datagrams. Its few dials then keep no promise, and would hold up its first link.
+func (s *sweep) goesByDatagram() bool { return s.links.Budget().Thin() && s.trusted() }
 
 // isAsItWas reports whether an answer has shown that the link has not slowed in the blackout.
 func (s *sweep) isAsItWas() bool {
@@ -153,7 +156,7 @@ func (s *sweep) homeFirstUntil(t *target) time.Duration {
 		return 0
 	case t.inFirstMinute(s.env.Now()) && t.state != unvisited:
 		return t.clearAt + timers.DialDue - 4*s.links.Budget().RoundTrip()
-	case t.blind:
+	case t.blind, s.goesByDatagram():
 		return s.env.Now() + timers.BlindPass
 	}
 	return s.env.Now() + timers.LossyDial + timers.AfterBlackout
