@@ -16,7 +16,7 @@ import (
 
 // A network may drop calls to a relay's inner door, or accept them and say nothing, as a satellite link's proxy does. Neither
 // may cost a caller time. So a dial that someone is waiting for goes to the outer door, and to the inner one only once that is
-// late. Any other dial calls both at once, the inner door first. Either way, the first to connect shakes hands, and the other
+// late. Any other dial calls both at once, the inner door first, until that is known to be open. Either way, the first to connect shakes hands, and the other
 // follows only if that gets no answer.
 const (
 	atOnce = 10 * time.Millisecond // keeps two connections in order
@@ -33,10 +33,11 @@ const outer, inner = 0, 1
 type doorHints struct {
 	outerLate      bool // it did not let the last dial in
 	outerCrowded   bool // though it accepted the connection
+	innerOpen      bool // it let the last dial in that called it
 	innerRestUntil time.Time
 }
 
-func (h *doorHints) restInner() { h.innerRestUntil = time.Now().Add(innerRest) }
+func (h *doorHints) restInner() { h.innerOpen, h.innerRestUntil = false, time.Now().Add(innerRest) }
 
 // noteSilentInner also gives the outer door its head start back. Otherwise both would be called at once, and the inner one could win again.
 func (h *doorHints) noteSilentInner() {
@@ -96,7 +97,7 @@ func (c *doorCall) run(ctx context.Context, memory *doorMemory, unhurried bool) 
 	if (unhurried || hints.outerCrowded) && time.Now().After(hints.innerRestUntil) {
 		first = inner
 	}
-	if first == inner || hints.outerLate {
+	if first == inner && !hints.innerOpen || first == outer && hints.outerLate {
 		lag = atOnce
 	}
 	won, err := c.race(ctx, first, lag)
@@ -112,7 +113,7 @@ func (c *doorCall) run(ctx context.Context, memory *doorMemory, unhurried bool) 
 			h.outerLate, h.outerCrowded = true, c.tries[outer].connected() || h.outerCrowded
 		}
 		if won == &c.tries[inner] {
-			h.innerRestUntil = time.Time{}
+			h.innerOpen, h.innerRestUntil = true, time.Time{}
 		}
 	})
 	if err != nil {

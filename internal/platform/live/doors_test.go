@@ -332,3 +332,23 @@ func TestADeadSecondAddressDoesNotHideTheInnerDoor(t *testing.T) {
 		d.expect(t, false, "admitted", 2*doorTrip)
 	})
 }
+
+// A whole fleet dials when a blackout ends, and each connection that is not needed costs a relay six packets.
+func TestADialCallsOneDoorOnceItKnowsWhichIsOpen(t *testing.T) {
+	for _, patient := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDoorway(t, passes, passes)
+			d.call(patient)
+			d.passages[outer].Store(int32(drops))
+			d.passages[inner].Store(int32(drops))
+			d.call(patient)
+			d.passages[outer].Store(int32(passes))
+			d.passages[inner].Store(int32(passes))
+			before := d.calls[outer].Load() + d.calls[inner].Load()
+			d.call(patient)
+			if calls := d.calls[outer].Load() + d.calls[inner].Load() - before; calls != 1 {
+				t.Errorf("patient %v: it called %d doors", patient, calls)
+			}
+		})
+	}
+}
