@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/finder"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/label"
 )
 
 // MatchContacts looks at up to limit names after a name, and returns the contacts that match and the last
@@ -63,7 +64,18 @@ func (e *Endpoint) cardChanged(name string) {
 		e.index.Changed(e.cards.AddressOf(name))
 		if contact.Key != "" {
 			e.teams.NewDevice(e.cards.AddressOf(name), name)
-			e.env.Host.After(0, func() { e.tellNewPhoneOfTimer(name) })
+			e.env.Host.After(0, func() { e.greetNewPhone(name) })
 		}
+	}
+}
+
+// greetNewPhone follows a colleague's name that has passed to another key. That phone knows nobody to ask for their timer. And mail
+// that waits for it was written for the old one, so it may lack the desk's name for this user. One notice carries both.
+func (e *Endpoint) greetNewPhone(name string) {
+	of := e.cards.AddressOf(name)
+	timer, owesName := e.index.Timer(of), e.outbox.Owes(name) && e.cards.Nameplate(e.env.Identity.Name).Text != ""
+	if (timer.Version != 0 || owesName) && of != e.people.Own() && e.outbox.MayKeep(0, 1) == nil {
+		e.outbox.TellTimer(name, label.TimerNote{Setting: timer.Setting})
+		e.env.Store.Sync(func() {})
 	}
 }

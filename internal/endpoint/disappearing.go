@@ -81,15 +81,6 @@ func (e *Endpoint) restateTimers(address, name string) {
 	}
 }
 
-// tellNewPhoneOfTimer follows a colleague's name that has passed to another key. That phone knows nobody to ask.
-func (e *Endpoint) tellNewPhoneOfTimer(name string) {
-	of := e.cards.AddressOf(name)
-	if timer := e.index.Timer(of); timer.Version != 0 && of != e.people.Own() && e.outbox.MayKeep(0, 1) == nil {
-		e.outbox.TellTimer(name, label.TimerNote{Setting: timer.Setting})
-		e.env.Store.Sync(func() {})
-	}
-}
-
 // restateTimer tells a sibling how a conversation's timer stands here. A notice about a team is marked as the user's own by her address.
 func (e *Endpoint) restateTimer(sibling, conversation string, timer index.Timer) {
 	note, to := label.TimerNote{Setting: timer.Setting, Asked: timer.Own}, conversation

@@ -120,3 +120,16 @@ func TestACancelledTextDoesNotTakeTheDesksNameWithIt(t *testing.T) {
 		t.Errorf("it comes from %q", in.DeskName)
 	}
 }
+
+func TestTheTextThatFindsHisNewPhoneShowsTheDesksName(t *testing.T) {
+	w := startCrew(t)
+	w.name(w.a, "Amina Yusuf")
+	w.deliver(w.a, w.outsider, "hello")
+	w.outsider.Destroy()
+	next := w.replace(w.outsider)
+	w.deliver(w.a, next, "are you back?")
+	w.Run(sim.Soon)
+	if in := w.awaitPost("are you back?", next); in.DeskName != "Amina Yusuf" {
+		t.Errorf("it comes from %q", in.DeskName)
+	}
+}

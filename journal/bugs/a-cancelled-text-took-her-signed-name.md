@@ -8,4 +8,6 @@
 
 **Fix.** When such a message is cancelled or given up, the next one carries the name.
 
-**Test.** `TestACancelledTextDoesNotTakeTheDesksNameWithIt`.
+The text that found his new phone lacked the name too (seed 4638106), since it was written for the old one. A notice now follows it with the name.
+
+**Tests.** `TestACancelledTextDoesNotTakeTheDesksNameWithIt` and `TestTheTextThatFindsHisNewPhoneShowsTheDesksName`.
