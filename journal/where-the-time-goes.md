@@ -182,3 +182,7 @@ derive a key for each of the network's devices, shake hands with their own and c
 
 Where does the time go when 40,000 devices return at once with long texts, on 5.0.0 and after each big change? One machine cannot saturate a relay's kernel without also starving the
 devices, and twenty small cells never ration bulk. [The answer has its own page](a-blackouts-end.md).
+
+## The fifth question for many machines
+
+Which of three designs ends an overload with no filter? The model needs cores that nothing else uses, and twelve runs side by side.
