@@ -8,7 +8,8 @@ import (
 
 // When a whole network returns at once, its relays' machines are limited by packets. Even then each link between two of
 // many relays carries so little that most frames have a packet to themselves, and draw an acknowledgement. So a relay that
-// has that much to write lets each busy link's frames leave together, a few rounds apart.
+// has that much to write lets each busy link's frames leave together, a few rounds apart. That goes for its devices'
+// links too, whose answers come in from several owners.
 const (
 	// Links to relays that are sent something within mostPatience, on average. A fleet's usual peak has three or four.
 	convoyLinks = 10
@@ -31,11 +32,11 @@ func (h *Host) convoyGap() time.Duration {
 // joinsConvoy reports whether a frame should wait. So many bytes are queued with it.
 func (l *link) joinsConvoy(f wire.Frame, queued int, now time.Duration) bool {
 	h := l.host
-	if h.poller == nil || !l.isRelay() {
+	if h.poller == nil {
 		return false
 	}
 	wanted := &h.writes.toRelays
-	if now-l.convoy.wantedAt >= mostPatience {
+	if l.isRelay() && now-l.convoy.wantedAt >= mostPatience {
 		l.convoy.wantedAt = now
 		wanted.count++
 	}
