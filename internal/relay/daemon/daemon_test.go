@@ -321,12 +321,15 @@ func TestTheHeapGrowsWithTheLoadAndStaysBounded(t *testing.T) {
 		t.Error("this version of Go lacks a metric of the heap")
 	}
 	const mb = 1 << 20
-	for _, c := range [][3]uint64{{20 * mb, mb / 4, 33}, {40 * mb, 5 * mb / 2, 100}, {40 * mb, 500 * mb, 300}, {300 * mb, 500 * mb, 64}, {220 * mb, 50 * mb, 45}, {0, 0, 33}} {
-		if got := gcPercent(c[0], c[1]); got != int(c[2]) {
+	for _, c := range [][3]uint64{{20 * mb, mb, 33}, {40 * mb, 10 * mb, 100}, {40 * mb, 500 * mb, 300}, {300 * mb, 500 * mb, 64}, {220 * mb, 50 * mb, 45}, {0, 0, 33}} {
+		if got := gcPercent(c[0], c[1], false); got != int(c[2]) {
 			t.Errorf("%d MB live at %d MB/s: %d%%", c[0]/mb, c[1]/mb, got)
 		}
 	}
-	if isWorthTidying(80*mb, 40*mb, 3*mb) || !isWorthTidying(80*mb, 40*mb, mb/4) {
+	if gcPercent(40*mb, 3*mb, true) != 120 || gcPercent(220*mb, 50*mb, true) != 45 {
+		t.Error("mail should earn more room, within the same bounds")
+	}
+	if isWorthTidying(80*mb, 40*mb, 3*mb, true) || !isWorthTidying(80*mb, 40*mb, 3*mb, false) || !isWorthTidying(80*mb, 40*mb, mb/4, true) {
 		t.Error("memory should be given back only once the load that needed it has ended")
 	}
 	if heap := readHeap(); heap.allocated == 0 || heap.held < heap.live {
