@@ -41,7 +41,6 @@ func throwaway(speaks versions) *tls.Certificate {
 
 // handshake closes the socket if it fails.
 func handshake(s *socket, conn *tls.Conn, speaks versions) (session, error) {
-	growStack(0)
 	began := elapsed()
 	err := conn.Handshake()
 	shaken := session{socket: s, tls: conn}
