@@ -2,7 +2,7 @@
 
 ## The problem
 
-A message cost sixty relays 8.3 ms of CPU, and one saturated cell 0.13. Each of the sixty gets about 1,200 packets a second, which is the worst rate
+A message cost sixty relays 8.3 ms of CPU, and one saturated cell 0.14. Each of the sixty gets about 1,200 packets a second, which is the worst rate
 for the [poller](rounds-and-wake-ups.md): too many to park for, and too few to share a round of 1 ms. When a blackout ended, packets filled the machines.
 
 **The model.** `fleet-burn-storm` with 4,000 devices in two cells gives each relay its full-size load, on four cores. It cost 6 to 7 ms a message in calm. Each seat of a cell ran in a
@@ -20,7 +20,7 @@ The model lacks the roll among sixty, and its six relays share more packets than
 | Reading and decoding | 21 | Yes |
 | Commits, each with two syncs | 31 | As many as receipts can wait for |
 | The collector | 7 | |
-| Waking up: the scheduler, the monitor and the poller's own | about 85 | One round for each wait that users can spare |
+| Waking up: the scheduler, the monitor and the poller's own | about 90 | One round for each wait that users can spare |
 
 **A wake-up cost 25 µs,** which is as much as a packet, and there were 2,600 a second. So the limit with these frames is about 100 ms a second, and the rest is set by how long work may gather.
 
@@ -58,16 +58,43 @@ A capture showed bare acknowledgements a few milliseconds ahead of answers. Linu
 The listener's option at first did nothing. Go listens with Multipath TCP unless it is told not to, and such a socket refuses the option.
 
 Holding writes had been tried before, for every busy link, and was poor. It pays only where there are many peers and the machine is short of packets, so a usual peak never sets it off. `Echo` is never held,
-since its wait would pass for an overload.
+since its wait would pass for an overload. Devices' links are then held too. In a captured return, 30% of the packets with data for devices followed another within 30 ms, which bounds that gain. It was not timed.
+
+On emulated links that carry real packets (`tail.py --link 60/8000/0.02 --burst 4`, four runs each), the first two changes took devices' packets from 30,200 to 27,300. A paused relay added 62 ms against 55, on a machine too busy to tell those apart.
+
+**Two counts that mislead.** Where links are shaped above TCP, a device's kernel has each packet half a round trip before the device does, and so acknowledges nearly all of them alone. And on machines whose traffic passes through a tunnel,
+the kernel counted 682 segments for a device where its sockets counted 215. On one machine those two counts agree.
 
 ## Keys
 
 At full size 4% of a relay went on deriving, for a receipt or a proof, a device's key that the roll had derived already. An owner now borrows it.
 
+## The collector and stacks
+
+| Change | By itself |
+| --- | --- |
+| The heap may grow by 16 s of allocation, and not 4. | 2.5% less CPU in calm, for 12 MB. In a return the collector fell from 8% to 3%. |
+| But only while mail passes | Without that condition an idle relay took 158 KiB a device after a quick start, against 125. |
+| A timer's goroutine takes a large stack at once. | With the next, copying stacks fell from 5.4% to 3.7% of devices' CPU in a return. |
+| A handshake's does too. | 2% of a relay in a return, for 4 to 7 KiB a device. Taken out again. |
+
+## The result
+
+In the model a relay in calm went from 220 ms a second to 137 with patience alone, side by side. With all changes it took 93 on a quieter machine. At full size a message took 4.7 ms, before the collector's change and with
+fewer frames for a text. **The target of 3 is missed.** Calm is at 3.0. The rest is the return of 10,000 devices, the photos, and the seconds in which nothing is sent: idle, the fleet takes 1.5 cores.
+
+The profile is then flat. Handling frames has 21%, commits 13%, writes 12%, the collector 11%, reads 6%, handshakes 5% and the roll's keys and tags 5%.
+
+## Tried and removed
+
+**A longer gathering for the roll** (d34ff36c, removed in 1b941131). While answers were quick, a network of eight cells or more gathered for 1.2 s and not 0.75, which saves two fifths of the roll's packets, or about 3% of a relay.
+But devices that returned to a late roll then swept more, and `TestAReturnCallsTheRollOnceAndSweepsNothing` failed.
+
 ## Not built
 
 - **One sync for a commit.** The second, of the note that says where the log ends, is 8% of a relay. Two copies of each record and an unsynced note would do for single faults. But after a power cut the copies, which lie side by side,
   could be lost together, and the relay would not know that it had lost saved mail.
+- **One call of the roll for each cell,** which its first relay passes on. That would save two thirds of the roll's packets, and needs a new frame.
 - **The last packet of TCP's handshake could carry the hello.** No browser does that, so it would mark the link.
 - **Chunks could share a text's packet.** At 2 kbit/s the text would then wait 5 s for them.
 - **A slow monitor,** by timer slack. A process cannot set that for one of the runtime's threads alone.

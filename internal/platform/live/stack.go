@@ -1,7 +1,7 @@
 package live
 
 // growStack is for a goroutine that has just begun, and will go deep. Its stack would otherwise be copied several
-// times on the way down, with every frame on it, which took a twentieth of a device's time.
+// times on the way down, with every frame on it.
 //
 //go:noinline
 func growStack(at int) byte {
