@@ -218,3 +218,29 @@ func TestWhatABacklogAtLateRelaysCosts(t *testing.T) {
 	most := map[fieldLink]cost{lte: {15, 9.5, 12, 8}, threeG: {17, 11.5, 14, 9.5}, satellite: {11.5, 9, 9.5, 6.5}}
 	onLinks(t, most, func(t *testing.T, l fieldLink, most cost) { returnWithBacklogs(t, l, second, most) })
 }
+
+// TCP keeps what a device writes to a link that has gone dark, and the relay gets it all at once when a whole fleet returns.
+func TestQuestionsDoNotPileUpOnALinkThatHasGoneDark(t *testing.T) {
+	n, seen := inThreeSites(t, lte, 6)
+	from := n.Devices[0]
+	seen.reset()
+	dark, asked := n.Confine(from), make(map[string]int)
+	repeats := sim.Tally(n, func(a, b *world.Node, f wire.Frame) int {
+		lookup, isLookup := f.(*wire.Lookup)
+		if !isLookup || a != from.Node {
+			return 0
+		}
+		asked[b.Name+lookup.Name]++
+		return asked[b.Name+lookup.Name] - 1
+	})
+	first := from.Send(n.Devices[1], 100)
+	n.Run(10 * second)
+	next := from.Send(n.Devices[2], 100)
+	n.Run(30 * second)
+	const ways = 3
+	if questions := seen.kinds["device SlotsRequest"]; *repeats > 0 || questions > 2*ways {
+		t.Errorf("two first texts have repeated %d look-ups, and sent %d questions", *repeats, questions)
+	}
+	dark.Heal()
+	n.AwaitReceived(2*second, first, next)
+}

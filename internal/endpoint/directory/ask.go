@@ -119,7 +119,7 @@ func (d *Directory) ask() {
 			s.since = d.env.Now()
 		}
 		p := d.links.Nth(s.tries)
-		s.question(p, d.env.Now())
+		d.question(s, p)
 		d.inBurst++
 		s.step, s.flight, s.asked, s.copied = flying, d.window.Launch(answerBytes, d.env.Now()), []*links.Path{p}, false
 		s.tries++
@@ -153,10 +153,16 @@ func (d *Directory) roomForCard(name string) bool {
 	return d.env.Store.Take(int64(d.window.Flying()/answerBytes+1)*roomForOne) || name == d.env.Identity.Name || d.Known(name)
 }
 
-// question does not repeat itself to a relay that is only late, since its link loses nothing.
-func (s *search) question(p *links.Path, now time.Duration) {
-	s.owed = slices.DeleteFunc(s.owed, func(o owed) bool { return now >= o.since+timers.SameLookup })
-	if slices.ContainsFunc(s.owed, func(o owed) bool { return o.by == p }) {
+// question does not repeat itself to a relay that is only late, or that has not been heard since. Its link loses nothing.
+func (d *Directory) question(s *search, p *links.Path) {
+	now := d.env.Now()
+	s.owed = slices.DeleteFunc(s.owed, func(o owed) bool {
+		return o.by.Closed() || now >= o.since+timers.SameLookup && o.by.HeardAt() > o.since
+	})
+	if at := slices.IndexFunc(s.owed, func(o owed) bool { return o.by == p }); at >= 0 {
+		if now >= s.owed[at].since+timers.SameLookup {
+			d.links.Probe(p)
+		}
 		return
 	}
 	s.owed = append(s.owed, owed{p, now})
@@ -168,7 +174,7 @@ func (d *Directory) askSecond(s *search) {
 	second := links.Another(d.links.Ranked(), s.first)
 	isHurried := s.haste > ForOne || len(s.waiters) > 0 || !d.hooks.HasOnlyBacklog(s.name)
 	if s.step == flying && isHurried && second != nil && d.links.Budget().Unanswered() < budget.BlindBytes && d.links.Budget().MayCopy(d.window.Flying()-answerBytes) {
-		s.question(second, d.env.Now())
+		d.question(s, second)
 		d.links.Budget().Charge(budget.Copies, answerBytes)
 		s.asked, s.copied = append(s.asked, second), true
 		s.tries++

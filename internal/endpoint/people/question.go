@@ -2,6 +2,7 @@ package people
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -65,6 +66,7 @@ type questions struct {
 	failures   int // since two relays last agreed
 	failingAt  time.Duration
 	lastFailed *links.Path
+	unheard    map[*links.Path]time.Duration // see isMute
 }
 
 const (
@@ -93,7 +95,32 @@ func (s *Set) ways() (ways []*links.Path, mustLook bool) {
 		}
 		mustLook = mustLook || (p.Ready() && !p.ShowsSlots())
 	}
-	return ways, mustLook && len(ways) < 2
+	mustLook = mustLook && len(ways) < 2
+	return slices.DeleteFunc(ways, s.isMute), mustLook
+}
+
+// isMute reports whether a relay has said nothing since a question that is now late. Further ones would only pile up on its link, and
+// all reach it together when a blackout ends. It is checked instead.
+func (s *Set) isMute(p *links.Path) bool {
+	askedAt, wasAsked := s.questions.unheard[p]
+	isMute := wasAsked && p.HeardAt() <= askedAt && s.env.Now() > askedAt+time.Second+s.Links.Budget().RetryTimeout()
+	if isMute {
+		s.Links.Probe(p)
+	}
+	return isMute
+}
+
+// send notes when a path was first asked since it was last heard.
+func (s *Set) send(q *question, p *links.Path) {
+	all := &s.questions
+	maps.DeleteFunc(all.unheard, func(p *links.Path, askedAt time.Duration) bool { return p.Closed() || p.HeardAt() > askedAt })
+	if all.unheard == nil {
+		all.unheard = make(map[*links.Path]time.Duration)
+	}
+	if _, wasAsked := all.unheard[p]; !wasAsked {
+		all.unheard[p] = s.env.Now()
+	}
+	p.Send(new(q.frame))
 }
 
 // ask may be given nil.
@@ -131,7 +158,7 @@ func (s *Set) ask(q *question, ways []*links.Path, mustLook bool) {
 	}
 	q.frame.All = all.failures > 0
 	s.env.Host.Random(q.frame.Nonce[:])
-	q.via.Send(new(q.frame))
+	s.send(q, q.via)
 	all.all = append(all.all, q)
 	if q.haste == prompt && len(q.open) <= mostCopied && all.failures == 0 && len(ways) > 1 && link.TwoWays() {
 		s.env.After(&q.alarm, link.CopyDelay(), func() { s.sendCopy(q, ways[1]) })
@@ -143,7 +170,7 @@ func (s *Set) ask(q *question, ways []*links.Path, mustLook bool) {
 // sendCopy keeps one bad relay from costing a round trip (rule 17).
 func (s *Set) sendCopy(q *question, p *links.Path) {
 	if link := s.Links.Budget(); link.MayCopy(0) && !s.Links.MailIsBehind() {
-		p.Send(new(q.frame))
+		s.send(q, p)
 		link.Charge(budget.Copies, links.Cost(&q.frame))
 	}
 	s.awaitAnswers(q)

@@ -130,6 +130,9 @@ func (s *Set) askWanted() {
 	for _, h := range []haste{prompt, bulk, routine} {
 		for len(all.lines[h]) > 0 && s.flying(h) < mostFlying {
 			ways, mustLook := s.ways()
+			if len(ways) == 0 && len(s.questions.unheard) > 0 && s.Links.Connected() { // a mute one may speak again with any frame
+				all.alarm.NoLater(s.env.Host, s.env.Now()+time.Second, s.askWanted)
+			}
 			if (len(ways) == 0 && !mustLook) || !s.hasTurn(h) {
 				break
 			}
