@@ -79,3 +79,32 @@ If the receipts are not there in time, or any of the relays runs 5.0.0, the copy
 - **A send under a key** adds 5 acks on the recipient's link and 4 between relays, if its sender has been quiet for 30 s. Those are its marks, which were not touched.
 - **Standbys step in for a backlog when all relays are late,** since their first `Prefer` leaves before the device knows that. It costs 0.6 notices and 0.8 acks a text.
 - On 3G a delay of 1 s is not told from a lost packet, so the backlog there still takes 13.9 frames.
+
+## Questions on a link that has gone dark
+
+At full size, relays got 4.2 questions about slots, 2.5 look-ups and 3 `WantCards` for each device in a return's first second, before half the devices had a link. We took those for repeats that devices had written
+to their dark links, and that TCP delivered at the heal. In the simulation two first texts sent 12 questions in 25 s. A relay that has said nothing since a late question is now checked, and not asked again, which left 6 in 40 s.
+No look-up is repeated to such a relay either, since a repeat has it ask the name's nine keepers.
+
+In an overload, every text whose receipts were a second late asked its own question, which was a fifth of the frames in `TestARelayThatFeignsALineCannotIdleItsCell`. A device now asks one such question a second, and waits
+8 s longer beside a relay that has said `SlowDown`. That took only a quarter off, and what asks the rest was not traced.
+
+## The main number
+
+`tail.py --burst 4`, one seed, before and after the changes for calm, side by side on a very busy machine. Each cell has the calm p99 in ms, and what a paused and a withholding relay added.
+
+| Link | Before | After |
+| --- | --- | --- |
+| 200 ms, 1 Mbit/s | 221: 63, 59 | 227: 56, 56 |
+| 700 ms, 100 kbit/s | 803: 52, 60 | 809: 45, 40 |
+| 2 s, 30 kbit/s | 2,271: 65, 113 | 2,269: 62, 116 |
+
+The two quick links could not be judged there: up to 29% of packets were late, and the calm p99 swung from 136 to 907 ms. So the same bursts ran in the simulation, with three sites, 600 texts, and one seat of every cell paused.
+
+| The p99 in ms, calm and paused | Before all these changes | After |
+| --- | --- | --- |
+| 60 ms, 8 Mbit/s | 104; 166 | 108; 162 |
+| 50 ms, 64 kbit/s | 196; 248 | 194; 250 |
+| 200 ms, with 5% lost | 318; 560 | 316; 374 |
+
+With loss and a faulty relay together, that p99 is a handful of texts. It was worse after the changes in one real run (803 and 384 ms, against 1,073 and 590), and beside a silent standby in the simulation (656 against 938). That needs more runs.
