@@ -58,6 +58,7 @@ const (
 	leastBulk = 2 * wire.ChunkSize
 	firstBulk = 4 * wire.ChunkSize
 	mostBulk  = 2 << 20
+	mostRun   = 32 // chunks
 	// crowdedBulk is enough packets for TCP to notice a loss without a timeout, and so to keep its share.
 	crowdedBulk = 12 * wire.ChunkSize
 	// longBase is a time that a text must wait in any case, and to which a crowded window adds little.
@@ -98,11 +99,13 @@ func (w *Bulk) HeldUntil() time.Duration { return w.queuedUntil - 500*time.Milli
 
 // Run is how many chunks go in a frame. Two or four fill packets well, and share one set of headers and
 // answers. But a text may have to wait behind a frame, so one of four must take the link at most 0.4 s, and
-// one of two 0.7 s unless the link is crowded.
+// one of two 0.7 s unless the link is crowded. A quick link gets fewer frames, of up to 50 ms.
 func (w *Bulk) Run() int {
 	run := min(w.size/8/wire.ChunkSize, 16)
 	switch {
 	case w.base == 0:
+	case w.quick():
+		return max(run, 4, min(w.size/4, w.rate()/20, mostRun*wire.ChunkSize)/wire.ChunkSize)
 	case Transfer(4*wire.ChunkSize, min(w.rate(), w.bestRate)) <= 400*time.Millisecond:
 		return max(run, 4)
 	case Transfer(2*wire.ChunkSize, max(w.rate(), w.firstRate)) <= 700*time.Millisecond, w.Crowded():
@@ -124,6 +127,9 @@ func (w *Bulk) Launch(size, flying int, now time.Duration) BulkFlight {
 }
 
 func (w *Bulk) rate() int { return max(w.rates[0], w.rates[1]) }
+
+// quick reports whether frames have landed at 800 kbit/s or more.
+func (w *Bulk) quick() bool { return min(w.rate(), w.bestRate) >= 100_000 }
 
 // FullRate is the best guess at the link's own.
 func (w *Bulk) FullRate() int { return max(w.bestRate, w.firstRate, w.rate()) }
@@ -251,7 +257,12 @@ func (w *Bulk) start(f BulkFlight, took time.Duration) {
 		w.starting, w.firstRate = false, 0
 		return
 	}
-	if fitting := w.sizeFor(max(w.firstRate, w.rate())); fitting > w.size || took > w.round() {
+	fitting := w.sizeFor(max(w.firstRate, w.rate()))
+	// While frames meet no queue the rate is only the window's own. A quick link soon clears a round that was twice too large.
+	if w.quick() && f.landed > 0 && f.ahead >= w.size/4 && took <= w.baseFor(f.Size)*9/8 {
+		fitting *= 2
+	}
+	if fitting > w.size || took > w.round() {
 		w.size = min(w.size+2*f.Size, fitting)
 	}
 }

@@ -143,3 +143,22 @@ func TestALyingSourceCostsLittleTime(t *testing.T) {
 		})
 	}
 }
+
+// Its bytes need 0.9 s each way, and the two ways overlap. With frames and a window that grew slowly it took 1.9 s and 650 frames.
+func TestALongTextCrossesQuickLinksInFewFramesAndRounds(t *testing.T) {
+	n, from, to := apart(t, lte)
+	sim.Radio(to, lte.kbit, lte.trip)
+	to.Kill()
+	to.Start()
+	n.Run(time.Minute)
+	frames := sim.Tally(n, func(a, b *world.Node, _ wire.Frame) int {
+		if a == from.Node || b == from.Node || a == to.Node || b == to.Node {
+			return 1
+		}
+		return 0
+	})
+	n.AwaitReceived(1700*milli, from.Send(to, 900_000))
+	if *frames > 400 {
+		t.Errorf("the two links carried %d frames", *frames)
+	}
+}
