@@ -57,8 +57,6 @@ const (
 	mostUnsynced = 8 << 20
 	// dryWait is how long a dry source may be silent before another is asked, beyond the link's timeout.
 	dryWait = time.Second
-	// crawlRest is the pause after each frame while the download crawls.
-	crawlRest = 16 * time.Second
 	// parkAfter is how many waits in a row bring nothing before a blob is parked.
 	parkAfter = 3
 	// askAgainAfter is how long a relay's word holds that it has not saved a blob.
@@ -252,10 +250,6 @@ func (x *Downloader) pump() {
 			flying += d.flying()
 		}
 	}
-	if crawls, at := x.crawls(); crawls && (flying > 0 || x.env.Now() < at+crawlRest) {
-		x.pause(at+crawlRest, x.pump)
-		return
-	}
 	places := mostAtOnce
 	for _, d := range x.running {
 		if !d.doubted() {
@@ -275,13 +269,6 @@ func (x *Downloader) pump() {
 		}
 	}
 	x.pause(x.window.HeldUntil(), x.pump)
-}
-
-// crawls reports a link that seems to have become one of the thinnest, while the budget still has its old rate. The search for a
-// roster then asks no mail to make way, and its datagrams would be dropped behind the chunks (P3).
-func (x *Downloader) crawls() (crawls bool, landedAt time.Duration) {
-	crawls, landedAt = x.window.Crawls()
-	return crawls && !x.links.Budget().ThinForMail(), landedAt
 }
 
 func (x *Downloader) waitsForDisk() bool {
@@ -323,8 +310,7 @@ func (x *Downloader) grant(d *download, owners []*links.Path, flying int) int {
 		d.source.until = max(d.source.until, until)
 		d.source.path.Send(&wire.Fetch{Handle: d.source.handle, From: d.Have, Until: d.source.until, Run: x.window.Run()})
 	}
-	// It may have waited for its turn, which says nothing of its source. But a source can bring about a crawl.
-	if crawls, _ := x.crawls(); idle && now > d.stall.since && !crawls {
+	if idle && now > d.stall.since { // it has waited for its turn, which says nothing of its source
 		d.audit.at, d.audit.chunks = now, d.Have
 	}
 	if idle {

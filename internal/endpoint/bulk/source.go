@@ -74,10 +74,7 @@ func (x *Downloader) probe(d *download) *port {
 		return nil
 	}
 	d.probed = after(others, d.probed)
-	// A question that is still unanswered is in the link's queue, and a link that has slowed has no room for repeats (P3).
-	if p := d.portOn(d.probed); p == nil || p.answered {
-		x.open(d, d.probed, 0)
-	}
+	x.open(d, d.probed, 0)
 	return d.portOn(d.probed)
 }
 

@@ -38,7 +38,6 @@ type Bulk struct {
 	landedAt   time.Duration
 	leftAt     time.Duration // of the frame that landed last
 	gap        time.Duration // the longest recent wait from one landing to the next
-	crawled    int           // frames in a row that came at less than twice the least rate
 	late       bool          // the last frame took longer than the window explains
 	roughUntil time.Duration // frames have lately been held up, as by a lost packet
 }
@@ -188,9 +187,6 @@ func (w *Bulk) Land(f BulkFlight, now time.Duration) {
 	if w.base == 0 || took < w.baseFor(f.Size) || w.draining && f.ahead == 0 {
 		w.base, w.baseSize = took, f.Size
 	}
-	if w.crawled++; now-w.landedAt < Transfer(f.Size, 2*LeastRate) {
-		w.crawled = 0
-	}
 	w.Pass(f, now)
 	w.measureRate(f, took)
 	w.late = w.isLate(f, took)
@@ -291,9 +287,6 @@ func (w *Bulk) isLate(f BulkFlight, took time.Duration) bool {
 func (w *Bulk) queueInBase(bytes, rate int) bool {
 	return w.base-Transfer(bytes, rate) > 2*w.trip+50*time.Millisecond
 }
-
-// Crawls reports whether the last two frames each took as long as on the thinnest links, and when the last landed.
-func (w *Bulk) Crawls() (crawls bool, landedAt time.Duration) { return w.crawled >= 2, w.landedAt }
 
 // Gap is the longest recent wait from one frame to the next.
 func (w *Bulk) Gap() time.Duration { return w.gap }
