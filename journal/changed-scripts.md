@@ -438,7 +438,7 @@ An independent review found them, and all are tightened. These are the changes t
 The new checks pass the default seeds, but were not shown to catch a planted fault. Two fresh seeds fail under the old checks and the new alike, around d42e4a9c, and nobody has traced them.
 
 - `Musters` 18450032: for over 75 minutes a dispatcher's device showed three earlier lines of hers with her call, which her phone did not.
-- `Households` 18430080: a restored phone gave her new laptop a text that it had called `saved` before its backup, and two minutes before the laptop joined. It may be [the known bug](bugs/a-restored-sender-forgets-who-took-old-mail.md), which is described only for the recipient's devices.
+- `Households` 18430080: a restored phone gave her new laptop a text that it had called `saved` before its backup, and two minutes before the laptop joined. It has since been [traced and fixed](bugs/copies-for-revoked-devices-misled-their-sender.md).
 
 ## What the checker of `load-mixed` was taught
 
@@ -453,6 +453,7 @@ These changes came afterwards. `PLANT=1` sees all 29 of its faults, of which fou
 | Mail enters the inbox when its block is undone, marked. | It may have one new position, if the old one was never in the inbox and is gone. It must be marked, and an acceptance must have been made before it entered. Its place among its sender's mail is not judged. | Yes: at rest no mail may stay out after an undo. |
 | A blocked person's timers wait. | A device whose user may still block the last setter need not have his timer. | No. After an undo it must, as before. |
 | A device that is found after its mail was erased names a gap. | It may lack such a text, which may be `abandoned`. The text must have been erased before any word of `saved`, and before its sender listed that device, and the gap must be there. | No. With no gap it is still K1. |
+| A message to a list starts no conversation. | A search may find one that the outbox lists as not erased (seed 1803312). | No. An erased one still fails. |
 | Mail for a revoked device waits for its next. | That kind now takes only notices, parts of roll calls, and notes to herself. | Yes: a waiting text for someone who has a device is a new kind. |
 
 A call for help is `delivered` once one desk has it, and must ring at the second three minutes after it was made. If a caller is destroyed at that word with a desk's copy unsaved,

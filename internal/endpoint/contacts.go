@@ -69,10 +69,15 @@ func (e *Endpoint) cardChanged(name string) {
 	}
 }
 
-// greetNewPhone follows a colleague's name that has passed to another key. That phone knows nobody to ask for their timer. And mail
+// greetNewPhone follows a name that has passed to another key. That phone knows nobody to ask for its timers. And mail
 // that waits for it was written for the old one, so it may lack the desk's name for this user. One notice carries both.
 func (e *Endpoint) greetNewPhone(name string) {
 	of := e.cards.AddressOf(name)
+	if slices.Contains(e.people.Siblings(), name) { // if its slot never seemed empty here, nothing else has told it her choices
+		e.screen.Restate(name)
+		e.restateTimers(of, name)
+		e.env.Store.Sync(func() {})
+	}
 	timer, owesName := e.index.Timer(of), e.outbox.Owes(name) && e.cards.Nameplate(e.env.Identity.Name).Text != ""
 	if (timer.Version != 0 || owesName) && of != e.people.Own() && e.outbox.MayKeep(0, 1) == nil {
 		e.outbox.TellTimer(name, label.TimerNote{Setting: timer.Setting})

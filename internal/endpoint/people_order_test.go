@@ -141,6 +141,23 @@ func TestHerNextPhoneIsToldOfATimerOnceItsSetterHearsOfIt(t *testing.T) {
 	}
 }
 
+func TestALaptopThatTakesAnothersPlaceAtOnceGetsHerTimersAndBlocks(t *testing.T) {
+	w := startCrew(t)
+	laptop := w.known(w.a, w.outsider)
+	w.Must(w.setTimer(w.a, w.outsider.Address(), time.Hour))
+	w.choose(w.a, w.c, true)
+	w.a.Kill()
+	laptop.Destroy()
+	w.PublishCards(laptop.Revoke())
+	w.Run(minute)
+	next := w.another(w.a)
+	w.a.Start()
+	w.Run(5 * minute)
+	if text := w.write(next, w.outsider, "text", report.Terms{}); text.ExpiresIn != time.Hour || !next.Endpoint.Screen().IsBlocked(w.c.Address()) {
+		t.Errorf("her text lives for %v, and %s blocks %v", text.ExpiresIn, next, next.Endpoint.Screen().Blocked())
+	}
+}
+
 func TestKnownASavedTextShowsOnHerLaptopThoughItsCellWasDown(t *testing.T) {
 	known.Bug(t, "Her own text can be missing on her other device", "has \\[\\] with")
 	w := startCrew(t)

@@ -112,9 +112,10 @@ class Erasing(Blocks):
     def searches(self) -> None:
         for life in [life for life in self.lives.values() if life.final]:
             held = {row.get("tag") for row in life.final["shown"] if not row.get("erased")}
+            sent = {self.tag_of.get(row["id"]) for row in life.final["outbox"] if "post" in row and not row.get("erased")}  # one to a list starts no conversation
             for tag, found in life.final.get("searches", {}).items():
                 self.counts["searches"] += 1
-                if found and tag not in held:
+                if found and tag not in held | sent:
                     self.bad("a search finds a message that is erased", life.folder, tag)
                 elif not found and tag in held and not any("expires" in row for row in life.final["shown"] if row.get("tag") == tag):
                     self.bad("a search misses a message", life.folder, tag)
