@@ -190,3 +190,20 @@ func TestASeatFindsOutThatATakeWhichOnlyItHasIsOver(t *testing.T) {
 	w.awaitCall(report.HelpTaken, sim.Soon, w.first[1])
 	w.Await("a ring", 5*minute, ring(w.first...))
 }
+
+func TestARestoredTakerSaysWhichOfItsTakesItStillHas(t *testing.T) {
+	w := startWatch(t)
+	w.takenCall("two injured")
+	backup := sim.BackUpAndRestart(w.first[0])
+	w.press(w.a, "at the bridge")
+	for _, seat := range []*sim.Device{w.first[1], w.first[0]} {
+		w.Run(minute)
+		w.Must(w.answer(seat, callAt(seat).ID, false))
+	}
+	w.expectTaker("security")
+	for _, seat := range w.seats()[1:] {
+		seat.Kill()
+	}
+	w.first[0].Restore(backup)
+	w.Await("the other take to stand", 62*minute, func() bool { return callAt(w.a).By == "security--2" })
+}

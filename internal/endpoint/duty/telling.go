@@ -129,6 +129,9 @@ func (s *Set) takeVersion(c *call, told telling) {
 		s.tendWithin(leastGrace) // the first address may have no dispatcher
 	}
 	s.followTelling(c, goesBack || told.taker == s.self())
+	if told.repeats && told.taker == s.self() { // it has missed this version, so it may have been restored to an earlier take too
+		s.tell(c, s.audience(c)...)
+	}
 }
 
 // followTelling finds the seats that must hear this one's word. It may have lost a take by a restore, or with a press
