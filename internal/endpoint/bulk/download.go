@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/lists"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -57,6 +58,8 @@ const (
 	mostUnsynced = 8 << 20
 	// dryWait is how long a dry source may be silent before another is asked, beyond the link's timeout.
 	dryWait = time.Second
+	// crawlRest is the pause after each frame while the download crawls.
+	crawlRest = 16 * time.Second
 	// parkAfter is how many waits in a row bring nothing before a blob is parked.
 	parkAfter = 3
 	// askAgainAfter is how long a relay's word holds that it has not saved a blob.
@@ -250,6 +253,10 @@ func (x *Downloader) pump() {
 			flying += d.flying()
 		}
 	}
+	if crawls, at := x.crawls(); crawls && (flying > 0 || x.env.Now() < at+crawlRest) {
+		x.pause(at+crawlRest, x.pump)
+		return
+	}
 	places := mostAtOnce
 	for _, d := range x.running {
 		if !d.doubted() {
@@ -269,6 +276,13 @@ func (x *Downloader) pump() {
 		}
 	}
 	x.pause(x.window.HeldUntil(), x.pump)
+}
+
+// crawls reports a link that seems to have become one of the thinnest, while the budget still has its old rate. The search for a
+// roster then counts on time that the link lacks, and its datagrams would be dropped behind the chunks (P3).
+func (x *Downloader) crawls() (crawls bool, landedAt time.Duration) {
+	crawls, landedAt = x.window.Crawls()
+	return crawls && x.links.Budget().BestRate() > 3*pace.LeastRate, landedAt
 }
 
 func (x *Downloader) waitsForDisk() bool {
@@ -310,7 +324,8 @@ func (x *Downloader) grant(d *download, owners []*links.Path, flying int) int {
 		d.source.until = max(d.source.until, until)
 		d.source.path.Send(&wire.Fetch{Handle: d.source.handle, From: d.Have, Until: d.source.until, Run: x.window.Run()})
 	}
-	if idle && now > d.stall.since { // it has waited for its turn, which says nothing of its source
+	// It may have waited for its turn, which says nothing of its source. But a source can bring about a crawl.
+	if crawls, _ := x.crawls(); idle && now > d.stall.since && !crawls {
 		d.audit.at, d.audit.chunks = now, d.Have
 	}
 	if idle {

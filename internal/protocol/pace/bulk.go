@@ -38,6 +38,7 @@ type Bulk struct {
 	landedAt   time.Duration
 	leftAt     time.Duration // of the frame that landed last
 	gap        time.Duration // the longest recent wait from one landing to the next
+	crawled    int           // frames in a row that came at less than twice the least rate
 	late       bool          // the last frame took longer than the window explains
 	roughUntil time.Duration // frames have lately been held up, as by a lost packet
 }
@@ -187,6 +188,9 @@ func (w *Bulk) Land(f BulkFlight, now time.Duration) {
 	if w.base == 0 || took < w.baseFor(f.Size) || w.draining && f.ahead == 0 {
 		w.base, w.baseSize = took, f.Size
 	}
+	if w.crawled++; now-w.landedAt < Transfer(f.Size, 2*LeastRate) {
+		w.crawled = 0
+	}
 	w.Pass(f, now)
 	w.measureRate(f, took)
 	w.late = w.isLate(f, took)
@@ -244,7 +248,8 @@ func (w *Bulk) start(f BulkFlight, took time.Duration) {
 		w.rates[1] = min(w.rates[1], w.firstRate) // that was only a guess
 	}
 	if took > 2*w.trip+Transfer(f.ahead+f.Size, 2*LeastRate) {
-		w.rates[1] = 0 // the guess was of a link that has since become the thinnest
+		// The guess was of a link that has since become the thinnest, where the first window is a queue of 16 s (P3).
+		w.rates[1], w.size = 0, leastBulk
 	}
 	if rate := w.rates[0]; rate > w.grownRate*5/4 {
 		w.grownRate, w.grownAt = rate, w.landedAt
@@ -287,6 +292,9 @@ func (w *Bulk) isLate(f BulkFlight, took time.Duration) bool {
 func (w *Bulk) queueInBase(bytes, rate int) bool {
 	return w.base-Transfer(bytes, rate) > 2*w.trip+50*time.Millisecond
 }
+
+// Crawls reports whether the last two frames each took as long as on the thinnest links, and when the last landed.
+func (w *Bulk) Crawls() (crawls bool, landedAt time.Duration) { return w.crawled >= 2, w.landedAt }
 
 // Gap is the longest recent wait from one frame to the next.
 func (w *Bulk) Gap() time.Duration { return w.gap }
