@@ -454,6 +454,7 @@ These changes came afterwards. `PLANT=1` sees all 29 of its faults, of which fou
 | A blocked person's timers wait. | A device whose user may still block the last setter need not have his timer. | No. After an undo it must, as before. |
 | A device that is found after its mail was erased names a gap. | It may lack such a text, which may be `abandoned`. The text must have been erased before any word of `saved`, and before its sender listed that device, and the gap must be there. | No. With no gap it is still K1. |
 | A message to a list starts no conversation. | A search may find one that the outbox lists as not erased (seed 1803312). | No. An erased one still fails. |
+| A restored device lacks a file that its lost store had fetched. | That known kind also counts a file that the rig had read whole from the lost store (seeds 9084746 and 6774909). | No. It is still a violation. |
 | Mail for a revoked device waits for its next. | That kind now takes only notices, parts of roll calls, and notes to herself. | Yes: a waiting text for someone who has a device is a new kind. |
 
 A call for help is `delivered` once one desk has it, and must ring at the second three minutes after it was made. If a caller is destroyed at that word with a desk's copy unsaved,

@@ -57,16 +57,20 @@ hashing or writing. Its CPU time was not measured, since the machine was too bus
 
 ## Under load
 
-`load-and-check-5` with `FAULTS=ordinary,phones,liar`, on a very busy machine. Seed 7530966, before texts from two devices were marked, broke no rule of a new kind, and showed 150 unmarked swaps.
-Seeds 2030220 and 1164329, on the final code, both fail that checker:
+`cases/load-mixed` with `FAULTS=ordinary,phones,liar`, on a very busy machine. Its first runs broke eight rules.
 
-| Finding | Counts | What is known of it |
+| Finding | Cause |
+| --- | --- |
+| Marks of disorder, repeats, mail that stays out of the inbox, and unsaved copies of lost senders | The checker did not know `late`, `unsaved` or shared blocks, and [was taught](changed-scripts.md#what-the-checker-of-load-mixed-was-taught). |
+| Her two devices' texts changed places, unmarked | [Mail of a revoked device was left out.](bugs/her-two-devices-changed-places-unmarked.md) None of the 26 runs since has shown one. |
+| Her answer safe is not in the table | [A new phone's doubt weighed against her laptop.](bugs/a-new-phone-took-away-her-laptops-safe.md) |
+| Mail waits for a revoked device | These are notices and parts of roll calls, which wait for that slot's next device. They count as unsaved in the status. To cancel an answer would withdraw it, so they stay. |
+
+Those 26 runs were made while further faults were being fixed. Twelve had no violation of a new kind, and no K1. These were left:
+
+| Finding | Runs | What is known of it |
 | --- | --- | --- |
-| A mark of disorder between devices that never changed | 87, 194 | The new `late` mark. Of all 366 such marks in the two records, 351 follow a later text from her other device. The other 15 were not traced; most are on her own copies. |
-| Her two devices' texts changed places, unmarked | 10, 29 | Not traced. The mark goes by the relays' time, so the fix is partial. |
-| A copy was unsaved, and the sender was lost | 0, 6 | The checker takes `delivered` for saved. None is left once it reads `unsaved`. |
-| Her own copy was unsaved, and the sender was lost | 4, 1 | Open: `saved` does not wait for her own copies. |
-| A message came twice | 4, 2 | Two were traced to mail that a block had held back and that then entered the inbox at a new position. |
-| Mail that is not blocked stays out of the inbox | 31, 31 | Not traced. The checker does not know that her devices share blocks. |
-| Her answer safe is not in the table | 0, 3 | Not traced. The row has the doubt `new_phone`. |
-| Mail waits for a revoked device, while another of hers works | 87, 7 | Not traced; a kind that the checker already knew. |
+| Her own copy was unsaved, and the sender was lost | 5 | Open, with a test. The four that were traced wrote while the other device's cell was down or catching up. |
+| A new phone lacks a timer | 3 | [Open, with a test.](bugs/a-restored-device-kept-an-old-timer.md) |
+| A text was `order_unknown`, though it came in order | Seed 9271046 | By a reading: the recipient had only just found her second device, and the date that it took over for her phone was a notice's. |
+| Her answer safe is not in the table, with `mail_lost` | Seed 4518813 | Not traced. The starter and two of her devices had been restored, and a third was added afterwards. |

@@ -325,6 +325,11 @@ class Mail(Record):
                         {k: row[k] for k in ("pos", "to", "state", "reason", "copies", "erased", "automatic", "copy_of") if k in row},
                     )
 
+    def had_file(self, life: Life, tag: str, n: int) -> bool:
+        """No event tells of a file of her own message, so the rig's reading of it counts too."""
+        was_read = any((e["life"], e["tag"], e["n"], e["code"]) == (life.folder, tag, n, 200) for e in self.of["file"])
+        return was_read or any(a.row["attachments"][n]["state"] == "complete" for a in life.got.get(tag, []))
+
     def files(self) -> None:
         for e in self.of["file"]:
             if r := self.requests.get(e["tag"]):
@@ -344,8 +349,7 @@ class Mail(Record):
                             "a wait for saved ended with a known device's copy unsaved, and the sender was lost"
                             if unsaved
                             else "known: a restored device lacks a file that it had fetched after its backup"
-                            if life.kind == "restored"
-                            and any(a.row["attachments"][n]["state"] == "complete" for old in self.line(life)[1:] for a in old.got.get(row["tag"], []))
+                            if any(self.had_file(old, row["tag"], n) for old in self.line(life)[1:])
                             else "a file never came",
                             row["tag"],
                             life.folder,
