@@ -87,8 +87,3 @@ func (s *sweep) rush() rush {
 func (s *sweep) askPass() time.Duration {
 	return max(time.Duration(scale.Factor*len(s.targets))*s.askGap(), s.repeatWait())
 }
-
-// longDark reports whether the first minute of a silence is over, on a network that has passed datagrams. All visits then fit the thinnest link.
-func (s *sweep) longDark() bool {
-	return s.stillDark() && s.answeredAt != 0 && s.env.Now() > s.rolledAt+timers.Unbroken && len(s.targets) <= thinAsks
-}

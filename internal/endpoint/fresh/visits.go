@@ -79,9 +79,6 @@ func (s *sweep) visit() {
 		}
 	}
 	s.spareFor(ask)
-	if s.longDark() {
-		s.links.SpendAsThinnest(now + 2*timers.ThinTurn)
-	}
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
 		volley := s.volley(dial.target, !s.slow())
 		for _, t := range volley {
@@ -372,7 +369,7 @@ func (s *sweep) spread(v visit, lastAt, period time.Duration) visit {
 // relays for the bytes of one handshake. On a thin link a dial also waits while datagrams are soon due, a
 // queue drains, or another handshake has its turn.
 func (s *sweep) holdsDial(ask visit) bool {
-	if s.links.AwaitsRoster() || s.longDark() && s.links.Budget().FreeAt() > s.env.Now()+timers.ThinTurn {
+	if s.links.AwaitsRoster() {
 		return true
 	}
 	if !s.links.Budget().Thin() {

@@ -11,7 +11,7 @@ import (
 // kernel go on repeating its first packet. It allows for the longest link, since the link may have changed while
 // nothing answered, and on a link with room for them for several lost packets.
 func (l *Set) dialLimit() time.Duration {
-	if l.budget.Measured() && !l.budget.Thin() && l.env.Now() >= l.thinnestUntil {
+	if l.budget.Measured() && !l.budget.Thin() {
 		return max(timers.LossyDial, 2*l.budget.RetryTimeout())
 	}
 	return max(timers.LaterDial, 2*l.budget.RetryTimeout())
@@ -33,17 +33,7 @@ const dialBytes = 5 * 60
 
 func (l *Set) chargeDial() {
 	l.budget.Owe(connectBytes)
-	if l.env.Now() < l.thinnestUntil {
-		l.budget.Occupy(2 * connectBytes)
-	} else {
-		l.budget.Occupy(dialBytes - connectBytes)
-	}
-}
-
-// SpendAsThinnest keeps dials short and knocks rare until some time.
-func (l *Set) SpendAsThinnest(until time.Duration) {
-	l.thinnestUntil = until
-	l.Spare(until)
+	l.budget.Occupy(dialBytes - connectBytes)
 }
 
 // roomToRedial is when a thin link has room for another dial to a home relay that is out of reach. With the kernel's repeats, dials to

@@ -70,7 +70,6 @@ type Set struct {
 	proofAskedAt    time.Duration // for the last good proof, or when the device started
 	replacedAt      time.Duration // when a silent path was last replaced
 	suspiciousUntil time.Duration
-	thinnestUntil   time.Duration
 	backlog         bool // see backlog.go
 
 	afterPassing func()

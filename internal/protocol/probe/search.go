@@ -17,7 +17,7 @@ const (
 
 	// A larger update is left to TLS, which does not pay for each byte twice.
 	largestUpdate = 16 << 10
-	shortTries    = 4
+	shortTries    = 2
 	fetchRounds   = 3
 	leastRound    = 3 * time.Second
 
