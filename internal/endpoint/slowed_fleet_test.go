@@ -90,24 +90,45 @@ func TestKnownARosterCrossesAChainOfNeighboursWhoseLinksHaveJustFallen(t *testin
 	})
 }
 
-// Once the first minute of a block is over, the device's dials and knocks take twice what the link carries.
+// The least that P3 needs on a quick link, a dial and a datagram to each of 60 relays, takes all that 2 kbit/s carries. So the buffer slowly fills.
 func TestKnownARelayThatComesIntoReachIsFoundOnALinkThatFellDuringABlock(t *testing.T) {
 	known.Bug(t, "A link that falls to 2 kbit/s during a block can miss the minute", "in vain for the roster")
-	for run := range uint64(24) {
+	for run := range uint64(100) {
 		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
-			d := s.from
-			honest := s.growAround(d, 20, 0, nil)
-			s.put(lte, d)
-			cut := s.Confine(d)
-			s.Run(s.Between(2*minute, 3*minute))
-			d.Delay, d.Radio.Rate, d.Radio.Buffer = 800*milli, thinnest.kbit*125, 8*second
-			s.Run(minute)
-			s.hideAtOneRelay(d, honest)
-			cut.Heal()
-			s.Confine(d, honest)
-			s.Await("the roster", minute, d.Current)
+			s.fallDuringABlock(time.Duration(1+run%4) * minute)
+			s.Await("the roster", minute, s.from.Current)
 		})
 	}
+}
+
+// Five in six were late while dials and knocks took twice what the link carries.
+func TestMostSearchesAreInTimeOnALinkThatFellDuringABlock(t *testing.T) {
+	runs, late := 0, 0
+	for run := range uint64(16) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) {
+			s.fallDuringABlock(minute)
+			if runs++; !s.Within(minute, s.from.Current) {
+				late++
+			}
+		})
+	}
+	if 4*late > runs {
+		t.Errorf("%d of %d runs were late", late, runs)
+	}
+}
+
+// fallDuringABlock lets the sender's link fall unnoticed. After some time one relay of 60 comes into reach, which alone has a new roster.
+func (s *stage) fallDuringABlock(after time.Duration) {
+	d := s.from
+	honest := s.growAround(d, 20, 0, nil)
+	s.put(lte, d)
+	cut := s.Confine(d)
+	s.Run(s.Between(2*minute, 3*minute))
+	d.Delay, d.Radio.Rate, d.Radio.Buffer = 800*milli, thinnest.kbit*125, 8*second
+	s.Run(after)
+	s.hideAtOneRelay(d, honest)
+	cut.Heal()
+	s.Confine(d, honest)
 }
 
 // burnAmidChat lets the sender's link fall while it chats with its team. It then posts to some of them, and soon

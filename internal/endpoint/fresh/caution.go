@@ -87,3 +87,18 @@ func (s *sweep) rush() rush {
 func (s *sweep) askPass() time.Duration {
 	return max(time.Duration(scale.Factor*len(s.targets))*s.askGap(), s.repeatWait())
 }
+
+// longDark reports whether the first minute of a silence is over, on a network that has passed datagrams. The link may be any link by
+// now, so all that the device sends must fit the thinnest. The dials of a larger roster cannot.
+func (s *sweep) longDark() bool {
+	return s.stillDark() && s.answeredAt != 0 && s.env.Now() > s.rolledAt+timers.Unbroken && scale.Factor*len(s.targets) <= usualRelays
+}
+
+// laterDial times the most urgent of the dials to silent relays. In a long silence it waits for the ledger, for as long as P3 allows.
+func (s *sweep) laterDial(due visit, period time.Duration) visit {
+	next := s.spread(s.ahead(due, s.answerWait()), s.dialledAt, period)
+	if s.longDark() {
+		next.by = max(next.by, min(s.links.Budget().FreeAt()-timers.ThinTurn, due.by+timers.AfterBlackout))
+	}
+	return next
+}

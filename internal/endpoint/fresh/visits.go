@@ -79,6 +79,9 @@ func (s *sweep) visit() {
 		}
 	}
 	s.spareFor(ask)
+	if s.longDark() {
+		s.links.SpendAsThinnest()
+	}
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
 		volley := s.volley(dial.target, !s.slow())
 		for _, t := range volley {
@@ -285,7 +288,7 @@ func (s *sweep) nextDial() visit {
 	if due.target != nil && s.spares() {
 		due.by = max(due.by, min(s.rush().due(due.target), s.links.Budget().FreeAt()+timers.LongestTrip))
 	}
-	next := s.soonest(due, s.spread(s.ahead(firstOf(later, s.dialGap()), s.answerWait()), s.dialledAt, period), firstOf(claimants, 0))
+	next := s.soonest(due, s.laterDial(firstOf(later, s.dialGap()), period), firstOf(claimants, 0))
 	next.by = max(next.by, s.dialledAt+s.dialGap(), s.pausedUntil)
 	return next
 }

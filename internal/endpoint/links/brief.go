@@ -11,7 +11,7 @@ import (
 // kernel go on repeating its first packet. It allows for the longest link, since the link may have changed while
 // nothing answered, and on a link with room for them for several lost packets.
 func (l *Set) dialLimit() time.Duration {
-	if l.budget.Measured() && !l.budget.Thin() {
+	if l.budget.Measured() && !l.budget.Thin() && !l.spendsAsThinnest() {
 		return max(timers.LossyDial, 2*l.budget.RetryTimeout())
 	}
 	return max(timers.LaterDial, 2*l.budget.RetryTimeout())
@@ -28,18 +28,29 @@ func (l *Set) limitIfBlocked(s *seat) time.Duration {
 	return 0
 }
 
-// dialBytes is what a dial sends to a relay that does not answer.
-const dialBytes = 5 * 60
+// What a dial sends to a relay that does not answer, and what one does that ends at timers.LaterDial.
+const dialBytes, briefDialBytes = 5 * connectBytes, 3 * connectBytes
 
 func (l *Set) chargeDial() {
 	l.budget.Owe(connectBytes)
-	l.budget.Occupy(dialBytes - connectBytes)
+	if l.spendsAsThinnest() {
+		l.budget.Occupy(briefDialBytes - connectBytes)
+	} else {
+		l.budget.Occupy(dialBytes - connectBytes)
+	}
+}
+
+// SpendAsThinnest has dials kept brief for now, and has knocks and redials wait for the ledger. The search's visits show the link's return as well.
+func (l *Set) SpendAsThinnest() { l.thinnestAt = l.env.Now() }
+
+func (l *Set) spendsAsThinnest() bool {
+	return l.thinnestAt > l.signAt && l.env.Now() < l.thinnestAt+timers.SparedKnockGap
 }
 
 // roomToRedial is when a thin link has room for another dial to a home relay that is out of reach. With the kernel's repeats, dials to
 // three such relays would take half of it. So they wait for all that is unanswered, and for the search, but not for good.
 func (l *Set) roomToRedial(s *seat) time.Duration {
-	if a := &s.direct; l.budget.Thin() && a.failures > 1 && a.unreachable && !a.insisting {
+	if a := &s.direct; (l.budget.Thin() || l.spendsAsThinnest()) && a.failures > 1 && a.unreachable && !a.insisting {
 		return min(max(l.budget.FreeAt()+timers.ThinTurn, l.room.yieldUntil), a.retryAt+timers.PresumedQueue)
 	}
 	return 0

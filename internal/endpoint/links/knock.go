@@ -105,7 +105,7 @@ func (l *Set) knock() {
 	if !k.hasRoom || l.budget.Jammed() || l.homeIsDown() || slices.ContainsFunc(l.seats, l.inReach) {
 		return
 	}
-	if now < k.sparedUntil && now < k.knockedAt+timers.SparedKnockGap {
+	if waits := now < k.sparedUntil || l.spendsAsThinnest() && l.budget.FreeAt() > now; waits && now < k.knockedAt+timers.SparedKnockGap {
 		return
 	}
 	k.knockedAt = now

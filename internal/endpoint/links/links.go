@@ -70,6 +70,7 @@ type Set struct {
 	proofAskedAt    time.Duration // for the last good proof, or when the device started
 	replacedAt      time.Duration // when a silent path was last replaced
 	suspiciousUntil time.Duration
+	thinnestAt      time.Duration // see SpendAsThinnest
 	backlog         bool // see backlog.go
 
 	afterPassing func()

@@ -29,7 +29,7 @@ func (l *Set) HomeComing() bool {
 // KnockNow follows a sign that the link is back. A device that does not knock, or has no path left, dials its home relays instead.
 func (l *Set) KnockNow() {
 	k := &l.knocker
-	k.sparedUntil = 0
+	k.sparedUntil, l.thinnestAt = 0, 0
 	switch {
 	case l.HomeComing():
 	case k.stage == knocking && k.hasRoom && l.Connected():
