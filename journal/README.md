@@ -8,6 +8,8 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 
 - [signed-notes](signed-notes.md): A roster is signed text that people can read, and does not use The Update Framework.
 - [roster-attacks](roster-attacks.md): Each known attack on signed metadata is paired with the rule and the tests that stop it.
+- [one-roll-for-a-return](one-roll-for-a-return.md): A device that returns from a blackout calls the roll once, and sweeps only what that has missed.
+- [a-thin-links-own-bytes](a-thin-links-own-bytes.md): A device's own search and dials must fit its link, and the misses that remain.
 - [one-source](one-source.md): Home relays only offer a long roster, and the device asks one at a time.
 - [roster-transfer](roster-transfer.md): A new roster travels as a difference from the last one.
 - [removed-relays](removed-relays.md): A roster lists as many removed relays as its bytes allow, up to 3,600.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -38,7 +39,7 @@ func loseHome(t *testing.T, l link, seed uint64, scenario func(s *stage, leave f
 
 // All relays claim a roster, and no piece of it comes. They have another by the time that the pieces pass.
 func TestADeviceThatWasKeptFromRostersWhileItsCellWentGetsThemInAMinute(t *testing.T) {
-	for run, kept := range []time.Duration{20 * second, 25 * second, 35 * second, 50 * second, 10 * minute} {
+	for run, kept := range []time.Duration{24 * second, 25 * second, 26 * second, 27 * second, 50 * second, 10 * minute} {
 		t.Run(fmt.Sprint(kept), func(t *testing.T) {
 			t.Parallel()
 			loseHome(t, thinnest, uint64(run), func(s *stage, leave func(func(string))) {
@@ -116,6 +117,19 @@ func TestADeviceWhoseCellGoesGetsAnyRosterThatFitsItsLinkInAMinute(t *testing.T)
 					awaitRosterAndLog(s)
 				})
 			}
+		})
+	}
+}
+
+// The silence takes up to 27 s to show, the roster 28 s, and the questions to the other relays 5.
+func TestKnownADeviceWhoseCellGoesGetsARosterThatNeedsHalfTheMinute(t *testing.T) {
+	known.Bug(t, "A long roster can be late on a very slow link", "in vain for the roster")
+	for seed := range uint64(12) {
+		loseHome(t, link{2 * second, 4}, seed, func(s *stage, leave func(func(string))) {
+			s.Sever(s.from, sim.Parties(s.from.Home())...)
+			s.publishLongRoster()
+			leave(s.RetireCell)
+			awaitRosterAndLog(s)
 		})
 	}
 }

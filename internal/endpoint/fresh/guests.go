@@ -105,7 +105,7 @@ func (g *guests) takeBackRush() {
 		case t.rushed && g.links.Budget().Jammed():
 			t.endDial(asked)
 			g.links.Close(p)
-		case !p.Begun() && t.falseClaims == 0 && g.sweep.returning() && g.sweep.goesByDatagram() && g.links.HomeComing():
+		case !p.Begun() && t.falseClaims == 0 && !t.inFirstMinute(g.env.Now()) && g.sweep.returning() && g.sweep.goesByDatagram() && g.links.HomeComing():
 			t.endDial(asked)
 			g.links.Close(p)
 		case t.blind && !p.Begun() && g.links.Connected():

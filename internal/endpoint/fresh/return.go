@@ -17,6 +17,7 @@ import (
 type blackout struct {
 	darkAt     time.Duration // since then nothing has been heard, and the roll is overdue; otherwise zero
 	lastRollAt time.Duration // the last before that
+	wasThin    bool          // then. A dial that sits out the blackout makes any link seem so.
 	returnedAt time.Duration
 	calmUntil  time.Duration // the roll has had its say by then
 }
@@ -33,7 +34,7 @@ func (s *sweep) lookForReturn() {
 	case s.darkAt == 0:
 		quiet := s.links.Silent() && now > signAt+timers.QuietLink && !s.returning()
 		if quiet && s.rolledAt != 0 && now > s.rolledAt+s.links.KeepAlive() {
-			s.darkAt = now
+			s.darkAt, s.wasThin = now, s.links.WasThin()
 		}
 	case signAt >= s.darkAt:
 		s.darkAt = 0
@@ -138,7 +139,7 @@ func (s *sweep) dialsOnReturn() retiming {
 }
 
 // goesByDatagram reports whether the link is thin and passes datagrams. Its few dials then keep no promise, and would hold up its first link.
-func (s *sweep) goesByDatagram() bool { return s.links.Budget().Thin() && s.trusted() }
+func (s *sweep) goesByDatagram() bool { return s.wasThin && s.links.Budget().Thin() && s.trusted() }
 
 // isAsItWas reports whether an answer has shown that the link has not slowed in the blackout.
 func (s *sweep) isAsItWas() bool {
@@ -159,7 +160,9 @@ func (s *sweep) homeFirstUntil(t *target) time.Duration {
 	case t.blind, s.goesByDatagram():
 		return s.env.Now() + timers.BlindPass
 	}
-	return s.env.Now() + timers.LossyDial + timers.AfterBlackout
+	// The relay may have come into reach just after the last packet of the dial before, which may have been a brief one.
+	last := t.dialledAt + timers.LaterDial - time.Second + timers.RosterDue - 4*s.links.Budget().RoundTrip()
+	return min(s.env.Now()+timers.LossyDial+timers.AfterBlackout, last)
 }
 
 // callOnReturn calls the roll through the first path that has worked since, and again if that closes or the roster changes.

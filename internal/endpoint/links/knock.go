@@ -171,7 +171,8 @@ func (l *Set) knockConnected(p *Path, proceed func()) {
 	l.knocker.knocks = lists.Without(l.knocker.knocks, p)
 	l.stopKnocking()
 	for _, silent := range l.ranked {
-		silent.overdue = true
+		// A guest that has only just opened may be sending a roster.
+		silent.overdue = silent.overdue || l.env.Now() > silent.since+timers.SlowAnswer
 	}
 	l.Close(p.seat.direct.path)
 	p.seat.direct.path, l.byLink[p.link] = p, p

@@ -18,6 +18,9 @@ func (l *Set) NewestConnection() (trip, at time.Duration) {
 // TripBeforeSilence is the link's round trip when a relay was last heard.
 func (l *Set) TripBeforeSilence() time.Duration { return l.knocker.trip }
 
+// WasThin reports whether it was thin then.
+func (l *Set) WasThin() bool { return !l.knocker.hasRoom }
+
 // HomeComing reports whether a home relay has taken a connection, and has not fallen silent on it.
 func (l *Set) HomeComing() bool {
 	return slices.ContainsFunc(l.seats, func(s *seat) bool {

@@ -147,4 +147,4 @@ func (l *Set) YieldToSearch() {
 
 // HoldChunks follows a datagram to a link that has fallen silent. If it has slowed, each chunk that comes would ask for another, and
 // the answers would be dropped behind them. So chunks wait for a while, or until something is answered promptly.
-func (l *Set) HoldChunks() { l.room.chunksWaitUntil = l.env.Now() + 2*timers.LongestTrip }
+func (l *Set) HoldChunks() { l.room.chunksWaitUntil = l.env.Now() + timers.PresumedQueue }

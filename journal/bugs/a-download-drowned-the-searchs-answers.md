@@ -1,0 +1,11 @@
+# A download drowned the search's answers on a link that had fallen
+
+**Who found it.** `TestABurnReachesAPhoneThatDownloadsOnALinkThatHasFallen`, once other changes had moved what its seeds draw. About one run in 80 had always been late.
+
+**Cause.** The link had fallen to 2 kbit/s, and was not yet known to be thin. Each chunk that came asked for another, so the downlink's queue never emptied, and the answers to three passes of datagrams were dropped behind it.
+
+**Fix.** While the search asks on a link that has fallen silent, chunks wait, until anything is answered promptly. None of 192 runs was late.
+
+**What failed.** Giving each relay one more datagram once the link was known to be thin changed nothing.
+
+**Test.** That test.
