@@ -42,7 +42,7 @@ The second row ("Try to fit a long block's visits to the thinnest link", removed
 The least for both is 60 × 180 ÷ 57 for the dials and 60 × 44 ÷ 50 for the datagrams, which is 242 of the link's 250 bytes a second, with no knock and no lost packet.
 
 **It costs** a return one more round trip, since a visit now usually finds the network first: 0.2 s on LTE, and 2 s at a round trip of 1.4 s. If only the home relays come back, that shows within 8 s, and not 0.5.
-A later dial has three tries against loss, and not five. In return a device that is dark for 90 s dials 92 times, and not 221. Rosters of over 64 relays are as they were.
+A later dial has three tries against loss, and not five. If UDP has been blocked and the round trip has also grown to 2 s, it can be a second or two late, by arithmetic. In return a device that is dark for 90 s dials 92 times, and not 221. Rosters of over 64 relays are as they were.
 
 ## The misses that remain
 

@@ -35,6 +35,8 @@ Planning in the dark worked out the link's state again for each relay, and after
 
 - A wake was taken for a return. At 4 kbit/s the roll and the search then ran one after the other, and wakes of 28 s never showed `saved`. A device that has just woken is in no crowd, and keeps its old way.
 - Redialling at the first sign forgot which home relay was dead, and knocks were wasted on it. A device that still has paths only knocks.
+- A thin link closed its guests for its first handshake at home. But a dial that has sat out a blackout makes any link seem thin, and a liar then had the one honest relay's dial closed. That now takes a link that was thin before, and a relay whose first minute is over.
+- The liars' test also found an older fault. A knock that connected had every open path closed as silent, even a guest that had just opened and was sending the roster.
 - Keeping the dark schedule 12 s ahead of its deadlines would allow a longer hold with no datagrams. It costs 30% more dials in the dark, and was not built.
 
 ## What stands in the way

@@ -30,8 +30,6 @@ Those of `Musters` and `Watches` are in [one-rule-for-a-calls-notes](one-rule-fo
 | --- | --- |
 ## Left open by the fixes since 5.0.0
 
-- Phones at 2 kbit/s whose cell is retired can miss the minute, or never connect again: 34 and 2 of 400 in a run on real programs. It is not traced.
-- Two home relays that both send junk for a long roster made a device miss the minute at one seed of 36.
 - A call's alarm is lost if its three owners are down at once. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
 - `Random` 20300254 at 785de7c3: a new phone recovered a message, and showed a file that was never saved as lost after a minute. Its sender was revoked, and two owners had just lost power. By a reading, the former phone's ack of the letter stands for its files too.

@@ -71,7 +71,7 @@ type Set struct {
 	replacedAt      time.Duration // when a silent path was last replaced
 	suspiciousUntil time.Duration
 	thinnestAt      time.Duration // see SpendAsThinnest
-	backlog         bool // see backlog.go
+	backlog         bool          // see backlog.go
 
 	afterPassing func()
 	room         room
