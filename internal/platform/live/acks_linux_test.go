@@ -35,18 +35,17 @@ func TestAHelloIsAcknowledgedWithItsAnswer(t *testing.T) {
 }
 
 func TestAcksStillWaitAfterAFrameThatHadNoAnswer(t *testing.T) {
-	heard := make(chan struct{})
+	heard := make(chan struct{}, 1)
 	for _, polled := range []bool{false, true} {
-		server := start(t, Config{Crowded: polled}, func(host.Link, wire.Frame) { heard <- struct{}{} })
+		server := start(t, Config{Crowded: polled}, func(l host.Link, _ wire.Frame) {
+			// The kernel does this when it has waited for an answer in vain.
+			l.(*link).socket.control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+			heard <- struct{}{}
+		})
 		conn := connect(t, server.route)
 		l := next(t, server.opened).(*link)
 		must(t, conn.Send(&wire.Ping{}))
 		next(t, heard)
-		eventually(t, "the kernel gives up waiting", func() bool {
-			var waiting int
-			conn.socket.control(func(fd uintptr) { waiting, _ = unacknowledged(fd) })
-			return waiting == 0
-		})
 		time.Sleep(longestAckDelay)
 		if polled {
 			eventually(t, "a later round asks again", func() bool { server.poller.epoll.nudge(); return l.socket.delaysAcks() })
