@@ -253,7 +253,7 @@ func (s *Set) TakeSlots(p *links.Path, f *wire.Slots) {
 }
 
 func (a answer) agreesWith(other answer) bool {
-	return a.cell == other.cell && slices.Equal(a.keys, other.keys) && slices.Equal(a.former, other.former)
+	return a.cell == other.cell && a.apart == other.apart && slices.Equal(a.keys, other.keys) && slices.Equal(a.former, other.former)
 }
 
 // note keeps those of a frame's vouches that are true and new.
@@ -313,8 +313,9 @@ func (s *Set) conclude(q *question, addresses ...string) {
 			if slices.ContainsFunc(a.keysAt(subject.place), func(k wire.SlotKey) bool { return !s.knows(of, k) }) {
 				continue
 			}
+			// Two that differ on being apart settle nothing, since either may be the liar.
 			mate := lists.Find(complete, func(other *answer) bool {
-				return other.cell == a.cell && (subject.place > 0 || slices.Equal(other.former, a.former))
+				return other.cell == a.cell && other.apart == a.apart && (subject.place > 0 || slices.Equal(other.former, a.former))
 			})
 			if complete, isOpen = append(complete, a), mate == nil; isOpen {
 				continue
@@ -322,7 +323,7 @@ func (s *Set) conclude(q *question, addresses ...string) {
 			if delete(q.open, of); subject.place == 0 {
 				s.hearFormer(a.former)
 			}
-			if s.prepare(of); a.apart || mate.apart {
+			if s.prepare(of); a.apart {
 				s.hearApart(of, subject.asked)
 			} else {
 				s.hear(of, subject.asked)

@@ -145,7 +145,7 @@ func (s *Set) awaitReceipts() {
 }
 
 // Hurry implements outbox.People. In an overload all receipts are late, and a question for each text would be a fifth of the relays'
-// work. So these questions are rationed. One serves every address, and later receipts often make it needless.
+// work. So these are rationed while the relays are late. One serves every address, and later receipts often make it needless.
 func (s *Set) Hurry(of string) {
 	all := &s.checks
 	if !s.needsQuestion(of) {
@@ -169,7 +169,8 @@ func (s *Set) askHurried() {
 	const gap, atOnce = time.Second, 2
 	all := &s.checks
 	maps.DeleteFunc(all.hurried, func(of string, _ bool) bool { return !s.needsQuestion(of) })
-	if len(all.hurried) > 0 && !all.hurries.Take(s.env.Now(), gap, atOnce) {
+	isBusy := s.flying(prompt) > 0 || s.Links.Connected() && s.Links.Lead().Queued(s.env.Now())
+	if len(all.hurried) > 0 && isBusy && !all.hurries.Take(s.env.Now(), gap, atOnce) {
 		s.env.After(&all.nextHurry, gap/4, s.askHurried)
 		return
 	}

@@ -44,7 +44,7 @@ func (d *Directory) reachesAnotherCell() bool {
 	return d.twoOfAnotherCell(func(cell, seat int) bool {
 		isDown, _ := d.mesh.IsDown(cell) // a link to a peer that seems only slow stays open for minutes
 		p := d.mesh.Cell(cell)[seat]
-		return !isDown && p != nil && p.Open()
+		return !isDown && p != nil && p.Open() && d.mesh.IsCalledBy(p) // new cards come only over the links that others dial
 	})
 }
 

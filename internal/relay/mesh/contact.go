@@ -41,6 +41,8 @@ type Contact struct {
 	greeted  bool // it has said its incarnation, which counts once
 	closed   bool
 
+	calledAt time.Duration // when a relay that has dialled it last spoke
+
 	chores     []chore
 	choreBytes int           // with the one under way
 	choreRuns  bool          // or the link rests after one
@@ -169,6 +171,9 @@ func (m *Mesh) Heard(link host.Link, frame wire.Frame) *Contact {
 		return nil
 	}
 	c.heard, m.chores.unbilled = true, frame
+	if c.role == SeatedRelay && !c.dialled {
+		c.calledAt = m.node.Host.Now()
+	}
 	if c.visitor {
 		m.reviewVisitor(c, frame)
 	}

@@ -17,3 +17,9 @@ func (m *Mesh) IsDown(cell int) (down, soon bool) {
 	}
 	return silent >= 2, quiet >= 2 && silent < 2
 }
+
+// IsCalledBy reports whether a peer has lately spoken over a link that it has dialled. It does so in every second round of its housekeeping.
+func (m *Mesh) IsCalledBy(p *Peer) bool {
+	c := m.callers[p.Key()]
+	return c != nil && m.node.Host.Now() < c.calledAt+timers.SilentPeer
+}

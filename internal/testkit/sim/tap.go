@@ -2,6 +2,7 @@ package sim
 
 import (
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -26,3 +27,6 @@ func (r *Relay) Tap() *Tap {
 	r.Start()
 	return tap
 }
+
+// PairWith lets a tap make the relay's proofs for a device.
+func (r *Relay) PairWith(d *Device) *proof.Pair { return proof.NewPairs(r.key, 1).With(d.Key) }
