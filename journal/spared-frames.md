@@ -86,7 +86,7 @@ At full size, relays got 4.2 questions about slots, 2.5 look-ups and 3 `WantCard
 to their dark links, and that TCP delivered at the heal. In the simulation two first texts sent 12 questions in 25 s. A relay that has said nothing since a late question is now checked, and not asked again, which left 6 in 40 s.
 No look-up is repeated to such a relay either, since a repeat has it ask the name's nine keepers.
 
-In an overload, every text whose receipts were a second late asked its own question, which was a fifth of the frames in `TestARelayThatFeignsALineCannotIdleItsCell`. A device now asks one such question a second, and waits
+In an overload, every text whose receipts were a second late asked its own question, which was a fifth of the frames in `TestARelayThatFeignsALineCannotIdleItsCell`. While relays are late a device now asks one such question a second, and it waits
 8 s longer beside a relay that has said `SlowDown`. That took only a quarter off, and what asks the rest was not traced.
 
 ## The main number
@@ -107,4 +107,6 @@ The two quick links could not be judged there: up to 29% of packets were late, a
 | 50 ms, 64 kbit/s | 196; 248 | 194; 250 |
 | 200 ms, with 5% lost | 318; 560 | 316; 374 |
 
-With loss and a faulty relay together, that p99 is a handful of texts. It was worse after the changes in one real run (803 and 384 ms, against 1,073 and 590), and beside a silent standby in the simulation (656 against 938). That needs more runs.
+With loss and a faulty relay together, that p99 is a handful of texts, and one real run was worse after the changes (803 and 384 ms, against 1,073 and 590). So we counted the texts that took over 500 ms, of 4,800 in the simulation.
+Beside a silent standby there were 98 before and 95 after. Beside a paused relay there were 46 and 62 at two commits before, 47 and 47 up to the shared receipts, and 89 at the end. The commits between those last two mostly put
+earlier behaviour back, and runs of 600 texts ranged from 0 to 22. So it may be chance, but that is not shown.

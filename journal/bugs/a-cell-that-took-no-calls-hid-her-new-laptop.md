@@ -10,4 +10,4 @@
 
 **Cost.** While the firewall stays, that cell's senders see nothing as saved that only it has checked. Such a cell gets no mail from the others either.
 
-**Test.** `TestACellThatTakesNoCallsCallsNoMailSaved`.
+**Tests.** `TestACellThatTakesNoCallsCallsNoMailSaved`, and `cases/bug-core-cell-that-takes-no-calls-hides-her-new-laptop`.
