@@ -91,6 +91,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 
 - [link-budget](link-budget.md): Handshakes, searches and timeouts share one estimate of a link's rate.
 - [bulk-window](bulk-window.md): A device keeps its own window for files, so that a text still finds a short queue.
+- [long-texts-in-a-return](long-texts-in-a-return.md): Chunks get what mail leaves, come from one relay at a time, and keep relays' links short.
 - [backlogs-on-thin-links](backlogs-on-thin-links.md): One ack tells a returning sender of a whole run of deliveries.
 - [bursts-on-long-links](bursts-on-long-links.md): On a long round trip, a window leaves in spaced bursts.
 - [patience](patience.md): What made a failing relay cost more than one timeout, and each cure.
