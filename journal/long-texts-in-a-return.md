@@ -30,6 +30,8 @@ An owner asked one more relay after each 200 ms without a chunk, and never stopp
 
 An entry that is silent, stops, trickles, or lies about what it has adds 0.16 s at most to 1.6 s on LTE. In 5.0.0 one such lie added 0.9 s.
 
+A tester found that a busy watcher excused a frozen source in a refill. That cost 7.7 s on average, and now 5.4, which is about the excuse that a source itself gets.
+
 ## Five copies, or three
 
 The sender's other two relays copy the blob as witnesses, and the three owners fetch it. The floor is three.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -73,4 +74,42 @@ func TestFilesFollowTheirMailboxToACellWithSlowLinks(t *testing.T) {
 	began := n.Elapsed()
 	n.Await("the move to settle", 4*time.Minute, n.Settled)
 	t.Logf("that took %v, and %d kB of manifests for one relay", n.Elapsed()-began, *sent/1000)
+}
+
+// The other cellmate is busy with this relay's other files, which is no excuse for the one that has stopped.
+func TestARefillGoesOnWhenOneCellmateFreezes(t *testing.T) {
+	const runs = 8
+	var lost time.Duration
+	for seed := range uint64(runs) {
+		lost += refillPastAFrozenCellmate(t, seed) / runs
+	}
+	if t.Log(lost); lost > timers.BusySource*5/4 {
+		t.Errorf("a refill took %v longer than its link needs, on average", lost)
+	}
+}
+
+func refillPastAFrozenCellmate(t *testing.T, seed uint64) (lost time.Duration) {
+	const files, size, rate = 144, 250_000, 3_750_000
+	n, from, to := sim.Script(t, sim.Config{Cells: 1, Seed: seed})
+	n.Confine(to)
+	for range files / 16 {
+		n.AwaitSaved(10*time.Minute, from.SendFiles(slices.Repeat([]int{size}, 16), to)...)
+	}
+	n.Run(sim.Soon)
+	from.Destroy()
+	burned, frozen, other := to.Home()[0], to.Home()[1], to.Home()[2]
+	burned.Destroy()
+	fresh := n.Burn(burned)
+	fresh.Radio = &world.Radio{Rate: rate}
+	other.Delay += 20 * time.Millisecond // so the one that freezes is asked first
+	sim.Tally(n, func(_, b *world.Node, f wire.Frame) int {
+		if _, asks := f.(*wire.Fetch); asks && b == frozen.Node && !frozen.Paused() {
+			frozen.Pause()
+		}
+		return 0
+	})
+	n.Publish()
+	began := n.Elapsed()
+	n.Await("the refill", time.Minute, func() bool { return len(fresh.Disk.Files().Synced()) == files })
+	return n.Elapsed() - began - files*size*time.Second/rate
 }

@@ -192,7 +192,7 @@ func (c *Copy) awaitsTurn() bool {
 	now := c.store.node.Host.Now()
 	return !c.urgent && slices.ContainsFunc(c.sources, func(src *source) bool {
 		last := c.store.lastGains[src.key]
-		return src.open() && last.blob != c.cursor.Blob && now < last.at+timers.BusySource && now < src.excusedUntil
+		return src.brings() && last.blob != c.cursor.Blob && now < last.at+timers.BusySource && now < src.excusedUntil
 	})
 }
 
