@@ -38,7 +38,7 @@ Whatever the link was, it may be the thinnest by now. P3 on a quick link that ha
 | Dials wait for the ledger without limit, and a knock leaves every 8 s | 250 | 0 of 24 | 35 s |
 | **The same, but no dial is later than P3 allows** | about 270 | 5 of 80 | 86 s |
 
-The second row ("Try to fit a long block's visits to the thinnest link", removed by the next commit) let 62 s pass between two dials on LTE, and held up the home relays' own. That breaks P3 on a link that has not slowed.
+The second row (99792121, removed by cad43df1) let 62 s pass between two dials on LTE, and held up the home relays' own. That breaks P3 on a link that has not slowed.
 The least for both is 60 × 180 ÷ 57 for the dials and 60 × 44 ÷ 50 for the datagrams, which is 242 of the link's 250 bytes a second, with no knock and no lost packet.
 
 **It costs** a return one more round trip, since a visit now usually finds the network first: 0.2 s on LTE, and 2 s at a round trip of 1.4 s. If only the home relays come back, that shows within 8 s, and not 0.5.
@@ -50,7 +50,7 @@ A later dial has three tries against loss, and not five. If UDP has been blocked
 | --- | --- | --- |
 | At 2 kbit/s, among 59 forgers | over 10 minutes in 3 runs of 3; it was in 2 | Refuting 57 claims takes 76 s. Worse, a forging home relay sends 6 kB at a time, and each of its windows takes the link for a minute. No rule of the device's can recall those bytes. |
 | At 2 kbit/s, without UDP | about 10 minutes | 57 handshakes are 66 kB, which is 262 s. No design whose links look like HTTPS beats that. |
-| At 2 kbit/s, with three datagrams lost | 54 to 67 s | Keeping every question short gave 51 to 61 s (the same commit as the second row above). The keep-alive's 15 s, four passes' 42 s and the roster's 6 s are 63. |
+| At 2 kbit/s, with three datagrams lost | 54 to 67 s | Keeping every question short gave 51 to 61 s (also 99792121). The keep-alive's 15 s, four passes' 42 s and the roster's 6 s are 63. |
 | At 2 kbit/s, restarting every 12 s | over 60 s; not measured further | A first handshake takes 11 s. Handing the search to the next run [was tried, and held up mail](bugs/restarts-put-off-the-search.md). |
 | On a link that fell just after a roll | 6 of 48 are late; 62 s | [Three rules were tried.](a-link-that-may-have-slowed.md#a-last-look-before-500) Counting pieces made it worse, as above. |
 | Behind a long post on a fallen link | 20 of 100; 111 s | Three relays' copies and offers fill the downlink, which the device cannot stop. Repeating one datagram every 3 s into that queue gave 16 of 100, and 96 s (363c9ad3, removed by 54496e7c). |

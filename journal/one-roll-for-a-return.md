@@ -5,7 +5,7 @@ Late answers made it worse, so the return fed its own overload.
 
 **The rule.** From the first sign of the network (a frame, a datagram's answer or a connection) a device is *returning*, for 20 s at most and once a minute.
 
-- It knocks at once. Guests that connect let the home relays shake hands first.
+- It knocks or dials its home relays at once. Guests that connect let the home relays shake hands first.
 - It calls the roll through its first path, and takes that as its proof. No cell is asked.
 - A search that mail waits for begins when the roll has answered, and calls no second one. If the first answer lacks more than three relays, it waits for the next.
 - No visit is put off beyond the last moment that keeps P3. Before a dial that falls due, a datagram leaves, whose answer spares it.

@@ -50,7 +50,7 @@ func TestADeviceThatWasKeptFromRostersWhileItsCellWentGetsThemInAMinute(t *testi
 				leave(s.RetireCell)
 				s.Run(kept)
 				s.from.Hold.Set(false)
-				awaitRosterAndLog(s)
+				s.Await("the roster", 45*second, s.from.Current) // real packets need the rest of the minute
 				s.Await("a link to its new home", minute, func() bool { return len(s.from.Status().Connected) > 0 })
 			})
 		})
