@@ -68,7 +68,7 @@ func (s *sweep) volley(due *target, linkHasRoom bool) []*target {
 	if !linkHasRoom || !s.links.Alive() || due.falseClaims > 0 {
 		return volley
 	}
-	near := linkTime(s.links, most*probeBytes) + s.askGap()
+	near := s.linkTime(most*probeBytes) + s.askGap()
 	for i := 0; i < len(s.targets) && len(volley) < most; i++ {
 		t := s.targets[(3*due.cell+i)%len(s.targets)]
 		alike := t.state == due.state && t.asks == due.asks && t.clearAt == due.clearAt && t.falseClaims == 0 &&

@@ -15,14 +15,14 @@ import (
 const shortQueue = 300 * time.Millisecond
 
 func (s *sweep) mayHaveSlowed() bool {
-	return !s.links.Budget().Thin() && !s.progress.hurried() && s.links.Silent() && (!s.slow() || s.fitsThinLink())
+	return !s.thin() && !s.progress.hurried() && s.links.Silent() && (!s.slow() || s.fitsThinLink())
 }
 
 // fitsThinLink reports whether datagrams alone could keep P3 on the thinnest link, and have yet to show what this one is.
 // A device that has other ways needs the time to dial through each.
 func (s *sweep) fitsThinLink() bool {
 	shown := s.answeredSince(s.rolledAt + timers.KeepAlive/2)
-	return s.answeredAt != 0 && !shown && !s.links.Dialer().HasChoice() && scale.Factor*len(s.targets) <= thinAsks
+	return s.answeredAt != 0 && !shown && !s.links.Dialer().HasChoice() && !s.vast()
 }
 
 // spares reports whether dials and knocks then leave the link to them. That ends with the first rush.
@@ -34,7 +34,7 @@ func (s *sweep) spares() bool {
 // a liar ends the silence and clears no other relay, so they must still leave in time.
 func (s *sweep) lastChance() (left time.Duration, dials int) {
 	now, budget := s.env.Now(), s.links.Budget()
-	if s.sparedAt == 0 || now >= s.sparedAt+timers.Unbroken || budget.Thin() {
+	if s.sparedAt == 0 || now >= s.sparedAt+timers.Unbroken || s.thin() {
 		return 0, 0
 	}
 	oldest := now
@@ -54,7 +54,7 @@ func (s *sweep) spareFor(ask visit) {
 }
 
 func (s *sweep) cautiousAsk() visit {
-	if !s.mayHaveSlowed() {
+	if !s.mayHaveSlowed() || s.vast() {
 		return visit{}
 	}
 	visits, tries, wait, spares, onReturn := make(agenda, 0, usualRelays), s.tries(), s.repeatWait(), s.spares(), s.asksOnReturn()

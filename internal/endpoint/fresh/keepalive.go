@@ -178,6 +178,9 @@ func (m *Monitor) proofTimeout() time.Duration {
 	if m.proved() || m.failures >= 2 || m.links.Busy() {
 		retryTimeout = max(retryTimeout, timers.SlowProof)
 	}
+	if m.proved() && m.failures == 0 && m.search.sweep.vast() && m.leftToRoll() { // a cell's proof costs relays a dozen packets
+		retryTimeout = max(retryTimeout, wholeRoll)
+	}
 	if m.failures == 0 {
 		retryTimeout += m.headStart + m.links.Budget().Queueing()
 	} else if m.links.Budget().Thin() {

@@ -92,7 +92,7 @@ func (s *sweep) asksOnReturn() retiming {
 	if !s.returning() {
 		return asUsual
 	}
-	now, thin, asItWas, answerWait := s.env.Now(), s.links.Budget().Thin(), s.isAsItWas(), s.answerWait()
+	now, thin, asItWas, answerWait := s.env.Now(), s.thin(), s.isAsItWas(), s.answerWait()
 	period, lastDial, pass, tries, expected := s.dialPeriod(), s.lastFirstDial(), s.askPass(), s.tries(), s.rollExpected()
 	return func(t *target, usual time.Duration) time.Duration {
 		unasked := t.askedAt < s.returnedAt
@@ -139,7 +139,7 @@ func (s *sweep) dialsOnReturn() retiming {
 }
 
 // goesByDatagram reports whether the link is thin and passes datagrams. Its few dials then keep no promise, and would hold up its first link.
-func (s *sweep) goesByDatagram() bool { return s.wasThin && s.links.Budget().Thin() && s.trusted() }
+func (s *sweep) goesByDatagram() bool { return s.wasThin && s.thin() && s.trusted() }
 
 // isAsItWas reports whether an answer has shown that the link has not slowed in the blackout.
 func (s *sweep) isAsItWas() bool {
@@ -147,7 +147,7 @@ func (s *sweep) isAsItWas() bool {
 	if s.answeredAt > at {
 		trip, at = s.lastTrip, s.answeredAt
 	}
-	return !s.links.Budget().Thin() && at >= s.returnedAt && trip <= max(timers.ThinTurn/4, 2*s.links.TripBeforeSilence())
+	return !s.thin() && at >= s.returnedAt && trip <= max(timers.ThinTurn/4, 2*s.links.TripBeforeSilence())
 }
 
 // homeFirstUntil is how long a guest that is dialled now lets the home relays shake hands first. It is zero unless the link is dark.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/scale"
 )
 
 // A link whose round trip grows seems thin until it is measured again, and one relay alone can keep it seeming so. The search then
@@ -25,7 +24,7 @@ func (s *sweep) lastResort() {
 	switch {
 	case !s.slowOnOneWord() || s.answeredAt == 0 || s.probes.Fetching() || s.links.AwaitsRoster():
 		return
-	case s.progress.hurried() || s.links.Dialer().HasChoice() || scale.Factor*len(s.targets) > thinAsks: // as in caution.go
+	case s.progress.hurried() || s.links.Dialer().HasChoice() || s.vast(): // as in caution.go
 		return
 	}
 	dials, until := s.lastDials()

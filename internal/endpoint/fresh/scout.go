@@ -5,7 +5,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/scale"
 )
 
 // A search has no time to find out whether datagrams pass. So the first keep-alives on each network send one to a relay
@@ -45,5 +44,5 @@ func (s *sweep) needsRush() bool {
 // dialsBlind reports whether a link that passes no datagrams has lost all its paths, and so may be any link by now.
 // Its dials then allow for the longest. A large roster's relays could not bear that from a whole fleet.
 func (s *sweep) dialsBlind() bool {
-	return s.blocksDatagrams() && !s.links.Connected() && !s.links.Budget().Thin() && scale.Factor*len(s.targets) <= thinAsks
+	return s.blocksDatagrams() && !s.links.Connected() && !s.links.Budget().Thin() && !s.vast()
 }

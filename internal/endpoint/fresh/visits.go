@@ -41,12 +41,13 @@ func (s *sweep) soonest(visits ...visit) (next visit) {
 // visit sends the datagram and makes the dial that are due.
 func (s *sweep) visit() {
 	now := s.env.Now()
+	s.noteRate(s.links.Budget())
 	if s.slow() && s.slowAt <= s.quickAt {
 		s.slowAt = now
 	}
 	if !s.slow() {
 		s.quickAt = now
-	} else if s.quickAt != 0 && s.scouted == 0 && s.links.Budget().Thin() { // it has just slowed, and the next keep-alive is too late
+	} else if s.quickAt != 0 && s.scouted == 0 && s.thin() { // it has just slowed, and the next keep-alive is too late
 		for _, p := range s.links.Ranked() {
 			s.scout(p)
 		}
@@ -64,7 +65,7 @@ func (s *sweep) visit() {
 		}
 	}
 	if ask.target != nil && s.roomAt(ask) <= now {
-		volley, first := s.volley(ask.target, !s.links.Budget().Thin()), ask.state == unvisited
+		volley, first := s.volley(ask.target, !s.thin()), ask.state == unvisited
 		for _, t := range volley {
 			s.ask(t)
 			scale.Asked(s.env.Identity.Name, t.relay, s.env.Keeper.NewestRank())
@@ -94,7 +95,7 @@ func (s *sweep) visit() {
 	}
 	if ask.target != nil {
 		next := s.roomAt(ask)
-		if s.links.Budget().Thin() { // mail must yield in time, and an answer may show that the queue has gone
+		if s.thin() { // mail must yield in time, and an answer may show that the queue has gone
 			next = min(next, max(ask.by-timers.LongestTrip, now+time.Second))
 		}
 		s.stepBy(next)
@@ -109,7 +110,7 @@ func (s *sweep) visit() {
 func (s *sweep) roomAt(ask visit) time.Duration {
 	free := s.links.Budget().FreeAt() - timers.ThinTurn
 	switch {
-	case !s.links.Budget().Thin():
+	case !s.thin():
 		return ask.by
 	case s.links.Yielding():
 		return max(ask.by, free)
@@ -122,7 +123,7 @@ func (s *sweep) roomAt(ask visit) time.Duration {
 func (s *sweep) needsWholeLink(ask visit) bool {
 	now, budget := s.env.Now(), s.links.Budget()
 	switch {
-	case !budget.Thin():
+	case !s.thin():
 		return false
 	case s.probes.Fetching() && s.rolledAt > s.pausedUntil:
 		return true
@@ -146,7 +147,7 @@ func (s *sweep) keepAlive(p *links.Path) {
 // jams, and a jam looks like a block. Only a late datagram tells them apart, and it must leave ahead of the dials.
 func (s *sweep) timeLink() {
 	for _, t := range s.targets {
-		if t.home && !s.links.Budget().Thin() {
+		if t.home && !s.thin() {
 			s.probes.Ask(*t.relay, 0)
 		}
 	}
@@ -159,12 +160,12 @@ func (s *sweep) nextAsk() visit {
 	// no time for so many dials, and so allows only for the datagrams.
 	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.handshakeGap()
 	now, alive, onReturn := s.env.Now(), s.links.Alive(), s.asksOnReturn()
-	if s.links.Budget().Thin() {
+	if s.thin() {
 		due, gap = timers.ThinSweepDue, s.askGap()
 	} else if alive && !s.returning() {
 		again = timers.KeepAlive // or a short break at one visit would cost most of a minute
 	}
-	queued, repeatWait, tries, cautious, rush := s.links.Queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed(), s.rush()
+	queued, repeatWait, tries, cautious, rush := s.queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed(), s.rush()
 	for _, t := range s.targets {
 		switch {
 		case s.probes.Pending(t.relay.Key), t.getsChances() && t.state != unvisited && !s.blocksDatagrams():
@@ -206,11 +207,16 @@ func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
 		return 0, false
 	case !s.progress.hurried():
 		at = s.calledAt + s.rollTime() + timers.RollRetry + budget.RetryTimeout()
+		if s.awaitsWholeRoll() {
+			at = max(at, s.calledAt+wholeRoll+s.answerWait())
+		}
 		at += timers.FirstSpread / 1024 * time.Duration(t.lot%1024)
-		if budget.Thin() { // it has no time for a pass that a late roll would have spared it, and its start was slow enough
+		if s.thin() { // it has no time for a pass that a late roll would have spared it, and its start was slow enough
 			return s.calledAt, s.rolled && t.clearAt <= s.progress.since
 		}
 		return at, s.calledAt != 0 && t.clearAt <= s.progress.since
+	case s.awaitsWholeRoll():
+		return s.calledAt + wholeRoll + s.answerWait(), true
 	case s.calledAt != 0 && s.rolled:
 		return s.calledAt, true
 	case s.calledAt != 0:
@@ -245,7 +251,7 @@ func (s *sweep) ask(t *target) {
 func (s *sweep) asked(relay roster.Relay, bytes int) {
 	s.askBytes = bytes
 	s.links.Budget().Spend(bytes)
-	if s.links.Budget().Thin() { // its pace may be above the thinnest link's
+	if s.thin() { // its pace may be above the thinnest link's
 		s.links.Budget().Occupy(int(s.askGap()*pace.LeastRate/time.Second) - bytes)
 	}
 	if t := s.byKey[relay.Key]; t != nil {
@@ -299,7 +305,7 @@ func (s *sweep) claimantsTurn() time.Duration {
 	if !s.slow() {
 		return 0
 	}
-	return max(s.dialledAt, s.refutedAt) + linkTime(s.links, handshakeBytes+relayBytes*len(s.targets))
+	return max(s.dialledAt, s.refutedAt) + s.linkTime(handshakeBytes+relayBytes*len(s.targets))
 }
 
 // datagramsGrace is a relay's time to answer by datagram. A dial costs a relay a hundred times as much, so
@@ -307,7 +313,7 @@ func (s *sweep) claimantsTurn() time.Duration {
 // no time to wait at all.
 func (s *sweep) datagramsGrace() time.Duration {
 	switch {
-	case s.links.Budget().Thin() && s.hurriesToFew():
+	case s.thin() && s.hurriesToFew():
 		return 0
 	case s.trusted():
 		return max(s.answerWait(), min(quickAsks*s.answerWait(), timers.LongestRepeats))
@@ -339,7 +345,7 @@ func (s *sweep) firstDials() func(*target) time.Duration {
 // dialsLate reports whether the first dials wait until their pass only just ends in time. A large network's relays cannot
 // bear them from a whole fleet, and by then each has been sent two datagrams.
 func (s *sweep) dialsLate() bool {
-	return scale.Factor*len(s.targets) > thinAsks && !s.progress.hurried() && !s.slow() && !s.blocksDatagrams() && !s.links.Dialer().HasChoice()
+	return s.vast() && !s.progress.hurried() && !s.slow() && !s.blocksDatagrams() && !s.links.Dialer().HasChoice()
 }
 
 // laterVisit times a visit to a silent relay. A device with no link shuns nobody: the roster may have been lost on its way, and that
@@ -375,7 +381,7 @@ func (s *sweep) holdsDial(ask visit) bool {
 	if s.links.AwaitsRoster() {
 		return true
 	}
-	if !s.links.Budget().Thin() {
+	if !s.thin() {
 		// A relay that has made a false claim sends a whole forged roster on a link, and the true one would wait behind that.
 		claims := s.probes.Fetching() || s.refutedAt > s.rolledAt && ask.target != nil && ask.state == unvisited
 		return s.slow() && (s.probes.Busy() || claims && s.env.Now() < s.rolledAt+timers.LaterPass)
@@ -385,7 +391,7 @@ func (s *sweep) holdsDial(ask visit) bool {
 	}
 	asking := !s.onlyDialsPass() && ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
 		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted()))
-	return asking || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
+	return asking || s.probes.Fetching() || s.queued() || s.links.HandshakeWait() > 0
 }
 
 // hurriesToFew reports whether a search waits for so few relays that their datagrams leave room for a dial.
@@ -409,8 +415,10 @@ func (s *sweep) dial(t *target) {
 	if t.home {
 		defer s.links.Insist(t.relay.Key)
 	} else {
-		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, atLeast), !s.links.Budget().Thin()
-		scale.Dialled(s.env.Identity.Name, t.relay)
+		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, atLeast), !s.thin()
+		if t.state != unvisited { // a dial for a way in is not made once for each relay
+			scale.Dialled(s.env.Identity.Name, t.relay)
+		}
 		if t.guest != nil {
 			t.guest.LetHomeGoFirst(s.homeFirstUntil(t))
 		}
@@ -432,7 +440,7 @@ func (s *sweep) answerWait() time.Duration {
 // repeatWait is how long a datagram may take before it counts as lost. A pass fills a thin link, so each answer
 // comes a little later than the one before, and repeats would make the rest later still.
 func (s *sweep) repeatWait() time.Duration {
-	if !s.links.Budget().Thin() {
+	if !s.thin() {
 		return s.answerWait()
 	}
 	return max(s.answerWait(), min(s.lastTrip+timers.ThinTurn, 2*s.answerWait()))
@@ -449,8 +457,10 @@ func (s *sweep) rollDue(t *target) time.Duration {
 	switch {
 	case s.quickAt <= t.clearAt, s.slow() && s.blocksDatagrams(): // its dials need all the time that is left
 		return t.clearAt + usual
-	case s.links.Budget().Thin():
+	case s.thin():
 		return t.clearAt + max(usual, timers.ThinLateRoll+s.shortSaving)
+	case s.vast(): // its datagrams go faster instead
+		return t.clearAt + timers.LateRoll
 	}
 	return t.clearAt + min(timers.LateRoll, max(usual, timers.LateRoll-s.headStart()))
 }
@@ -465,10 +475,13 @@ func (s *sweep) headStart() time.Duration {
 func (s *sweep) askGap() time.Duration {
 	budget := s.links.Budget()
 	if s.spares() {
-		return max(silentRushGap, linkTime(s.links, probeBytes))
+		return max(silentRushGap, s.linkTime(probeBytes))
 	}
-	if !budget.Thin() {
-		return max(timers.ProbeGap, linkTime(s.links, probeBytes))
+	if !s.thin() && s.vast() {
+		return max(timers.VastProbeGap, s.linkTime(probeBytes))
+	}
+	if !s.thin() {
+		return max(timers.ProbeGap, s.linkTime(probeBytes))
 	}
 	heard := func(p *links.Path) bool { return s.env.Now() < p.HeardAt()+timers.ThinKeepAlive+timers.LongestTrip }
 	if !s.trusted() || slices.ContainsFunc(s.links.Ranked(), heard) {
@@ -482,13 +495,13 @@ func (s *sweep) dialGap() time.Duration {
 		return s.askGap() // hardly any will connect
 	}
 	if left, dials := s.lastChance(); dials > 0 {
-		return min(max(left/time.Duration(dials), linkTime(s.links, probeBytes)), s.handshakeGap())
+		return min(max(left/time.Duration(dials), s.linkTime(probeBytes)), s.handshakeGap())
 	}
 	return s.handshakeGap()
 }
 
 func (s *sweep) handshakeGap() time.Duration {
-	return max(min(timers.FirstPass/time.Duration(scale.Factor*len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
+	return max(min(timers.FirstPass/time.Duration(scale.Factor*len(s.targets)), timers.RushGap), s.linkTime(handshakeBytes))
 }
 
 // slow reports whether the link's rate sets the pace of a rush of dials.

@@ -146,6 +146,8 @@ const (
 	ProbeGap  = 20 * time.Millisecond  // between datagrams
 	RushGap   = 100 * time.Millisecond // between dials; less, if they would not all fit into FirstPass
 	FirstPass = 11 * time.Second
+	// VastProbeGap leaves 300 relays four datagrams each after LateRoll.
+	VastProbeGap = 17 * time.Millisecond
 	// FirstSpread is the time over which a device that has just started asks the relays that its first roll lacks.
 	FirstSpread = 5 * time.Second
 	// LongestRepeats is how long a dial waits for the repeats of a datagram. P3 has no more time on a long link.

@@ -23,7 +23,7 @@ const (
 
 	// Each probe that waits for its answer holds a socket, for leastWait even if all are in use. If all
 	// answers have lately been slow it does so for longer, or a short queue would have the rest thrown away.
-	mostWaiting = 128
+	mostWaiting = 148
 	leastWait   = 2500 * time.Millisecond
 
 	// So many fetches that fail show that relays are lying.

@@ -55,7 +55,7 @@ func newBench() *bench {
 }
 
 func (b *bench) ask(relay int) {
-	b.Ask(roster.Relay{Key: roster.Key{byte(relay)}, Addresses: []string{fmt.Sprintf("r%d.test:7443", relay)}}, 0)
+	b.Ask(roster.Relay{Key: roster.Key{byte(relay), byte(relay >> 8)}, Addresses: []string{fmt.Sprintf("r%d.test:7443", relay)}}, 0)
 }
 
 func TestAnAnswerAboutAnOlderRankIsAskedAgain(t *testing.T) {

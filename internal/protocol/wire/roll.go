@@ -14,6 +14,8 @@ const (
 	RollWait = 2 * FreshnessWait
 	// MaxRolls is how many may answer one request. The later ones add the relays that were slow.
 	MaxRolls = 3
+	// LastRoll is how long after the call the last of those leaves. It then comes before the device must visit the absent.
+	LastRoll = 8 * time.Second
 	// ShortTag is the size of each relay's tag in an itemised Roll. A guess wins only one keep-alive.
 	ShortTag = 4
 )

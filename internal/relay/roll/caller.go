@@ -19,7 +19,7 @@ import (
 
 // reportTimes are when devices are told of the answers so far, counted from when the call left. A slow
 // relay costs each device one more packet, which is far less than a visit to that relay.
-var reportTimes = [wire.MaxRolls]time.Duration{wire.RollWait - wire.FreshnessWait, 4 * time.Second, 12 * time.Second}
+var reportTimes = [wire.MaxRolls]time.Duration{wire.RollWait - wire.FreshnessWait, 4 * time.Second, wire.LastRoll}
 
 // A Caller gathers its devices' requests, and puts them to every relay in one frame.
 type Caller struct {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/lab/run/shadow"
 	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/lab/run/tally"
@@ -18,7 +19,7 @@ import (
 // In a scale model, a visit to one relay stands for visits to k. The others are shadows: they load the relay, and tell the
 // device nothing. They leave at the pace of a sweep over 300 relays.
 const (
-	shadowDatagramGap = 20 * time.Millisecond
+	shadowDatagramGap = timers.VastProbeGap
 	shadowDialGap     = 36 * time.Millisecond
 )
 
