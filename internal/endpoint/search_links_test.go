@@ -21,8 +21,9 @@ type plight struct {
 	lost        int  // datagrams to the honest relay
 	blocked     bool // from all other relays
 	noDatagrams bool
-	censored    bool // the block ends all datagrams too
-	fallsTo     link // just after the last roll
+	censored    bool          // the block ends all datagrams too
+	siege       time.Duration // for so long before the burn the roll has been withheld, and every other datagram to the honest relay lost
+	fallsTo     link          // just after the last roll
 }
 
 var plights = []plight{
@@ -59,6 +60,14 @@ func TestTheOneHonestRelayOf300IsFoundOnTheLinkThatIsPromised(t *testing.T) {
 	}
 }
 
+// Its visits have then been left to the tide.
+func TestTheOneHonestRelayOf300IsFoundAfterASiege(t *testing.T) {
+	for i, p := range plights {
+		p.siege = 2*minute + time.Duration(i)*8*second
+		t.Run(p.name, func(t *testing.T) { p.play(t, 100, p.at300) })
+	}
+}
+
 func TestTheOneHonestRelayOf300IsFoundOnASlowLink(t *testing.T) {
 	t.Run("by datagram", func(t *testing.T) { plight{}.play(t, 100, link{2 * second, 16}) })
 	t.Run("by dial", func(t *testing.T) { plight{noDatagrams: true}.play(t, 100, link{100 * milli, 256}) })
@@ -79,7 +88,7 @@ func (p plight) playOn(s *stage, cells int, l link) {
 // begin ends as the burn is published, and returns the one relay that has it.
 func (p plight) begin(s *stage, cells int, l link) *sim.Relay {
 	var falseUpdate []byte
-	d, toLose := s.from, 0
+	d, toLose, besieged := s.from, 0, p.siege > 0
 	honest := s.growAround(d, cells, p.liarsInCell, &falseUpdate)
 	d.NoDatagrams = p.noDatagrams
 	d.Layer = filteredHost{
@@ -88,7 +97,9 @@ func (p plight) begin(s *stage, cells int, l link) *sim.Relay {
 			if relay != honest.Name {
 				return 0, false
 			}
-			toLose--
+			if toLose--; besieged {
+				return 0, toLose%2 != 0
+			}
 			return 0, toLose >= 0
 		},
 	}.layer
@@ -102,6 +113,9 @@ func (p plight) begin(s *stage, cells int, l link) *sim.Relay {
 	if p.blocked {
 		s.After(2*l.trip, func() { s.Confine(d, honest); d.NoDatagrams = d.NoDatagrams || p.censored }) // once that roll has arrived
 	}
+
+	s.Run(p.siege)
+	besieged = false
 
 	old := s.Bundle.Base()
 	s.Burn(d.Home()[0])

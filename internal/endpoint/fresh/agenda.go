@@ -60,11 +60,13 @@ func firstOf(visits agenda, gap time.Duration) visit {
 	return first
 }
 
+func (s *sweep) volleySize() int { return 1 + max(len(s.targets)-usualRelays, 0)/relaysAVisit }
+
 // volley returns a target whose visit is due, and others whose visits have come just as far, to leave with it. Planning
 // a visit takes a look at every relay. With a third of 300 lost, doing that for each would take a phone a good part of a
 // second. The next visit waits for the gaps of them all, so the pace is the same.
 func (s *sweep) volley(due *target, linkHasRoom bool) []*target {
-	volley, most := []*target{due}, 1+max(len(s.targets)-usualRelays, 0)/relaysAVisit
+	volley, most := []*target{due}, s.volleySize()
 	if !linkHasRoom || !s.links.Alive() || due.falseClaims > 0 {
 		return volley
 	}
@@ -73,7 +75,7 @@ func (s *sweep) volley(due *target, linkHasRoom bool) []*target {
 		t := s.targets[(3*due.cell+i)%len(s.targets)]
 		alike := t.state == due.state && t.asks == due.asks && t.clearAt == due.clearAt && t.falseClaims == 0 &&
 			t.askedAt <= due.askedAt+near && t.dialledAt <= due.dialledAt+near
-		if alike && t != due && !t.home && t.guest == nil && !s.probes.Pending(t.relay.Key) {
+		if alike && t != due && !t.home && !s.tidal(t) && t.guest == nil && !s.probes.Pending(t.relay.Key) {
 			volley = append(volley, t)
 		}
 	}

@@ -12,6 +12,7 @@
 //	return.go   lets one roll stand in for the visits when a blackout ends
 //	chances.go  asks again the relays whose roster did not come
 //	vast.go     keeps the visits of a vast network from setting off an overload
+//	tide.go     gathers its later visits into a few seconds, so that an overload ends
 //	guests.go   judges those dials, and finds another way in for a device without a proof
 //	mirrors.go  polls the mirrors
 //	linger.go   says how long a short command stays for the search

@@ -199,7 +199,7 @@ func (g *guests) dialNext() {
 	var visits agenda
 	for _, t := range g.sweep.targets {
 		switch {
-		case !t.mayBeSought():
+		case !t.mayBeSought() || g.sweep.tidal(t):
 		case t.answered:
 			visits = visits.with(visit{t, t.dialledAt - timers.LaterPass})
 		default:

@@ -32,6 +32,13 @@ func (m *Monitor) AskThrough(p *links.Path) {
 		if !m.asking.IsSet() {
 			m.awaitProof(p)
 		}
+	case m.search.sweep.mostlyTidal && m.keeping.IsSet(): // only the roll can end an overload
+		if m.search.roll.awaited() == nil {
+			m.search.roll.hurry()
+		}
+		if !m.asking.IsSet() {
+			m.awaitProof(p)
+		}
 	case m.failures > 0 && !m.behindAsOf(m.env.Now()) || !m.keeping.IsSet():
 		m.ask(p)
 	}
@@ -155,6 +162,8 @@ func (m *Monitor) askAgain(failed *links.Path) {
 	switch {
 	case !m.links.Connected():
 	case m.links.Doubted(): // the checks that are out will show as much
+		m.awaitProof(failed)
+	case m.search.sweep.mostlyTidal && m.env.Now() < m.pickedAt+timers.KeepAlive:
 		m.awaitProof(failed)
 	case m.leftToRoll():
 		m.awaitProof(m.search.roll.awaited().path)

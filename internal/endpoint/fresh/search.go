@@ -177,6 +177,7 @@ func (s *search) step() {
 	s.sweep.hearLinks()
 	s.guests.review()
 	s.guests.seek()
+	s.sweep.visitByTide()
 	s.sweep.visit()
 	s.sweep.lastResort()
 	s.roll.schedule()

@@ -39,6 +39,7 @@ type target struct {
 	asks               int // since it was unvisited
 	askedAt, dialledAt time.Duration
 	firstAskedAt       time.Duration
+	strained           bool          // it has lost a datagram, and has not since answered a first one or the roll
 	answered           bool          // its last datagram
 	slowUntil          time.Duration // how long its last slow answer bears out a cellmate's
 	guest              *links.Path   // of its last dial, until that is judged

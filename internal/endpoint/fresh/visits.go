@@ -168,7 +168,7 @@ func (s *sweep) nextAsk() visit {
 	queued, repeatWait, tries, cautious, rush := s.queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed(), s.rush()
 	for _, t := range s.targets {
 		switch {
-		case s.probes.Pending(t.relay.Key), t.getsChances() && t.state != unvisited && !s.blocksDatagrams():
+		case s.probes.Pending(t.relay.Key), s.tidal(t), t.getsChances() && t.state != unvisited && !s.blocksDatagrams():
 		case t.state == unvisited:
 			first = first.with(visit{t, t.clearAt + due})
 			if at, early := s.earlyAsk(t); early {
@@ -280,7 +280,7 @@ func (s *sweep) nextDial() visit {
 	alive, onReturn, firstDial := s.links.Alive(), s.dialsOnReturn(), s.firstDials()
 	for _, t := range s.targets {
 		switch {
-		case t.state == unvisited || t.guest != nil || s.probes.Pending(t.relay.Key):
+		case t.state == unvisited || t.guest != nil || s.probes.Pending(t.relay.Key) || s.tidal(t):
 		case t.home && !s.links.Awaits(t.relay.Key):
 		case t.state == asked:
 			first = first.with(visit{t, onReturn(t, firstDial(t))})

@@ -127,6 +127,7 @@ func (l *Set) Tend() {
 		if !a.insisting && (a.dropped || a.putOffUntil != 0) {
 			at = max(at, l.restEnd(way))
 		}
+		at = max(at, l.rollFirstUntil(a))
 		if a.path == nil && at > now {
 			l.tending.NoLater(l.env.Host, at, l.Tend)
 		}

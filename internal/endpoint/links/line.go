@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
@@ -70,4 +71,25 @@ func (l *Set) keepAppointment() {
 			s.direct.putOffSince, s.direct.putOffUntil = now, now+wait+l.crowd.draw(wait)
 		}
 	}
+}
+
+// RollFirst says whether most relays have been unheard for a minute. If they are overloaded, only the roll ends that, and one link
+// is enough for it.
+func (l *Set) RollFirst(on bool) {
+	if l.rollFirst && !on {
+		l.tending.NoLater(l.env.Host, l.env.Now()+l.crowd.spread(0), l.Tend)
+	}
+	l.rollFirst = on
+}
+
+// rollFirstUntil holds back the dials that a busy relay could put off. A liar that withholds the roll gains 19 s.
+func (l *Set) rollFirstUntil(a *attempt) time.Duration {
+	until := l.patientUntil(a)
+	if !l.rollFirst || until == 0 {
+		return 0
+	}
+	if l.Connected() {
+		until += timers.KeepAlive / 2
+	}
+	return until
 }

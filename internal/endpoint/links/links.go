@@ -67,6 +67,7 @@ type Set struct {
 	signAt     time.Duration                           // when one last did, or a frame came
 
 	lateAt          time.Duration // when a relay last spoke after its heartbeat was due
+	rollFirst       bool          // see line.go
 	proofAskedAt    time.Duration // for the last good proof, or when the device started
 	replacedAt      time.Duration // when a silent path was last replaced
 	suspiciousUntil time.Duration

@@ -138,6 +138,9 @@ const (
 	// SweepPause is what the home relays and the roll need, beyond a handshake, after a sleep or a change of network.
 	SweepPause = 6 * time.Second
 
+	// In a vast network, relays that have lost a datagram are asked within TideLength of each TidePeriod, and dialled TideGrace later.
+	TidePeriod, TideLength, TideGrace = 45 * time.Second, 6 * time.Second, time.Second
+
 	// AfterBlackout is what a knock, a handshake and the roll need on a quick link.
 	AfterBlackout = 3 * time.Second
 	// CalmReturn is how long a fleet that returns together may keep the roll late.
