@@ -200,6 +200,7 @@ Good places to start are `signed-notes`, `no-consensus`, `one-id-one-ack` and `r
 - [collapse-model](collapse-model.md): A scale model repeats the collapse of a million devices on one machine.
 - [back-from-a-blackout](back-from-a-blackout.md): When the network returns, a device's visits wait a moment for the roll.
 - [two-doors](two-doors.md): A relay serves admitted work before visits, in its own time and through a filter upstream.
+- [the-tide](the-tide.md): A vast network visits its silent relays in common seconds, so that an overload ends with no filter.
 - [a-site-returns](a-site-returns.md): Which delays after the loss of a site were the lab's, and which the product's.
 - [fleet](fleet.md): What was changed because of the runs on many machines.
 

@@ -20,9 +20,9 @@ const (
 	relaysAVisit        = 12 // beyond those, for each further visit in a volley
 	few                 = 3  // relays, whose visits leave a thin link room for more
 	probeBytes          = 52
-	dialBytes           = 3 * probeBytes // with the kernel's repeats, if the relay is silent
-	handshakeBytes      = 1150           // what a dial sends, if the relay answers
-	thinAsks, thinDials = 160, 8         // are what the minute has room for, at a thin link's pace
+	dialBytes           = 3 * probeBytes     // with the kernel's repeats, if the relay is silent
+	handshakeBytes      = 1150               // what a dial sends, if the relay answers
+	thinAsks, thinDials = wire.VastRelays, 8 // are what the minute has room for, at a thin link's pace
 	// A silent relay is sent quickAsks datagrams before it is left for a later pass, or blindAsks on a slow
 	// link on which no other relay has answered them.
 	quickAsks, blindAsks = 4, 2

@@ -14,8 +14,9 @@ const (
 	RollWait = 2 * FreshnessWait
 	// MaxRolls is how many may answer one request. The later ones add the relays that were slow.
 	MaxRolls = 3
-	// LastRoll is how long after the call the last of those leaves. It then comes before the device must visit the absent.
-	LastRoll = 8 * time.Second
+	// LastRoll is how long after the call the last of those leaves, among more than VastRelays. It then comes before the device
+	// must visit the absent.
+	LastRoll, VastRelays = 8 * time.Second, 160
 	// ShortTag is the size of each relay's tag in an itemised Roll. A guess wins only one keep-alive.
 	ShortTag = 4
 )

@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/scale"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -19,7 +20,7 @@ import (
 
 // reportTimes are when devices are told of the answers so far, counted from when the call left. A slow
 // relay costs each device one more packet, which is far less than a visit to that relay.
-var reportTimes = [wire.MaxRolls]time.Duration{wire.RollWait - wire.FreshnessWait, 4 * time.Second, wire.LastRoll}
+var reportTimes = [wire.MaxRolls]time.Duration{wire.RollWait - wire.FreshnessWait, 4 * time.Second, 12 * time.Second}
 
 // A Caller gathers its devices' requests, and puts them to every relay in one frame.
 type Caller struct {
@@ -114,7 +115,11 @@ func (c *Caller) put(call *call) {
 		}
 	}
 	c.open = append(c.open, call)
-	c.reportAt(call, reportTimes[:])
+	times := reportTimes
+	if scale.Factor*len(call.tags) > wire.VastRelays {
+		times[len(times)-1] = wire.LastRoll
+	}
+	c.reportAt(call, times[:])
 	if _, seated := call.awaited[nil]; seated { // last, since the answer may come at once
 		c.witness.answer(c.node.Key, &call.RollQuery, func(f *wire.RollAnswer) { c.TakeAnswer(nil, f) })
 	}
