@@ -87,7 +87,9 @@ func (c *census) note(frame wire.Frame) {
 	case *wire.Prefer, *wire.Hello:
 		size = 0 // they carry what the device has measured, and the history of its store
 	case *wire.SlotsRequest:
-		size = 0 // it also names the recipient of a text that is written before it leaves
+		own := *f
+		own.Addresses = f.Addresses[:1] // it also names the recipient of a text that is written before it leaves
+		size = len(wire.Append(nil, &own))
 	case *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone: // a relay was slow
 		return
 	}

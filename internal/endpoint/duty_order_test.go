@@ -129,6 +129,16 @@ func TestNobodyIsShownATakeThatItsSeatHasLostInARestore(t *testing.T) {
 	w.Await("a ring", sim.Soon, ring(w.seats()...))
 }
 
+func TestACloseReachesAnAddressThatHerCallHasJustBeenGiven(t *testing.T) {
+	w := startWatch(t)
+	north := w.AddDuty("north", 1)[0]
+	w.takenCall("two injured")
+	w.GiveDuty(w.a, "north")
+	w.Await("the first desk to know of it", minute, func() bool { return len(callAt(w.first[0]).To) == 3 })
+	w.closeCall(w.first[0])
+	w.awaitCall(report.HelpClosed, sim.Soon, north)
+}
+
 func TestTheSecondDeskRingsInTimeThoughHerPhoneDiedWithItsCopyUnsent(t *testing.T) {
 	w := startWatch(t)
 	w.takenCall("flat tyre") // the seats now know each other

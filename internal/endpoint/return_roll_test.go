@@ -98,7 +98,7 @@ func TestHomeRelaysThatFeignAReturnHideNoBurn(t *testing.T) {
 // P3. The same later in a block, in which the honest relay comes into reach just as a dial to it has ended.
 func TestAFeignedReturnDoesNotPutOffALaterDialForTooLong(t *testing.T) {
 	for _, l := range []link{lte, satellite} {
-		for speaks := 45 * second; speaks < 54*second; speaks += 2 * second {
+		for _, speaks := range []time.Duration{43 * second, 45 * second, 47 * second, 48 * second, 49 * second, 51 * second, 53 * second} {
 			play(t, sim.Config{Cells: 1, Seed: uint64(speaks / second)}, func(s *stage) {
 				d := s.from
 				honest := s.growAround(d, 20, 0, nil)

@@ -39,7 +39,7 @@ func loseHome(t *testing.T, l link, seed uint64, scenario func(s *stage, leave f
 
 // All relays claim a roster, and no piece of it comes. They have another by the time that the pieces pass.
 func TestADeviceThatWasKeptFromRostersWhileItsCellWentGetsThemInAMinute(t *testing.T) {
-	for run, kept := range []time.Duration{24 * second, 25 * second, 26 * second, 27 * second, 50 * second, 10 * minute} {
+	for run, kept := range []time.Duration{24 * second, 25 * second, 26 * second, 27 * second, 50 * second, 10 * minute, 20 * second, 35 * second} {
 		t.Run(fmt.Sprint(kept), func(t *testing.T) {
 			t.Parallel()
 			loseHome(t, thinnest, uint64(run), func(s *stage, leave func(func(string))) {
