@@ -69,7 +69,7 @@ func TestDutyDispatchersShareADeskAndARevokedOneIsOut(t *testing.T) {
 	n.run("driftwood-ops revoke security--2" + atDesk)
 	n.awaitCall("day", "rings again", rings)
 	n.run("driftwood-ops revoke security--2 --stolen-since 2020-01-01" + atDesk) // a theft may come to light later
-	n.enrol("bilal") // he gets his button from the desk's memory
+	n.enrol("bilal")                                                             // he gets his button from the desk's memory
 	n.start("driftwood run --dir bilal")
 	n.awaitOutput("driftwood status --dir bilal", "help from  security, then hq")
 	n.run("driftwood sos --dir bilal --wait delivered")
