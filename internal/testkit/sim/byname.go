@@ -97,11 +97,11 @@ func (m *Message) timedBefore(other *Message) bool {
 	})
 }
 
-// isMarkedBehind reports whether a message is marked late or, if no relay timed a letter of the later one, as of unknown order.
+// isMarkedBehind reports whether a message is marked late or, if the later one came in a letter that no relay timed, as of unknown order.
 func (m *Message) isMarkedBehind(later *Message, in report.Incoming) bool {
 	return in.Late || (in.OrderUnknown && slices.ContainsFunc(later.Letters, func(l *Letter) bool {
 		_, timing := letter.Writing(&l.Sent)
-		return timing == letter.Untimed
+		return l.arrived && timing == letter.Untimed
 	}))
 }
 

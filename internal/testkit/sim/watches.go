@@ -89,6 +89,7 @@ type helpText struct {
 	by        *Device
 	at        time.Duration
 	forgotten bool // her device has been restored from before it
+	closed    bool // a seat had closed her call since it was written, and then her device was restored
 }
 
 // A touch is a dispatcher's.
@@ -96,6 +97,7 @@ type touch struct {
 	seat   *Device
 	call   report.HelpCall
 	closes bool
+	at     time.Duration
 }
 
 func (w *watches) isSeat(d *Device) bool { return !slices.Contains(w.callers, d) }
@@ -169,7 +171,7 @@ func (w *watches) crossTakes() {
 func (w *watches) touch(seat *Device, call report.HelpCall, closes bool) {
 	seat.Do(func() {
 		w.Logf("%s answers %s, closes=%v", seat, call.ID, closes)
-		w.touches = append(w.touches, touch{seat, call, closes})
+		w.touches = append(w.touches, touch{seat, call, closes, w.Elapsed()})
 		if _, err := seat.Endpoint.Duty().Answer(call.ID, closes, ""); !errors.Is(err, duty.ErrChanged) {
 			w.Must(err)
 		}
@@ -211,6 +213,9 @@ func (w *watches) restoreCaller() {
 	if d := w.pick(func(d *Device) bool { return !w.isSeat(d) && w.backups[d].Disk != nil }); d != nil {
 		for _, text := range w.wrote {
 			text.forgotten = text.forgotten || (text.by == d && text.at >= w.backups[d].at)
+			text.closed = text.closed || (text.by == d && slices.ContainsFunc(w.touches, func(t touch) bool {
+				return t.closes && t.call.Device == d.Identity.Name && t.at >= text.at
+			}))
 		}
 		for _, u := range w.said {
 			u.forgotten = u.forgotten || (u.by == d && u.at >= w.backups[d].at)

@@ -164,7 +164,7 @@ func (w *watches) differs(d *Device, hers report.HelpCall, seat *Device, c repor
 		return w.Time().Add(w.wrote[text].at - w.Elapsed()).After(hers.Since.Add(-time.Second))
 	}
 	isExtra := func(text string) bool {
-		return text != "" && !slices.Contains(said, text) && !w.wrote[text].forgotten && !(w.forgetful[d] && isOfThisCall(text))
+		return text != "" && !slices.Contains(said, text) && !w.wrote[text].forgotten && !(w.wrote[text].closed && isOfThisCall(text))
 	}
 	switch {
 	case c.From != d.Address() || slices.ContainsFunc(shown, isAnothers):
