@@ -218,16 +218,21 @@ func TestAnInvitationIsUnfinishedUntilItsDeviceGetsItsPass(t *testing.T) {
 	expect("used", false)
 }
 
-func TestAFurtherDeviceJoinsOnlyOnceACellThatLacksItsCardWouldKnowThatItIsCutOff(t *testing.T) {
-	s := newScene(t, 6)
+// missingACell is a line that reaches all but one cell, which is not needed to enrol a name.
+func (s *scene) missingACell(name string) func(*sim.Job) {
 	r := s.Bundle.Roster
-	needed := append(r.Keepers(s.name+"--2"), r.Home(s.name))
+	needed := append(r.Keepers(name), r.Home(s.name))
 	unaware := slices.IndexFunc(r.Cells, func(cell roster.Cell) bool {
 		return !slices.ContainsFunc(needed, func(at int) bool { return r.Cells[at].Name == cell.Name })
 	})
-	partly := func(j *sim.Job) {
+	return func(j *sim.Job) {
 		j.Reaches = func(relay *sim.Relay) bool { return relay.Cell != r.Cells[unaware].Name }
 	}
+}
+
+func TestAFurtherDeviceJoinsOnlyOnceACellThatLacksItsCardWouldKnowThatItIsCutOff(t *testing.T) {
+	s := newScene(t, 6)
+	partly := s.missingACell(s.name + "--2")
 	made, err := s.inviteInto(s.here, sim.Online, s.name, "")
 	s.Must(err)
 	laptop, began := s.NewDevice(made.Name, 2), s.Elapsed()
@@ -237,5 +242,18 @@ func TestAFurtherDeviceJoinsOnlyOnceACellThatLacksItsCardWouldKnowThatItIsCutOff
 	}
 	if took := s.Elapsed() - began; last.Answer == nil || last.Again || took < wire.ApartWithin {
 		t.Errorf("after %v the call has come to %+v", took, last)
+	}
+}
+
+func TestANewPhoneBesideHerLaptopWaitsForThatCellToo(t *testing.T) {
+	s := newScene(t, 6)
+	s.addDevice(s.here, s.name, "")
+	next := s.NewDevice(s.name, 3)
+	began := s.Elapsed()
+	_, err := s.do(s.here, s.missingACell(s.name), func(d *desk.Desk) ([]desk.Outcome, error) {
+		return d.Enrol(t.Context(), s.Bundle, []*card.Request{next.Identity.Public()}, desk.Leave{Replace: true})
+	})
+	if took := s.Elapsed() - began; err != nil || took < wire.ApartWithin {
+		t.Errorf("it ended after %v: %v", took, err)
 	}
 }
