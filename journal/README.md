@@ -316,6 +316,7 @@ These record what was measured or checked. [Performance](../docs/performance.md)
 - [review-of-changed-checks-4.0.0](review-of-changed-checks-4.0.0.md): The last checks that changed for 4.0.0.
 - [review-of-changed-checks-covers](review-of-changed-checks-covers.md): The checks that changed with the loads under all faults.
 - [review-of-changed-checks-5.0.0](review-of-changed-checks-5.0.0.md): The checks that changed since 4.0.0, and the relay's new store under faults.
+- [review-of-changed-checks-speed](review-of-changed-checks-speed.md): The checks that changed with the work on speed.
 
 ## Bugs
 
