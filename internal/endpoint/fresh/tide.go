@@ -19,13 +19,13 @@ const tideSlots = 24
 
 // tidal reports whether a relay is left to the tide. A search in a hurry still tries the few that a roll lacks.
 func (s *sweep) tidal(t *target) bool {
-	return t.strained && t.falseClaims == 0 && s.vast() && !(s.progress.hurried() && s.rolled && s.absent <= few)
+	return t.strained && t.falseClaims == 0 && s.vast() && !(s.progress.hurried() && s.rolled && scale.Factor*s.absent <= few)
 }
 
-// hadFirstTries reports whether a relay's first datagrams and its first dial are over, or could no longer be in time.
+// hadFirstTries reports whether a relay's first datagrams and its first dial could no longer be in time.
 func (s *sweep) hadFirstTries(t *target, now time.Duration) bool {
 	end := max(t.clearAt+timers.DialDue, t.firstAskedAt+timers.FirstPass+timers.LossyDial)
-	return !s.progress.hurried() && t.asks > 0 && (t.state == silent && t.asks >= quickAsks || now > end)
+	return !s.progress.hurried() && t.asks > 0 && now > end
 }
 
 // A tide is given by a time at which one begins.

@@ -73,5 +73,5 @@ func (s *sweep) linkTime(bytes int) time.Duration { return pace.Transfer(bytes, 
 
 // awaitsWholeRoll reports whether a search that could visit early gives the roll all its time first. A short run cannot.
 func (s *sweep) awaitsWholeRoll() bool {
-	return s.vast() && s.calledAt != 0 && !(s.progress.eager && s.progress.hurried()) && (!s.rolled || s.absent > few)
+	return s.vast() && s.calledAt != 0 && !(s.progress.eager && s.progress.hurried()) && (!s.rolled || scale.Factor*s.absent > few)
 }

@@ -459,7 +459,7 @@ func (s *sweep) rollDue(t *target) time.Duration {
 		return t.clearAt + usual
 	case s.thin():
 		return t.clearAt + max(usual, timers.ThinLateRoll+s.shortSaving)
-	case s.vast(): // its datagrams go faster instead
+	case s.vast():
 		return t.clearAt + timers.LateRoll
 	}
 	return t.clearAt + min(timers.LateRoll, max(usual, timers.LateRoll-s.headStart()))
@@ -467,6 +467,9 @@ func (s *sweep) rollDue(t *target) time.Duration {
 
 // headStart is how much sooner the first pass over a large roster must be, to leave time for the repeats.
 func (s *sweep) headStart() time.Duration {
+	if s.vast() { // its datagrams go faster instead
+		return time.Second
+	}
 	return time.Duration(max(scale.Factor*len(s.targets)-usualRelays, 0)) * timers.ProbeGap
 }
 
