@@ -1,6 +1,6 @@
 # The checks that changed with the work on speed
 
-An independent review of every existing test, check and load checker that changed after a4ce34ba. A verdict comes from reading, unless it names a run.
+An independent review of every existing test, check and load checker that changed between a4ce34ba and 9c274e3c. A verdict comes from reading, unless it names a run.
 No load was played, and no record was judged again.
 
 ## Loosened or lost, and restored
@@ -39,12 +39,13 @@ The old forms of the first four were run, and fail.
 | `Musters` | A press counts for nothing only if it came after the close, from someone whose calls go to another desk. |
 | The checker of `load-of-people` | Stricter by four excuses. Any error in a log still passes once any disk was hit. |
 | The model of a collapse | It only counts more. |
+| The tests of the one honest relay | The same without a siege, which is a new case. |
 | 309eeae3 and d42e4a9c | Each change narrows a check. |
 | `watchRoll`, a02fbb6d | Stricter where nobody asked. Between two open calls of one number it cannot tell the answers apart, but nor can anyone else. |
 
 ## The checker of `load-mixed`
 
-Each rule that it was taught follows a sentence of the manual, and [the list](changed-scripts.md#what-the-checker-of-load-mixed-was-taught) is complete. These are wider than they need be.
+The [rules that it was taught](changed-scripts.md#what-the-checker-of-load-mixed-was-taught) follow the changes to the product. These are wider than they need be.
 
 - One gap from a person accounts for any number of her erased texts, wherever it stands.
 - The order of mail that an undone block lets in is not judged at all, even among itself.
