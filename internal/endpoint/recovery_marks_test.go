@@ -100,3 +100,35 @@ func TestARecoveredTextWhoseAckDiedWithTheLostPhoneIsMarked(t *testing.T) {
 		t.Error("the message is not marked as a possible repeat")
 	}
 }
+
+// The lost phone's ack of a letter says nothing of a file that its sender has yet to upload.
+func TestARecoveredMessageAwaitsAFileThatTheLostPhoneNeverHad(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	backup, isStuck := sim.BackUpAndRestart(to), true
+	to.SetFetchLimit(1000)
+	sim.Tally(n, func(src, _ *world.Node, f wire.Frame) int {
+		if chunks, is := f.(*wire.Chunks); is && src == from.Node && isStuck && chunks.First >= 8 { // the smaller file is whole by then
+			*chunks = wire.Chunks{Handle: chunks.Handle}
+		}
+		return 0
+	})
+	m := from.SendFiles([]int{5000, sim.PhotoSize}, to)[0]
+	n.AwaitReceived(minute, m)
+	n.Run(minute)
+	from.Kill()
+	to.Destroy()
+	next := to.Replace()
+	next.Unwatched = true
+	n.PublishCards(next.Card)
+	n.Run(2 * time.Hour)
+	if got, err := next.Recover(to, backup); got.Taken != 1 || err != nil {
+		t.Fatal(got, err)
+	}
+	photo := func() report.Attachment { return next.Endpoint.Inbox(0, 1)[0].Attachments[1] }
+	if n.Run(time.Hour); photo().State != report.Pending {
+		t.Fatalf("the photo is %v: %s", photo().State, photo().Reason)
+	}
+	isStuck = false
+	from.Start()
+	n.Await("its sender to bring it", 10*minute, func() bool { return photo().State == report.Complete })
+}

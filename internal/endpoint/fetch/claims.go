@@ -115,6 +115,32 @@ func (f *Fetcher) AnsweredByFormer(b wire.Blob, message wire.ID) {
 	}
 }
 
+// Recovered is for a blob whose letter a former phone has acknowledged. Only an answer to its claim shows that this phone had the blob too.
+func (f *Fetcher) Recovered(b wire.Blob) (claims []Claim) {
+	w := f.wants[b]
+	if w == nil {
+		return nil
+	}
+	w.recovered = true
+	f.save(w)
+	return w.claims
+}
+
+// AwaitsFormersAnswer reports whether a claim is on such a blob.
+func (f *Fetcher) AwaitsFormersAnswer(from string, claim wire.ID) bool {
+	w := f.owed[claim]
+	return w != nil && w.recovered && !w.answered && slices.ContainsFunc(w.claims, func(c Claim) bool { return c.ID == claim && c.From == from })
+}
+
+// TakeFormersAnswer takes that answer.
+func (f *Fetcher) TakeFormersAnswer(claim wire.ID) {
+	w := f.owed[claim]
+	at := slices.IndexFunc(w.claims, func(c Claim) bool { return c.ID == claim })
+	if f.AnsweredByFormer(w.blob, w.claims[at].Message); w.answered && f.downloads.Lacked(w.blob) {
+		f.setLapsed(w, true)
+	}
+}
+
 // StopAwaiting follows a sender's word that it will upload no more of a message. A file that only that message claims then shows
 // as lost as soon as the owners lack it. One that they have is still fetched, so a thief of that key can recall nothing.
 func (f *Fetcher) StopAwaiting(sender roster.Key, message wire.ID) {

@@ -69,6 +69,7 @@ type want struct {
 	answered  bool       // a lost store had answered its claims
 	nearby    bool       // a claim on it came from nearby
 	givenUp   bool       // the sender of its only claim will upload no more of it
+	recovered bool       // its message is a former phone's, which may have answered for it
 
 	from    string        // see senders.go
 	asked   bool          // it has one of that sender's places
@@ -108,7 +109,7 @@ func (w *want) Code(c *wire.Coder) {
 	wire.List(c, &w.positions, 1<<24, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 	c.Fixed(w.bodyFrom[:])
 	c.Time(&w.since)
-	c.Flags(&w.urged, &w.lapsed, &w.answered, &w.nearby, &w.givenUp)
+	c.Flags(&w.urged, &w.lapsed, &w.answered, &w.nearby, &w.givenUp, &w.recovered)
 	if c.More() {
 		c.Fixed(w.bodyOf[:])
 		c.Uint(new(uint64))
@@ -251,7 +252,7 @@ func (f *Fetcher) Hold(b wire.Blob, from string, pos uint64) {
 	if !f.shelf.Whole(b) {
 		w := f.wantFor(b, from)
 		// The message has a claim of its own, so the wait begins again, whatever became of the earlier ones.
-		w.since, w.answered, w.came = f.begin(), false, false
+		w.since, w.answered, w.recovered, w.came = f.begin(), false, false, false
 		f.setLapsed(w, false)
 		f.addWaiter(w, pos)
 		f.save(w)

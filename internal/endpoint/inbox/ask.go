@@ -293,6 +293,7 @@ func (in *Inbox) takeReply(way Way, f *wire.Reply) {
 		answers[i] = kept.Answer
 	}
 	needed := in.believeAll(answers)
+	in.files.takeFormersAnswers(f)
 	owner, isOwner := way.Owner()
 	if isOwner {
 		needed = in.owners.noteReply(owner, f.Question) || in.unreported.takeReply(owner, f) || needed

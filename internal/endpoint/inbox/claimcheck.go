@@ -1,10 +1,14 @@
 package inbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/fetch"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -58,6 +62,37 @@ func (f *Files) checkFrom(c *claimCheck, from fetch.Cursor) {
 		c.passes++
 	}
 	in.env.After(&c.alarm, wait, func() { f.checkFrom(c, next) })
+}
+
+// askWhatFormerHad is for a recovered letter that a former phone has acknowledged. That phone may have been lost before the files
+// were uploaded, so the owners are asked for its answers to their claims. The check above asks again, should a reply be lost.
+func (f *Files) askWhatFormerHad(h *held) {
+	var claims []fetch.Claim
+	for _, b := range h.message.Fields.Blobs() {
+		claims = append(claims, f.Recovered(b)...)
+	}
+	for _, way := range f.in.owners.ways() {
+		owner, _ := way.Owner()
+		for _, ask := range f.asksAbout(claims) {
+			f.in.owners.noteAsked(owner, ask.Question, f.in.env.Now())
+			way.Send(ask)
+		}
+	}
+}
+
+// takeFormersAnswers takes those answers from anyone, since they are signed.
+func (f *Files) takeFormersAnswers(reply *wire.Reply) {
+	name := f.in.env.Identity.Name
+	for _, kept := range reply.Answers {
+		a := &kept.Answer
+		isSigner := func(data []byte) bool {
+			c, err := card.Parse(data)
+			return err == nil && c.HasKey() && c.KeyID() == a.ToKey && f.in.cards.Had(name, c) && letter.AnswerSigned(c.Key, a)
+		}
+		if a.Kind != wire.Refused && a.To == name && a.ToKey != f.in.keyID && f.AwaitsFormersAnswer(a.From, a.Ref.ID) && slices.ContainsFunc(reply.Cards, isSigner) {
+			f.TakeFormersAnswer(a.Ref.ID)
+		}
+	}
 }
 
 func (f *Files) asksAbout(claims []fetch.Claim) (asks []*wire.Ask) {

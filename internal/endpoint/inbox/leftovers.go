@@ -82,10 +82,8 @@ func (o *Leftover) Take() Taking {
 	if resent {
 		return HadAlready
 	}
-	for _, b := range h.message.Fields.Blobs() {
-		if h.formerAcked {
-			in.files.AnsweredByFormer(b, h.ref.ID)
-		}
+	if h.formerAcked {
+		in.files.askWhatFormerHad(h)
 	}
 	if o.givenUp {
 		in.files.StopAwaiting(h.from.Key, h.ref.ID)
