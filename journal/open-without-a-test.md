@@ -32,9 +32,7 @@ Those of `Musters` and `Watches` are in [one-rule-for-a-calls-notes](one-rule-fo
 
 - A call's alarm is lost if its three owners are down at once. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
-- `Random` 20300254 at 785de7c3: a new phone recovered a message, and showed a file that was never saved as lost after a minute. Its sender was revoked, and two owners had just lost power. By a reading, the former phone's ack of the letter stands for its files too.
-- `Harsh` 8200122, on a commit that was not kept: a new phone in a camp marked a new text `may_repeat`. It is not traced.
-- `Households` can call a text old mail that was saved, went back to `queued` when her only device was revoked, and then reached its sender's new laptop. The manual allows that, and the check does not (7700012, near 6d92771b).
+- `Harsh` can call a true `may_repeat` false (8200122, on a commit that was not kept). A restored sender wrote under a key, straight to a new phone in a camp, which could not ask its owners whether the former phone had seen that key. [The manual](../docs/devices.md) promises that mark. `checkLate` knows of a letter's `Break`, but not of the `Forgetful` field, which lasts 30 days.
 
 ## Open since 5.0.0, and not worked on
 

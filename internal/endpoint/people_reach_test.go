@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // writeWithFile sends a text with a file of 20 kB.
@@ -278,4 +280,39 @@ func TestACopyForARevokedDeviceGivesHerNewLaptopNoSavedMail(t *testing.T) {
 	w.Run(minute)
 	w.write(w.outsider, w.b, "new", report.Terms{})
 	w.expectConversation(own, w.b, "new")
+}
+
+// A text that was saved can be queued again, since its recipient's devices have changed. It is then checked again.
+func TestATextThatIsQueuedAgainDoesNotGoToItsSendersNewLaptop(t *testing.T) {
+	changes := map[string]func(w *crew){
+		"her phone is replaced": func(w *crew) {
+			next := w.b.Replace()
+			next.Kill()
+			w.PublishCards(next.Card)
+		},
+		"she gets a laptop": func(w *crew) { w.another(w.b).Kill() },
+	}
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			w.b.Kill()
+			sent := w.write(w.outsider, w.b, "old", report.Terms{})
+			w.awaitState(w.outsider, sent.Pos, report.Saved)
+			sim.Tally(w.Network, func(from, _ *world.Node, f wire.Frame) int {
+				if up, is := f.(*wire.Upload); is && from == w.outsider.Node && strings.HasPrefix(up.Letter.To, w.b.Address()) {
+					up.Letter.Seal = nil // so that it is not saved a second time
+				}
+				return 0
+			})
+			change(w)
+			w.write(w.outsider, w.b, "unsaved", report.Terms{})
+			w.awaitState(w.outsider, sent.Pos, report.Queued)
+			w.outsider.Kill()
+			own := w.another(w.outsider)
+			w.outsider.Start()
+			w.Run(minute)
+			w.write(w.outsider, w.b, "new", report.Terms{})
+			w.expectConversation(own, w.b, "unsaved", "new")
+		})
+	}
 }

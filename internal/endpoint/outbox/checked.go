@@ -64,6 +64,23 @@ func (o *Outbox) isSavedForOthers(pos uint64, lead *rows.Message) bool {
 	return len(lead.Copies) > 0 && o.describeRow(pos, lead).State == report.Saved
 }
 
+// noteSaved marks a message's lead if that is shown as saved. A later check then gives it to none of its writer's new devices.
+// A lead without copies needs this only before it is queued again, which spares most mail a write.
+func (o *Outbox) noteSaved(m *message) {
+	pos := cmp.Or(m.row.Lead, m.pos)
+	if lead, found := o.rowAt(pos); found && o.needsSavedMark(pos, &lead) && o.env.Store.Take(int64(len(lead.Body))+markedRowBytes) {
+		lead.WasSaved = true
+		o.putRow(pos, &lead)
+	}
+}
+
+// markedRowBytes is more than a listed row takes beside its body.
+const markedRowBytes = 8 << 10
+
+func (o *Outbox) needsSavedMark(pos uint64, lead *rows.Message) bool {
+	return !lead.WasSaved && !lead.Fields.Automatic() && o.describeRow(pos, lead).State == report.Saved
+}
+
 // followSilence follows receipts or an ack, before they are shown. If they were long in coming, the cell that checked the mail
 // meanwhile may have been cut off from the others, and from news of a device. So these owners are asked too.
 func (o *Outbox) followSilence(s *stream) {

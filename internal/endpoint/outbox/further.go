@@ -146,6 +146,7 @@ func (o *Outbox) addCopy(pos uint64, lead *rows.Message, name string, shared row
 			return len(p.fields) == len(named)
 		})
 	}
+	lead.WasSaved = lead.WasSaved || (o.isChecked(pos, lead) && o.needsSavedMark(pos, lead))
 	m := o.enter(name, p)
 	if m.isOldMail = !m.row.IsOwnCopy() && o.isChecked(pos, lead); m.isOldMail {
 		m.save(o.env.Store)
@@ -176,6 +177,7 @@ func (o *Outbox) HasCopy(pos uint64, lead *rows.Message, name string) bool {
 func (o *Outbox) putRow(pos uint64, row *rows.Message) {
 	if m := o.waiting[pos]; m != nil {
 		m.row.Lead, m.row.Copies, m.row.Gone, m.row.ExpiresMs = row.Lead, row.Copies, row.Gone, row.ExpiresMs
+		m.row.WasSaved = row.WasSaved
 	}
 	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, pos), row)
 }

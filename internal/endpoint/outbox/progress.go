@@ -115,6 +115,9 @@ func (o *Outbox) showSaved(m *message) {
 	}
 	m.shown = report.Saved
 	o.unsaved--
+	if !m.row.IsOwnCopy() && (m.row.Lead != 0 || m.row.Copies != nil) {
+		o.noteSaved(m)
+	}
 	saved := o.describe(m)
 	saved.Relays, m.relays = m.relays, nil
 	o.notify(report.Progressed, saved, &m.row)
@@ -122,6 +125,9 @@ func (o *Outbox) showSaved(m *message) {
 
 // retract stores that a message is not saved after all, and tells a user who has heard that it was.
 func (o *Outbox) retract(m *message) {
+	if m.shown == report.Saved && !m.row.IsOwnCopy() {
+		o.noteSaved(m)
+	}
 	m.saved, m.awaitsCheck, m.relays = false, false, nil
 	m.era++
 	m.save(o.env.Store)

@@ -70,7 +70,7 @@ func (s *Set) step(p *person, name string) (hadRoom bool) {
 			return false
 		}
 		row, isOwed := s.Outbox.Copyable(pos)
-		if isOwed && !s.isOwedAnyway(at, pos, &row) {
+		if isOwed && !s.isOwedAnyway(p, name, pos, &row) {
 			isOwed = at.putOff == 0 && s.mayBeUntaken(p, name, pos)
 			if isOwed && !s.hasWordOn(p, name, positions[i:]) {
 				if s.awaitsWord(name) {
@@ -101,8 +101,10 @@ func (s *Set) step(p *person, name string) (hadRoom bool) {
 }
 
 // isOwedAnyway reports whether a device that is catching up gets a message even if another has taken it.
-func (s *Set) isOwedAnyway(at *slot, pos uint64, row *rows.Message) bool {
-	return at.stage == catching && (at.wasOpen || s.isUnchecked(row.Person(), pos))
+// Mail that was saved is checked again only for its recipient's sake.
+func (s *Set) isOwedAnyway(p *person, name string, pos uint64, row *rows.Message) bool {
+	at, isSettled := p.slotOf(name), row.WasSaved && row.Person() != p.address
+	return at.stage == catching && (at.wasOpen || (s.isUnchecked(row.Person(), pos) && !isSettled))
 }
 
 func (s *Set) addCopy(p *person, name string, pos uint64, row *rows.Message, unplaced bool) (hadRoom bool) {
@@ -120,7 +122,7 @@ func (s *Set) addCopy(p *person, name string, pos uint64, row *rows.Message, unp
 // addGap has a device report a message that it is owed, if that is erased.
 func (s *Set) addGap(p *person, name string, pos uint64) (hadRoom bool) {
 	row, isErased := s.Outbox.ErasedLead(pos)
-	if !isErased || row.Person() != p.address || !s.isOwedAnyway(p.slotOf(name), pos, &row) {
+	if !isErased || row.Person() != p.address || !s.isOwedAnyway(p, name, pos, &row) {
 		return true
 	}
 	if hadRoom = s.Outbox.MayKeep(0, 1) == nil; hadRoom {

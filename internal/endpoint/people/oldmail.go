@@ -20,7 +20,7 @@ type oldMail struct {
 // mayBeUntaken reports whether a device would get a message if none of her others had.
 func (s *Set) mayBeUntaken(p *person, name string, pos uint64) bool {
 	row, ok := s.Outbox.Copyable(pos)
-	return ok && !s.isOwedAnyway(p.slotOf(name), pos, &row) && row.Person() == p.address && !s.Outbox.HasReached(pos, &row) && !s.Outbox.HasCopy(pos, &row, name)
+	return ok && !s.isOwedAnyway(p, name, pos, &row) && row.Person() == p.address && !s.Outbox.HasReached(pos, &row) && !s.Outbox.HasCopy(pos, &row, name)
 }
 
 // hasWordOn reports whether the owners have spoken of the first of some positions. If not, it has them asked, and the errand goes on once they have.

@@ -134,6 +134,8 @@ type Message struct {
 	SaltToSend letter.Salt
 	Erased     bool // it was deleted, or it expired, before it had ended; nothing that it says may be shown
 	Blank      bool // and nothing of that is left, since no letter will be made of it any more
+	// WasSaved marks a lead that has been shown as saved, at the latest when it is queued again.
+	WasSaved bool
 }
 
 func (m *Message) Code(c *wire.Coder) {
@@ -178,7 +180,7 @@ func (m *Message) Code(c *wire.Coder) {
 	long, trailed, underWay := m.LongID != [16]byte{}, m.Trail != [8]byte{}, m.SaltToSend != letter.Salt{}
 	timed, shared := m.TimerLife != 0, !m.Shared.isZero()
 	if c.More() {
-		c.Flags(&long, &trailed, &m.Nearby, &underWay, &m.Erased, &m.Blank, &timed, &shared)
+		c.Flags(&long, &trailed, &m.Nearby, &underWay, &m.Erased, &m.Blank, &timed, &shared, &m.WasSaved)
 	}
 	if long {
 		c.Fixed(m.LongID[:])
