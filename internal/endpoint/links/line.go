@@ -9,11 +9,39 @@ import (
 )
 
 // A cell that starts all at once has time for one handshake and one refusal for each device, and for little more. So a device whose
-// first dial stands in line makes no other call meanwhile, if a second home relay has said that it is busy too. Neither a liar nor a
-// dead relay can hold it up alone, and the search's visits go on (P3).
+// first dial stands in line makes no other call meanwhile, if a second home relay has said that it is busy too. But that relay may lie
+// and the first be frozen, so the word counts only until wordEnds, and the search's visits go on (P3).
 type line struct {
+	since   time.Duration // when the device was first put off since its last handshake, or zero
 	busyFor time.Duration // by the latest relay to put the device off
 	turnAt  time.Duration // see keepAppointment
+}
+
+const (
+	// longestWord has room for one appointment and one line.
+	longestWord = host.LongestBook + host.LongestLine
+	// longestSilence leaves slack for a line that refusals slow down. With less, a cell of 50,000 takes over a minute to start.
+	longestSilence = host.LongestLine * 3 / 2
+)
+
+// joinLine takes a relay's word that it is busy for so long.
+func (l *Set) joinLine(wait time.Duration) {
+	l.line.busyFor = wait
+	if l.line.since == 0 {
+		l.line.since = l.env.Now()
+	}
+}
+
+// wordEnds is when one relay's word stops holding back calls to the others. It counts once, however often it is repeated.
+// A handshake that outlasts any line ends it sooner: that relay is not busy but frozen.
+func (l *Set) wordEnds() time.Duration {
+	end := l.line.since + longestWord
+	for _, s := range l.seats {
+		if s.isShakingHands() {
+			end = min(end, s.direct.path.since+l.DialGrace()+longestSilence)
+		}
+	}
+	return end
 }
 
 func (s *seat) isShakingHands() bool {
@@ -22,11 +50,11 @@ func (s *seat) isShakingHands() bool {
 
 // lineEnds is when a handshake has had its time. In a busy cell that is at the device's appointment with the other relay.
 func (l *Set) lineEnds(p *Path) time.Duration {
-	wait := host.LongestQueue
-	if l.Busy() {
-		wait = max(wait, l.line.busyFor)
+	begun := p.since + l.DialGrace()
+	if !l.Busy() {
+		return begun + host.LongestQueue
 	}
-	return p.since + l.DialGrace() + wait
+	return max(begun+host.LongestQueue, min(begun+l.line.busyFor, l.wordEnds()))
 }
 
 // inLineUntil is how long a device of a busy cell may yet wait for its first link.
@@ -39,7 +67,7 @@ func (l *Set) inLineUntil() (until time.Duration) {
 			until = max(until, l.lineEnds(s.direct.path))
 		}
 	}
-	return max(until, l.line.turnAt+l.DialGrace())
+	return min(max(until, l.line.turnAt+l.DialGrace()), l.wordEnds())
 }
 
 // leaveLineToOthers follows a link that has stood in a long line. The relays that have put the device off have such lines too, and
@@ -59,11 +87,11 @@ func (l *Set) keepAppointment() {
 	turnedAway := func(s *seat) bool { return s.direct.dropped && s.direct.putOffUntil == 0 }
 	calling := func(s *seat) bool { return s.direct.path != nil }
 	booked := slices.IndexFunc(l.seats, func(s *seat) bool { return s.direct.busyAt != 0 && s.direct.putOffUntil > now })
-	if booked < 0 || l.Connected() || slices.ContainsFunc(l.seats, calling) || !slices.ContainsFunc(l.seats, turnedAway) {
+	if booked < 0 || l.Connected() || now >= l.wordEnds() || slices.ContainsFunc(l.seats, calling) || !slices.ContainsFunc(l.seats, turnedAway) {
 		return
 	}
 	wait := l.seats[booked].direct.putOffUntil - now
-	l.line.turnAt = now + min(wait, host.LongestBook)
+	l.line.turnAt = min(now+min(wait, host.LongestBook), l.wordEnds())
 	for way, s := range l.seats {
 		s.heldUntil = l.line.turnAt
 		if way != booked {

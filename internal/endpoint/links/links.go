@@ -151,7 +151,7 @@ func (l *Set) HomeHolds(version uint64) bool {
 func (l *Set) Opened(p *Path) {
 	p.observeHandshake()
 	l.leaveLineToOthers(min(p.queued, l.env.Now()-p.since))
-	p.state, p.since = greeting, l.env.Now()
+	p.state, p.since, l.line.since = greeting, l.env.Now(), 0
 	l.stopListening(func(old *Path) bool { return old.relay.Key == p.relay.Key })
 	l.greet(p)
 	hello := &wire.Hello{Card: l.hooks.Card().Bytes()}

@@ -36,7 +36,8 @@ func (l *Set) putOff(p *Path, wait time.Duration) {
 	if a.putOffUntil == 0 {
 		a.putOffSince = now
 	}
-	a.putOffUntil, l.line.busyFor = now+wait, wait
+	a.putOffUntil = now + wait
+	l.joinLine(wait)
 	if p.direct() {
 		a.failures = 0
 	}
