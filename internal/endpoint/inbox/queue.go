@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -289,10 +290,17 @@ func (in *Inbox) nextLook(q *queue) time.Duration {
 func (in *Inbox) postpone(q *queue) {
 	var ways []Way
 	refs := make(map[Way][]wire.Ref)
-	long := false
+	link := in.links.Budget()
+	long, patience := false, 2*link.RetryTimeout()
+	// Where one part takes longer than two timeouts, a relay's window is two timeouts of the rate that this device has named.
+	// Letters that stay in it for that long, as those with a question do, could never show that the link is quicker.
+	needsQuestion := slices.ContainsFunc(q.letters, func(h *held) bool { return h.state == awaitsReplies })
+	if needsQuestion && pace.Transfer(wire.MaxPart, link.BestRate()) > patience {
+		patience /= 4
+	}
 	for _, h := range q.letters {
 		long = long || h.state == awaitsBody || h.state == awaitsRoom || h.state == awaitsUpgrade
-		if !long && in.env.Now() < h.since+2*in.links.Budget().RetryTimeout() {
+		if !long && in.env.Now() < h.since+patience {
 			continue
 		}
 		for i := range h.ways {
