@@ -23,9 +23,24 @@ func (s *sweep) tidal(t *target) bool {
 }
 
 // hadFirstTries reports whether a relay's first datagrams and its first dial could no longer be in time.
-func (s *sweep) hadFirstTries(t *target, now time.Duration) bool {
-	end := max(t.clearAt+timers.DialDue, t.firstAskedAt+timers.FirstPass+timers.LossyDial)
+func (s *sweep) hadFirstTries(t *target, now, lastTry time.Duration) bool {
+	end := max(t.clearAt+lastTry, t.firstAskedAt+timers.FirstPass+timers.LossyDial)
 	return !s.progress.hurried() && t.asks > 0 && now > end
+}
+
+// lastUsualTry is how long after its last word a relay keeps its usual visits. If only one machine loses them it may be flooded, to hide
+// a roster that came just before the next roll. It then keeps them to the end of that roster's minute.
+func (s *sweep) lastUsualTry() time.Duration {
+	losing := 0
+	for _, t := range s.targets {
+		if t.asks > 1 {
+			losing++
+		}
+	}
+	if losing > few {
+		return timers.DialDue
+	}
+	return timers.KeepAlive + timers.DialDue
 }
 
 // A tide is given by a time at which one begins.
@@ -71,8 +86,9 @@ func (s *sweep) tideVisits() (asks, dials []visit) {
 	now, repeatWait := s.env.Now(), s.repeatWait()
 	phase := time.Duration(s.env.Keeper.Latest().UnixNano()) % timers.TidePeriod
 	begins := tide((now - phase).Round(timers.RushGap)) // the two clocks are not read in one instant
+	lastTry := s.lastUsualTry()
 	for _, t := range s.targets {
-		t.strained = t.strained || s.hadFirstTries(t, now)
+		t.strained = t.strained || s.hadFirstTries(t, now, lastTry)
 		if !s.tidal(t) || s.probes.Pending(t.relay.Key) {
 			continue
 		}

@@ -85,3 +85,13 @@ func TestOneRollEndsTheTide(t *testing.T) {
 	dials, datagrams := r.during(2 * minute)
 	r.Expect(dials+datagrams == 0, "%d dials and %d datagrams", dials, datagrams)
 }
+
+func TestOneFloodedRelayKeepsItsUsualVisitsForTheMinuteAfterTheNextRoll(t *testing.T) {
+	r, _ := hidden(t, 100, quick)
+	flooded := r.sweep.byKey[r.Foreign()[0].Relays[0].Key]
+	r.answers, r.accepts = func(key roster.Key) bool { return key != flooded.relay.Key }, only(r.home()...)
+	r.run(flooded.clearAt + 80*second - r.Now())
+	r.Expect(!flooded.strained && flooded.asks > quickAsks, "it has had %d datagrams, and is left to the tide: %v", flooded.asks, flooded.strained)
+	r.run(timers.KeepAlive)
+	r.Expect(r.sweep.tidal(flooded), "it is never left to the tide")
+}
