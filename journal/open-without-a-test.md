@@ -51,7 +51,7 @@ Independent tests and a review of 5.0.0 listed these. None has been tried again 
 
 | Id | Waits, load and crashes |
 | --- | --- |
-| K41 | [An overload feeds itself](bugs/an-overload-feeds-itself.md). With no filter upstream it may never end, and a burn then reaches nobody. Only the slow start of a large cell has a test. |
+| K41 | [An overload feeds itself](bugs/an-overload-feeds-itself.md). With no filter upstream, a million devices do not recover on machines that take in under 65,000 packets a second, and a burn can then miss the minute. Only [the model](the-tide.md) shows it. |
 | K48 | A silent link between cellmates, a restored sender's stale `saved` and an upgrade that timed out, each listed on this page, are untraced. |
 | K49 | In [the benchmarks](figures-5.0.0.md) three refills stopped at a refusal and one never ended, one run's slowest 1% took 37 s, and one message of the million was never saved. |
 | K50 | Waiting commands can keep `run` out for 57 s, and a restored phone may not post for 100 s. A post that waits for its list holds later sends for 20 s. |

@@ -53,9 +53,23 @@ Each figure is one run, on a machine of its own with eight cores. The later buil
 | Of 45,000 | not | not | 82 s | 76 s |
 | Of 65,000 | not | not | 55 s | 58 s |
 
-One run each cannot show that the third change gains anything by itself. The build that was kept has later repairs, and these runs:
+One run each cannot show that the third change gains anything by itself. **Those runs flattered the tide.** They began together, and so met it in one phase. Two more sets followed.
 
-FINAL
+| With no filter | The first build that landed | With 5 s more for a roll that lacks a few relays (9c274e3c) | And one more call for those |
+| --- | --- | --- | --- |
+| At 22,000, in three seeds | collapses thrice, with no miss | calm thrice; the burn takes 9 to 12 s | calm thrice |
+| At 28,000 | collapses when the burn meets the burst; 3 miss | calm | calm, and texts stay prompt through a site's loss |
+| Calm after a squeeze at 30,000; 37,000 | not; not | not run | not run |
+| At 45,000 | not | not in 135 s | not |
+| At 65,000, in two phases | not run | 63 and 84 s | 69 and 62 s |
+| After 40 s of blackout at 28,000 | not in 145 s | not run | not run |
+| Of 720 devices, those that miss promise 3 in a flood of the one honest relay | 18 | 25 | 2 |
+
+So **the least that recovers is 65,000,** and 45,000 in a lucky phase. 5.0.0 recovers at 100,000, in 68 s, and not at 65,000. With the filter, the first build that landed needed 63 s at 30,000, where older runs on another machine took 38.
+The further call showed no gain, so 3a29555f has it and 3d34e9df takes it out.
+
+The flood's figure went with the tide's phase: a flooded relay was left to the tide within the roster's minute. It now keeps its usual visits for 81 s, if no more than three relays lose datagrams. Two runs then had 7 and 9 misses.
+**5.0.0 has 2 and 3,** most likely since its first datagrams leave 5 s sooner. That last change had one more run at 22,000, which was calm, and none with a squeeze.
 
 ## Two mends to the model
 
@@ -69,6 +83,7 @@ came up to 17 times too late.
 - A relay that comes back just before a tide is visited by the devices whose roll has yet to find it.
 - One who floods the honest relay first can have it left to the tide. Its visits then come in 6 s, until it answers first datagrams again.
 - In a device's first minute, `saved` comes up to 9 s later if the roll lacks more than three relays. After an outage of a minute it may then wait for the tide.
+- In a flood of the one honest relay, about 1% of 200,000 devices miss the minute, where 0.4% did.
 - If the home relays withhold the roll just after a start, the first datagrams leave about 3 s later.
 
 ## What stands in the way
@@ -77,12 +92,18 @@ came up to 17 times too late.
 checks, a minute's mail, and TCP's repeats of those. About half of the devices had a roll by the next tide. Their next one was late, and their first sweeps fell in the next quiet. So devices would have to hold back mail and
 second links until their relays lose no packets. Nothing tells them that yet.
 
+**22,000 has no room to spare.** After the burst a machine is sent 26,000 packets a second for 20 to 40 s, though texts are back at their usual rate. Checks and `Prefer` frames are part of that, and we did not trace the rest.
+
+**A million on machines of 28,000** bears a start, a burst and a burn that come one after another. It does not bear a burn in the burst, or a blackout, by the runs of the first build. A site that returned was still sent 300,000 packets a second 40 s later,
+and 43% of the devices had their third link.
+
 A network of 65 to 160 relays has no tide, since thin links can keep promise 3 there, and need all of the minute.
 
 ## Wrong guesses
 
 - That the tide alone would do. Devices that took their links for thin never finished a pass, and so never came to it.
 - That the first proof of a start could be left to the roll. That rule never applied in the model, and was dropped.
+- That two calm runs showed a margin. They had the same curve as the runs that collapsed, until 15 s after the burn.
 - That the model could be judged on a shared machine. Its devices starved there, and no design recovered even at 60,000.
 
 **Tests.** `fresh/vast_test.go`, `fresh/tide_test.go`, and `TestTheOneHonestRelayOf300IsFoundAfterASiege`, whose six kinds of liar and censor also passed at 36 other phases of the tide, in 44 s at most.

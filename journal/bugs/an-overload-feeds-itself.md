@@ -92,3 +92,8 @@ which is up to 65 s, and not 5. The search's visits keep their times. A long lin
 **The simulation has no doors,** so it lets a relay's own devices into the long line at once. A real first dial tries the outer door first, which costs the relay another connection.
 
 **Tests.** `internal/endpoint/collapse_test.go`, and `TestOnlyAnAdmittedCallerMayStandInALongLine`.
+
+## K41: with no filter, partly mended
+
+Found by [the model](../collapse-model.md). Late rolls set off visits, and those kept the rolls late. [The tide](../the-tide.md) has the cause, the fix and its tests. A start at 22,000 packets a second now stays calm, and a collapse ends at 65,000.
+**It is open below that.**
