@@ -33,6 +33,7 @@ Those of `Musters` and `Watches` are in [one-rule-for-a-calls-notes](one-rule-fo
 - A call's alarm is lost if its three owners are down at once. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
 - `Harsh` can call a true `may_repeat` false (8200122, on a commit that was not kept). A restored sender wrote under a key, straight to a new phone in a camp, which could not ask its owners whether the former phone had seen that key. [The manual](../docs/devices.md) promises that mark. `checkLate` knows of a letter's `Break`, but not of the `Forgetful` field, which lasts 30 days.
+- `Erasing` can take a deletion that never returned for one that was made (64000157, at 828e2b26 and bbdca2cb). A post had two copies. Deleting one returned at once. By a reading, the other's waited for the relays' word on its recipient's devices, and its sender was killed 0.9 s later. So the text stayed on the disk, and nobody had been told otherwise. The check sets `deleted` at the call.
 
 ## Open since 5.0.0, and not worked on
 
