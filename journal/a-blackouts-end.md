@@ -59,3 +59,78 @@ One run on other machines of the same sizes, of ff18498c with the changes to sho
 
 The overload no longer fed itself. The relays' machines were full for eight seconds, at 66,000 packets and 340 Mbit a second each, and then calm. A device still made 12 dials and 7 greetings,
 and its mail at 2 kbit/s took 49 s at the median, where the link needs 10. So the next work was packets, and the thinnest links.
+
+## The third table: after all the changes
+
+One run of ce8c99da, on a third set of machines. [The verdicts](records/fleet-after-the-speed-work.txt) are kept.
+All 285,909 messages came once and in order. **One phone at 2 kbit/s missed promise 3,** so the run failed the checker.
+
+| Phase | Half | 90% | 99% | Last | Target | Relays' machines until 90% | Devices' machines | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | --- | --- | --- | --- |
+| Connected, on any link | 2.4 s | | 17 s | 65 s | | | | |
+| Her waiting mail has moved, on any link | 7.6 s | 14 s | 34 s | 69 s | | 28, 46, 2, 9, 16 | 38, 27, 0, 1, 34 | 2 kbit/s (94%) |
+| The same, on LTE | 6.1 s | 9.1 s | 14 s | 22 s | 2; 6 s: missed | the same | the same | |
+| A short text from LTE to LTE that is due in the first 10 s | 1.0 s | 5.2 s | 9.4 s | 14 s | 3 s: missed | | | |
+| The burned cell is safe again | | | | 4.8 s | 10 s | | | |
+
+**5.0.0 then ran on the same machines, and did far better than in the first table.** Those first machines were full at 42,000 packets a second, and these at 60,000. So this pair is the fair comparison, though each is one run.
+
+| | 5.0.0 | ce8c99da |
+| --- | ---: | ---: |
+| Her waiting mail has moved, on LTE: half; 99% | 7.7; 42 s | 6.1; 14 s |
+| A short text that is due in the first 10 s: half; 99% | 2.8; 36 s | 1.0; 9.4 s |
+| The burned cell is safe again | 43 s | 4.8 s |
+| Relays' CPU for a message | 6.3 ms | 4.0 ms |
+| Packets on a device's link, in the whole run | 840 | 614 |
+| Phones that missed promise 3; the slowest roster | 1; 61 s | 1; 65 s |
+
+The tail fell to a third, and the median by only a fifth. The third table is also no better than the second, though a device now makes 9 dials and not 13, and a relays' machine moves 246 Mbit a second and not 340.
+Relays took 30% more CPU for an idle second here, and we do not know whether the machines or the code did that. So **the later changes have shown no gain in waits at full size.**
+They have their own counts in [the short texts'](spared-frames.md), [the long texts'](long-texts-in-a-return.md) and [the relays'](a-fleets-pace.md) pages.
+
+The brief's three failures ran once each on the same commit:
+
+| Workload | Checker | The slowest roster | Relays' CPU for a message |
+| --- | --- | ---: | ---: |
+| `fleet-burn-storm` | Passed | 28 s | 5.2 ms; 4.7 on the second table's machines |
+| `fleet-mixed-window` | Passed | 34 s | 8.2 ms |
+| `fleet-freeze` | **Failed** promise 3 for one phone; all mail came | 65 s; it was 59 in 5.0.0 | |
+
+## The two phones that missed the minute
+
+Both were among the 398 whose link falls from 30 to 2 kbit/s as the run begins, so they had little chance to measure it. Neither is traced beyond its history.
+
+- In the blackout, device 23400 had a post to seven people queued. It got the first roster 0.2 s after the return, and had a link to no relay until the lab restored its link at the end. It got the second roster then, after 65 s.
+- In the freeze, device 4800 exchanged about a text a second with one colleague, which is more than its link carries. The first roster took 18 s, and the second, published 10 s after it, 65 s.
+
+They look like the expected failures for a link that falls during a block, and for mail on a link that has fallen. Among those 398 phones the blackout's second roster took 8 s at the median and 22 s for nine in ten,
+where 5.0.0 took 14 and 29 on the same machines. Its slowest took 56 s in one run and 61 s in the other. So the typical phone gained, and the tail did not.
+
+## The main number
+
+`tail.py --burst 4` ran on an otherwise idle machine of 32 cores, alternately for the two commits, with all five links and four faults at once. That took two thirds of the cores, so single runs are noisy.
+These are what the worst fault added to the p99, in ms, in each of three runs.
+
+| Link | 5.0.0 | 1243b193 |
+| --- | --- | --- |
+| 60 ms, 8 Mbit/s | 89, 53, 57 | void, 66, 67 |
+| 50 ms, 64 kbit/s | 266, void, 262 | 37, void, 256 |
+| 200 ms, 1 Mbit/s | 54, 57, 60 | 123, 61, 76 |
+| 700 ms, 100 kbit/s | 65, 55, 62 | 89, 62, 61 |
+| 2 s, 30 kbit/s | 117, 59, 117 | 67, 60, 116 |
+
+A void run's calm twin was slower than most of its faults. The two quick links looked worse, so they ran again alone, on 8543dd7c with and without a busy relay's longer rounds. A fault then added 55 to 61 ms with them,
+and 57 to 61 without. The rounds add 5 ms to every text, with or without a fault. 5.0.0 was not in that second comparison; its published figures are 55 and 56.
+
+## What stands in the way
+
+| Missed target | The measurement | What would close it |
+| --- | --- | --- |
+| Waiting mail in 2 and 6 s; a text in 3 s | The relays' machines are nearly full for about ten seconds, at 60,000 packets a second. Relays take under half of each machine. The rest is the tunnel, the kernel's own threads, other tenants and a sixth that is idle. | Fewer packets, or machines with real network cards. A device still greets 8 times, sends 15 datagrams and asks for 3 proofs, since answers that are seconds late look like a block. |
+| 110 packets for a returning device | The lab counts 614 for a device in the whole run, where 5.0.0 took 840. Ten seconds on one machine were not retaken. | The same. About a third are bare acknowledgements, partly because the lab shapes links above TCP. |
+| 3 ms of CPU for a message | Calm traffic alone costs 3.0 ms, and a text still takes 12 to 14 frames between relays. | The floor is 9. The rest are the second way, which the main number needs. |
+| The slowest phone under 45 s | 65 s, at 2 kbit/s on a link that had just fallen | [A device must learn sooner that its link has slowed](a-thin-links-own-bytes.md). |
+| A million | [The model](the-tide.md) recovers from a collapse only at 65,000 packets a second for three relays, and the machines that could be had carried 28,000. One relay to a machine needs 2,500 cores, and 2,048 could be had. | Larger machines, or a filter upstream. It was not run. |
+| An alert or a roll call to 40,000 from 256 kbit/s | Not worked on | [Copies as leaves of one tree, and answers in bundles](shared-roll-calls.md) |
+
+The kernels' counts of TCP segments in the first table include the tunnel's own, and overstate a device's packets by up to three times.

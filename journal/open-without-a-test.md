@@ -31,6 +31,15 @@ Those of `Musters` and `Watches` are in [one-rule-for-a-calls-notes](one-rule-fo
 ## Left open by the fixes since 5.0.0
 
 - A call's alarm is lost if its three owners are down at once. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
+- At full size, [one phone at 2 kbit/s missed the minute](a-blackouts-end.md#the-two-phones-that-missed-the-minute) in `fleet-blackout`, and one in `fleet-freeze`. 5.0.0 missed it in one blackout of two, and passed the freeze by a second.
+- A download on a link that has fallen still misses the minute at 1 to 3% of seeds, though `TestABurnReachesAPhoneThatDownloadsOnALinkThatHasFallen` passes at its own.
+- With a forging liar in each cell and one honest relay, 16 of 52 phones at a steady 4 to 8 kbit/s missed the minute, and 10 of 52 on 5.0.0. The machine was overloaded. The threat model says that 4 kbit/s is enough.
+- A lying relay can still idle an overloaded cell at one seed of 8, and the test of quiet senders misses at one of 16.
+- With 5% of packets lost and a relay paused, 89 of 4,800 simulated texts took over 500 ms, where 46 to 62 had. It may be chance.
+- Beside relays of 5.0.0, six of 20 texts took 1 s to be saved, and not 0.01 s. The ration on questions of c5a6c21b is the likely cause.
+- `cases/load-mixed` with `FAULTS=ordinary,phones,liar` still finds new kinds in two seeds of five: a `safe` that stays `mail_lost` (4518813), and a needless `order_unknown` (9271046). Mail for a revoked device can wait, and count as unsaved.
+- A dropped enroller's empty profile looks like a thief's, so a phone can show duty addresses that were taken away (`Musters` 823027).
+- One cell's benchmark takes 498 µs of relays' CPU for a message, where 5.0.0 took 423. Which change did that is not known.
 - `merge` skips the commits after a gap in a damaged log, and takes nothing if a table is missing.
 - `Harsh` can call a true `may_repeat` false (8200122, on a commit that was not kept). A restored sender wrote under a key, straight to a new phone in a camp, which could not ask its owners whether the former phone had seen that key. [The manual](../docs/devices.md) promises that mark. `checkLate` knows of a letter's `Break`, but not of the `Forgetful` field, which lasts 30 days.
 - `Erasing` can take a deletion that never returned for one that was made (64000157, at 828e2b26 and bbdca2cb). A post had two copies. Deleting one returned at once. By a reading, the other's waited for the relays' word on its recipient's devices, and its sender was killed 0.9 s later. So the text stayed on the disk, and nobody had been told otherwise. The check sets `deleted` at the call.
