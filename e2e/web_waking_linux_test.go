@@ -139,7 +139,13 @@ func TestRelaysWakeAClosedAppThroughAListedPushService(t *testing.T) {
 	phone.Run(`document.querySelectorAll("dialog").forEach((each) => each.close())`)
 	phone.Tap("nav header button", "Lock")
 	phone.Shows("#locked", "")
+	// Chromium can forget a notification that is asked for while it is being shown, so the test asks only afterwards.
+	phone.Run(`(() => {
+		const show = ServiceWorkerRegistration.prototype.showNotification;
+		ServiceWorkerRegistration.prototype.showNotification = async function (...what) { await show.apply(this, what); window.hasAlerted = true };
+	})()`)
 	r.on("bilal", "driftwood send dalia --wait delivered Rain")
+	phone.Until(`window.hasAlerted`)
 	phone.Until(alerts + `.length === 1`)
 	phone.Until(alerts + `.filter((each) => !each.close()).length === 0`)
 
@@ -156,5 +162,6 @@ func TestRelaysWakeAClosedAppThroughAListedPushService(t *testing.T) {
 	r.must(err)
 	_, err = chromedp.Call(phone.DevTools(), serviceworker.DeliverPushMessage, serviceworker.DeliverPushMessageParams{Origin: site, RegistrationID: "0"})
 	r.must(err)
+	time.Sleep(time.Second) // for the same reason, since a page cannot see when its worker has shown one
 	phone.Until(`(await (await navigator.serviceWorker.ready).getNotifications())[0]?.body === "A message may be waiting. Open the app."`)
 }

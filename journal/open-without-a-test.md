@@ -32,6 +32,7 @@ Those of `Musters` and `Watches` are in [one-rule-for-a-calls-notes](one-rule-fo
 
 - A call's alarm is lost if its three owners are down at once. The work of a mailbox's list of queues and of a feed's stop still grows with their lines.
 - At full size, [one phone at 2 kbit/s missed the minute](a-blackouts-end.md#the-two-phones-that-missed-the-minute) in `fleet-blackout`, and one in `fleet-freeze`. 5.0.0 missed it in one blackout of two, and passed the freeze by a second.
+- `TestRelaysWakeAClosedAppThroughAListedPushService` once waited for good for the locked app's alert, under the race detector. It did not repeat. We suspect that its polling made Chromium forget the notification, so it now waits for `showNotification` first. If it stops at `hasAlerted`, the fault is the app's: `alertWhileLocked` misses mail that comes before its first successful look.
 - A download on a link that has fallen still misses the minute at 1 to 3% of seeds, though `TestABurnReachesAPhoneThatDownloadsOnALinkThatHasFallen` passes at its own.
 - With a forging liar in each cell and one honest relay, 16 of 52 phones at a steady 4 to 8 kbit/s missed the minute, and 10 of 52 on 5.0.0. The machine was overloaded. The threat model says that 4 kbit/s is enough.
 - A lying relay can still idle an overloaded cell at one seed of 8, and the test of quiet senders misses at one of 16.
